@@ -1,0 +1,20 @@
+package io.cleave.client.wire;
+
+import io.cleave.core.ring.RingUpdate;
+
+/**
+ * Cleave's additions to the Kafka protocol: tagged fields at the top level of Metadata, Produce, Fetch and ListOffsets,
+ * which stock clients neither send nor get.
+ */
+public final class Tags {
+    /** In a request: the client's ring version, as 8 big-endian bytes. 0 asks for the whole ring. */
+    public static final int RING_VERSION = 10_000;
+
+    /**
+     * In a response to such a request: an encoded {@link RingUpdate} since that version. It comes when the node's ring is
+     * newer and the request was for Metadata or had a topic refused.
+     */
+    public static final int RING_UPDATE = 10_001;
+
+    private Tags() {}
+}

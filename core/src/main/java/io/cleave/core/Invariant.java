@@ -1,0 +1,12 @@
+package io.cleave.core;
+
+/** Checks that stay on in production, where Java's {@code assert} is off. A node that fails one must stop. */
+public final class Invariant {
+    private Invariant() {}
+
+    public static void check(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new IllegalStateException(otherwise);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+package io.cleave.core.bytes;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A growing buffer. Fixed-width numbers are big-endian; varints take seven bits a byte, lowest first. */
+public final class ByteWriter {
+    private byte[] bytes;
+    private int size;
+
+    public ByteWriter(int capacity) {
+        bytes = new byte[capacity];
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public void truncate(int newSize) {
+        size = newSize;
+    }
+
+    public ByteWriter int8(int value) {
+        reserve(1);
+        bytes[size++] = (byte) value;
+        return this;
+    }
+
+    public ByteWriter int32(int value) {
+        reserve(Integer.BYTES);
+        setInt32(size, value);
+        size += Integer.BYTES;
+        return this;
+    }
+
+    public ByteWriter int64(long value) {
+        return int32((int) (value >>> 32)).int32((int) value);
+    }
+
+    public void setInt32(int position, int value) {
+        bytes[position] = (byte) (value >>> 24);
+        bytes[position + 1] = (byte) (value >>> 16);
+        bytes[position + 2] = (byte) (value >>> 8);
+        bytes[position + 3] = (byte) value;
+    }
+
+    public void setInt64(int position, long value) {
+        setInt32(position, (int) (value >>> 32));
+        setInt32(position + Integer.BYTES, (int) value);
+    }
+
+    public ByteWriter varint(long value) {
+        reserve((70 - Long.numberOfLeadingZeros(value | 1)) / 7);
+        long rest = value;
+        while ((rest & ~0x7fL) != 0) {
+            bytes[size++] = (byte) (rest | 0x80);
+            rest >>>= 7;
+        }
+        bytes[size++] = (byte) rest;
+        return this;
+    }
+
+    /** A varint that is also short for small negative numbers. */
+    public ByteWriter signedVarint(long value) {
+        return varint((value << 1) ^ (value >> 63));
+    }
+
+    public ByteWriter raw(byte[] source, int from, int length) {
+        reserve(length);
+        System.arraycopy(source, from, bytes, size, length);
+        size += length;
+        return this;
+    }
+
+    /** Copies what remains in {@code source} without moving its position. */
+    public ByteWriter raw(ByteBuffer source) {
+        int length = source.remaining();
+        reserve(length);
+        source.get(source.position(), bytes, size, length);
+        size += length;
+        return this;
+    }
+
+    public ByteWriter sized(byte[] source) {
+        return varint(source.length).raw(source, 0, source.length);
+    }
+
+    public ByteWriter sized(ByteWriter source) {
+        return varint(source.size).raw(source.bytes, 0, source.size);
+    }
+
+    public ByteWriter string(String value) {
+        return sized(value.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public byte[] toBytes() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    /** What was written, not copied: valid until the next write. */
+    public ByteBuffer view() {
+        return ByteBuffer.wrap(bytes, 0, size);
+    }
+
+    /** Continues after {@code written}, which it takes over. */
+    public static ByteWriter continuing(byte[] written) {
+        ByteWriter writer = new ByteWriter(0);
+        writer.bytes = written;
+        writer.size = written.length;
+        return writer;
+    }
+
+    private void reserve(int more) {
+        if (size + more > bytes.length) {
+            bytes = Arrays.copyOf(bytes, Math.max(size + more, size + size / 2 + 16));
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package io.cleave.core.node;
+
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.Sighting;
+import io.cleave.core.topic.TopicAction;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * What a node does for clients. Answers come in the order of the list asked about, always come, and are given on the
+ * node's thread, so a callback must only hand them on. Requests take effect in the order that they were made.
+ *
+ * <p>A request for a range that is just arriving here, or that names a ring newer than the node's, is held for a moment
+ * before it is refused. {@code ringVersion} is the client's, or {@link #NO_RING}. Names must be legal.
+ */
+public interface Broker {
+    long NO_RING = 0;
+
+    /** Answers once everything that it reports is durable. */
+    void append(long ringVersion, List<Append> appends, Consumer<List<Appended>> answer);
+
+    /**
+     * Views that include every append acknowledged, by any node, before {@code askedAtNanos}. Proving that takes a log
+     * write begun after that moment, which a busy node or a long poll will already have had.
+     *
+     * @param askedAtNanos when the client's request arrived, by the node's monotonic clock
+     */
+    void look(long ringVersion, long askedAtNanos, List<String> topics, Consumer<List<Sighting>> answer);
+
+    /** For this node's own topics. */
+    void manage(TopicAction action, List<String> topics, Consumer<List<Outcome>> answer);
+
+    /** Up to {@code limit} of the topics that this node serves. */
+    void list(int limit, Consumer<List<String>> answer);
+
+    /** Tells waiting readers when to look again. Called on the node's thread, for every append: be quick. */
+    interface Watcher {
+        /** The topic with this hash was appended to, created or deleted. A look made now will show it. */
+        void changed(long hash);
+
+        /** This node stopped serving the range. */
+        void left(HashRange range);
+    }
+}

@@ -1,0 +1,31 @@
+package io.cleave.core.protocol;
+
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Incarnation;
+
+/** How topics' metadata gets from the node that has a range to the node that will. The taker asks; the giver answers. */
+public sealed interface Handover extends Message {
+    /**
+     * Asks for the topics in {@code range}, in hash order, that changed at or after the stamp {@code since}.
+     *
+     * @param seal whether the giver must first stop admitting the partition for good
+     */
+    record Pull(
+            long id,
+            Incarnation taker,
+            long tableVersion,
+            long partition,
+            HashRange range,
+            long since,
+            int limit,
+            boolean seal)
+            implements Handover {}
+
+    /**
+     * Sent only once everything in it is durable in the giver's log.
+     *
+     * @param through the last hash that was looked at
+     * @param stamp every later change will carry this stamp or a higher one
+     */
+    record Chunk(long id, long through, long stamp, int count, byte[] topics) implements Handover {}
+}

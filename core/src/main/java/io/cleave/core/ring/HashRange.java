@@ -1,0 +1,62 @@
+package io.cleave.core.ring;
+
+import io.cleave.core.Invariant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+
+/** Hashes from {@code first} to {@code last}, both included, in the order of signed numbers. */
+public record HashRange(long first, long last) {
+    public static final HashRange ALL = new HashRange(Long.MIN_VALUE, Long.MAX_VALUE);
+
+    public HashRange {
+        Invariant.check(first <= last, "a range ends before it starts");
+    }
+
+    /** The {@code index}th of {@code count} ranges of equal width that cover every hash. */
+    public static HashRange evenShare(int index, int count) {
+        long width = Long.divideUnsigned(-1L, count);
+        long first = Long.MIN_VALUE + width * index;
+        return new HashRange(first, index == count - 1 ? Long.MAX_VALUE : first + width - 1);
+    }
+
+    public boolean contains(long hash) {
+        return first <= hash && hash <= last;
+    }
+
+    public boolean overlaps(HashRange other) {
+        return first <= other.last && other.first <= last;
+    }
+
+    /** A hash as people see it: its distance from the ring's start, so that the ring reads 0000… to ffff…. */
+    public static String format(long hash) {
+        return "%016x".formatted(hash - Long.MIN_VALUE);
+    }
+
+    public static long parse(String formatted) {
+        return Long.parseUnsignedLong(formatted, 16) + Long.MIN_VALUE;
+    }
+
+    /** Checks that {@code ranges}, in order, cover every hash exactly once. */
+    public static <T> void checkCoverage(List<T> ranges, Function<T, HashRange> rangeOf) {
+        long next = Long.MIN_VALUE;
+        for (int i = 0; i < ranges.size(); i++) {
+            HashRange range = rangeOf.apply(ranges.get(i));
+            Invariant.check(range.first == next, "the ring has a gap or an overlap");
+            Invariant.check((range.last == Long.MAX_VALUE) == (i == ranges.size() - 1), "the ring ends badly");
+            next = range.last + 1;
+        }
+        Invariant.check(!ranges.isEmpty(), "the ring is empty");
+    }
+
+    /** The index of the last of the ascending {@code firsts} that is at most {@code hash}, or -1. */
+    public static int floorIndex(long[] firsts, long hash) {
+        int found = Arrays.binarySearch(firsts, hash);
+        return found >= 0 ? found : -found - 2;
+    }
+
+    @Override
+    public String toString() {
+        return format(first) + "-" + format(last);
+    }
+}

@@ -1,0 +1,22 @@
+package io.cleave.core.table;
+
+/** One edit to the table. Its size doesn't depend on the ring's. */
+public sealed interface Change {
+    /** The first change ever: an even ring that nobody owns yet. */
+    record Seed(String clusterId, int partitions) implements Change {}
+
+    /** Part of a coordinator's first write, from which nodes learn where to send heartbeats. */
+    record Lead(Leader leader) implements Change {}
+
+    /** Adds or replaces a member. If that ends a live incarnation, the incarnation becomes evicted. */
+    record PutMember(Member member) implements Change {}
+
+    /** Forgets an evicted incarnation, whose log is now closed and whose partitions have heirs. */
+    record Bury(Incarnation incarnation) implements Change {}
+
+    /** Adds a partition, and removes those that it overlaps. The whole commit must leave no gap. */
+    record PutPartition(Partition partition) implements Change {}
+
+    /** Opens, advances or ends a split. */
+    record PutSplit(Split split) implements Change {}
+}

@@ -1,0 +1,22 @@
+package io.cleave.core.table;
+
+import java.util.List;
+
+/**
+ * Everything in a {@link Table}, as plain data.
+ *
+ * @param evicted incarnations that have ended, but whose logs may not be fenced yet
+ * @param partitions in hash order
+ * @param splits oldest first: the open ones and the last few that ended
+ * @param nextId above every partition and split id ever used
+ */
+public record Snapshot(
+        String clusterId,
+        long version,
+        long ringVersion,
+        Leader leader,
+        List<Member> members,
+        List<Incarnation> evicted,
+        List<Partition> partitions,
+        List<Split> splits,
+        long nextId) {}

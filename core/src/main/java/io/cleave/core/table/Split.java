@@ -1,0 +1,46 @@
+package io.cleave.core.table;
+
+import java.util.List;
+
+/**
+ * The intent record of a split. A move is a split with one child, and a merge is a move followed by a join.
+ *
+ * @param parent the partition being split; the ring lists it until cutover, and its children from then on
+ * @param source the parent's owner: during INTENT it follows failovers
+ * @param stalledMs time without progress, added up by every coordinator that has watched this split
+ */
+public record Split(
+        long id,
+        long parent,
+        Incarnation source,
+        Phase phase,
+        List<Child> children,
+        Terms terms,
+        long stalledMs,
+        Timeline timeline) {
+
+    /**
+     * What the operator asked for.
+     *
+     * @param topicsPerSecond the pace of the first copy, over all children; 0 is unlimited
+     * @param held whether to wait before cutover until released
+     * @param mergeWith the neighbour that the one child is joined to at the end, or -1
+     * @param key makes a repeated request start no second split; may be empty
+     */
+    public record Terms(int topicsPerSecond, boolean held, long mergeWith, String requestedBy, String key) {}
+
+    /**
+     * For people only: wall-clock times, 0 until reached, and how it ended.
+     *
+     * @param pauseMicros the longest time from a destination's asking for the seal until it served
+     */
+    public record Timeline(long intentAtMs, long cutoverAtMs, long endedAtMs, long pauseMicros, String ending) {}
+
+    public Split {
+        children = List.copyOf(children);
+    }
+
+    public List<Child> moving() {
+        return children.stream().filter(Child::moves).toList();
+    }
+}

@@ -1,0 +1,136 @@
+package io.cleave.core.table;
+
+import io.cleave.core.Invariant;
+import io.cleave.core.ring.HashRange;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+
+/** Applies one commit to a table, and checks the rules that no coordinator may break. */
+final class TableEditor {
+    private static final int ENDED_SPLITS_KEPT = 64;
+
+    private final Table before;
+    private final Commit commit;
+    private final TreeMap<Integer, Member> members = new TreeMap<>();
+    private final List<Incarnation> evicted;
+    private final List<Partition> partitions;
+    private final TreeMap<Long, Split> splits = new TreeMap<>();
+    private String clusterId;
+    private Leader leader;
+    private long nextId;
+
+    TableEditor(Table before, Commit commit) {
+        this.before = before;
+        this.commit = commit;
+        before.members().forEach(member -> members.put(member.id(), member));
+        before.splits().forEach(split -> splits.put(split.id(), split));
+        evicted = new ArrayList<>(before.evicted());
+        partitions = new ArrayList<>(before.partitions());
+        clusterId = before.clusterId();
+        leader = before.leader();
+        nextId = before.nextId();
+    }
+
+    Snapshot edit() {
+        Invariant.check(commit.version() == before.version() + 1, "a table version was skipped or repeated");
+        Invariant.check(commit.fence() >= before.leader().fence(), "the fence went backwards");
+        Invariant.check(commit.ringVersion() >= before.ringVersion(), "the ring version went backwards");
+        commit.changes().forEach(this::apply);
+        forgetOldSplits();
+        return new Snapshot(
+                clusterId,
+                commit.version(),
+                commit.ringVersion(),
+                leader,
+                List.copyOf(members.values()),
+                List.copyOf(evicted),
+                List.copyOf(partitions),
+                List.copyOf(splits.values()),
+                nextId);
+    }
+
+    private void apply(Change change) {
+        if (change instanceof Change.Seed seed) {
+            seed(seed);
+        } else if (change instanceof Change.Lead lead) {
+            leader = lead.leader();
+        } else if (change instanceof Change.PutMember put) {
+            putMember(put.member());
+        } else if (change instanceof Change.Bury bury) {
+            Invariant.check(evicted.remove(bury.incarnation()), "only an evicted incarnation can be buried");
+        } else if (change instanceof Change.PutPartition put) {
+            putPartition(put.partition());
+        } else {
+            putSplit(((Change.PutSplit) change).split());
+        }
+    }
+
+    private void seed(Change.Seed seed) {
+        Invariant.check(partitions.isEmpty(), "the ring was seeded twice");
+        clusterId = seed.clusterId();
+        nextId = seed.partitions();
+        for (int i = 0; i < seed.partitions(); i++) {
+            HashRange range = HashRange.evenShare(i, seed.partitions());
+            partitions.add(new Partition(i, range, Incarnation.NONE, commit.ringVersion(), List.of()));
+        }
+    }
+
+    private void putMember(Member member) {
+        Member old = members.put(member.id(), member);
+        boolean wasLive = old != null && old.live() && old.incarnation().equals(member.incarnation());
+        Invariant.check(
+                !member.live() || wasLive || member.incarnation().joinedAt() == commit.version(),
+                "an incarnation came back to life");
+        if (old != null && old.live() && !(wasLive && member.live())) {
+            evicted.add(old.incarnation());
+        }
+    }
+
+    private void putPartition(Partition partition) {
+        Partition was = before.partitionOf(partition.range().first());
+        if (!was.owner().equals(partition.owner())) {
+            Invariant.check(
+                    partition.epoch() == commit.ringVersion() && commit.ringVersion() > before.ringVersion(),
+                    "a route changed without a new ring version");
+        }
+        Invariant.check(partition.epoch() >= was.epoch(), "an epoch went backwards");
+        int found = Collections.binarySearch(
+                partitions,
+                partition,
+                Comparator.comparingLong(each -> each.range().first()));
+        int from = found >= 0 ? found : -found - 1;
+        if (from > 0 && partitions.get(from - 1).range().overlaps(partition.range())) {
+            from--;
+        }
+        int to = from;
+        while (to < partitions.size() && partitions.get(to).range().overlaps(partition.range())) {
+            to++;
+        }
+        partitions.subList(from, to).clear();
+        partitions.add(from, partition);
+        nextId = Math.max(nextId, partition.id() + 1);
+    }
+
+    private void putSplit(Split split) {
+        Split old = splits.put(split.id(), split);
+        Invariant.check(
+                old == null ? split.phase() == Phase.INTENT : old.phase().canBecome(split.phase()),
+                "a split changed phase out of turn");
+        nextId = Math.max(nextId, split.id() + 1);
+        split.children().forEach(child -> nextId = Math.max(nextId, child.partition() + 1));
+    }
+
+    private void forgetOldSplits() {
+        splits.values().stream()
+                .filter(split -> !split.phase().isOpen())
+                .sorted(Comparator.comparingLong(
+                                (Split split) -> split.timeline().endedAtMs())
+                        .reversed())
+                .skip(ENDED_SPLITS_KEPT)
+                .toList()
+                .forEach(split -> splits.remove(split.id()));
+    }
+}

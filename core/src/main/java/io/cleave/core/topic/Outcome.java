@@ -1,0 +1,20 @@
+package io.cleave.core.topic;
+
+/** How a request about one topic ended. */
+public enum Outcome {
+    OK,
+    /** This node doesn't serve the topic on the request's ring. This attempt stored nothing. */
+    NOT_OWNER,
+    /** The node was deposed with the write in flight. It may or may not be stored. */
+    UNKNOWN,
+    NO_SUCH_TOPIC,
+    ALREADY_EXISTS,
+    /** Another topic's name has the same 64-bit hash. Nothing was stored. */
+    NAME_COLLIDES,
+    /** The producer's previous batch isn't stored, so neither is this one. */
+    OUT_OF_SEQUENCE,
+    /** Stored earlier, too long ago to know at which offset. A recent duplicate is {@link #OK}, with its offset. */
+    OLD_DUPLICATE,
+    /** The producer has since written with a newer epoch. Nothing was stored. */
+    STALE_PRODUCER
+}
