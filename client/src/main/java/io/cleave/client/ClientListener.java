@@ -1,0 +1,29 @@
+package io.cleave.client;
+
+import io.cleave.core.ring.Ring;
+
+/**
+ * Told what a client does on the wire, for metrics, tracing and audits. Called on the client's thread, so be quick.
+ * Times are from {@link System#nanoTime()}.
+ */
+public interface ClientListener {
+    ClientListener NONE = new ClientListener() {};
+
+    /**
+     * One attempt to store an append has ended. Every attempt is reported, before the append's future completes.
+     *
+     * @param value the very array that was appended
+     * @param offset where it is stored, or -1 unless the result is {@link Attempt.Result#STORED}
+     */
+    default void attemptEnded(String topic, byte[] value, Attempt attempt, long offset) {}
+
+    /**
+     * A node said where a topic ends, in answer to any kind of read.
+     *
+     * @param askedAtNanos just before the request was sent: the end covers every append acknowledged before then
+     */
+    default void endReported(String topic, long end, int node, long askedAtNanos) {}
+
+    /** The client now routes by this ring. */
+    default void ringChanged(Ring ring) {}
+}

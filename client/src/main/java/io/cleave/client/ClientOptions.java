@@ -1,0 +1,48 @@
+package io.cleave.client;
+
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Start from {@link #DEFAULTS}.
+ *
+ * @param linger the least time between two append requests to one node. An append after a quiet spell doesn't wait.
+ * @param bufferBytes the most that unanswered appends may hold, counting a little overhead for each
+ * @param timeout how long an append or a read is retried before it fails
+ * @param threads null to give the client a thread of its own
+ */
+public record ClientOptions(
+        Duration linger,
+        int bufferBytes,
+        Duration timeout,
+        ClientListener listener,
+        @Nullable ClientThreads threads) {
+    public static final ClientOptions DEFAULTS =
+            new ClientOptions(Duration.ofMillis(2), 64 << 20, Duration.ofMinutes(2), ClientListener.NONE, null);
+
+    public ClientOptions {
+        if (linger.isNegative() || bufferBytes <= 0 || timeout.isNegative() || timeout.isZero()) {
+            throw new IllegalArgumentException("the buffer and the timeout must be positive, and linger not negative");
+        }
+    }
+
+    public ClientOptions withLinger(Duration linger) {
+        return new ClientOptions(linger, bufferBytes, timeout, listener, threads);
+    }
+
+    public ClientOptions withBufferBytes(int bufferBytes) {
+        return new ClientOptions(linger, bufferBytes, timeout, listener, threads);
+    }
+
+    public ClientOptions withTimeout(Duration timeout) {
+        return new ClientOptions(linger, bufferBytes, timeout, listener, threads);
+    }
+
+    public ClientOptions withListener(ClientListener listener) {
+        return new ClientOptions(linger, bufferBytes, timeout, listener, threads);
+    }
+
+    public ClientOptions withThreads(ClientThreads threads) {
+        return new ClientOptions(linger, bufferBytes, timeout, listener, threads);
+    }
+}

@@ -1,0 +1,17 @@
+package io.cleave.client;
+
+import org.slf4j.LoggerFactory;
+
+/** Takes each topic's records in order, with no gap or repeat. Called on the client's thread, so it must not block. */
+@FunctionalInterface
+public interface RecordHandler {
+    void onRecord(TopicRecord record);
+
+    /**
+     * A topic can't be read any further, for example because it was deleted and now ends before the reader's offset.
+     * Other topics carry on. A tail drops the topic, and a bulk read fails once the others are done.
+     */
+    default void onFailure(String topic, CleaveException failure) {
+        LoggerFactory.getLogger(RecordHandler.class).warn("Stopped reading '{}': {}", topic, failure.getMessage());
+    }
+}
