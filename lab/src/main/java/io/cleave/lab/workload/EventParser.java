@@ -1,0 +1,77 @@
+package io.cleave.lab.workload;
+
+import io.cleave.core.table.Phase;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Reads one entry of {@code events}. */
+final class EventParser {
+    private static final List<String> TRIGGERS = List.of("at", "after", "at_progress", "at_phase");
+    private static final List<Target> TARGETS = List.of(Target.values());
+
+    private EventParser() {}
+
+    static Event event(Section in, int hotPartitions) {
+        return new Event(trigger(in), action(in, hotPartitions));
+    }
+
+    private static Trigger trigger(Section in) {
+        List<String> given = TRIGGERS.stream().filter(in::has).toList();
+        if (given.size() != 1) {
+            throw in.wrong("needs exactly one of " + String.join(", ", TRIGGERS));
+        }
+        String key = given.get(0);
+        return switch (key) {
+            case "at" -> new Trigger.At(in.duration(key));
+            case "after" -> new Trigger.After(in.duration(key));
+            case "at_progress" -> new Trigger.AtProgress(in.share(key));
+            default -> new Trigger.AtPhase(in.choice(key, List.of(Phase.INTENT, Phase.CUTOVER, Phase.DONE)));
+        };
+    }
+
+    private static Action action(Section in, int hotPartitions) {
+        return switch (in.text("do")) {
+            case "split" ->
+                new Action.Split(partition(in, hotPartitions), in.count("ways", 2, 2), in.count("topics_per_s", 0, 0));
+            case "abort" -> new Action.Abort();
+            case "add_node" -> new Action.AddNode();
+            case "pause" -> new Action.Pause(target(in), in.duration("for"));
+            case "kill" ->
+                new Action.Kill(
+                        target(in),
+                        in.has("for") ? in.duration("for") : null,
+                        in.has("disk") ? in.choice("disk", List.of(Action.Disk.values())) : Action.Disk.KEPT);
+            case "cut" ->
+                new Action.Cut(
+                        target(in),
+                        in.has("from") ? in.choice("from", TARGETS) : Target.ALL,
+                        in.duration("for"),
+                        in.flag("one_way"));
+            case "slow" ->
+                new Action.Slow(
+                        target(in), in.duration("for"), in.duration("delay", Duration.ZERO), in.share("loss", 0));
+            case "restart_all" -> restartAll(in);
+            default -> throw in.wrong("do", "one of split, abort, pause, kill, cut, slow, add_node, restart_all");
+        };
+    }
+
+    private static Action restartAll(Section in) {
+        double share = in.share("cut_from_store", 0);
+        Duration cutFor = share > 0 ? in.duration("cut_for") : in.duration("cut_for", Duration.ZERO);
+        return new Action.RestartAll(in.duration("for", Duration.ZERO), share, cutFor);
+    }
+
+    private static Target target(Section in) {
+        return in.choice("target", TARGETS);
+    }
+
+    private static String partition(Section in, int hotPartitions) {
+        List<String> names = Stream.concat(
+                        IntStream.range(0, hotPartitions).mapToObj(i -> "hot" + i), Stream.of("busiest", "random"))
+                .toList();
+        in.check(names.contains(in.text("partition")), "partition", "one of " + String.join(", ", names));
+        return in.text("partition");
+    }
+}

@@ -1,0 +1,22 @@
+package io.cleave.lab.workload;
+
+import java.util.Locale;
+
+/** Whom a fault strikes. Which processes that means is decided when it fires. */
+public enum Target {
+    COORDINATOR,
+    SOURCE,
+    DESTINATION,
+    STORE,
+    STORE_LEADER,
+    STORE_FOLLOWER,
+    NODE,
+    MACHINE,
+    CLIENTS,
+    ALL;
+
+    @Override
+    public String toString() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,109 @@
+package io.cleave.lab.workload;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
+import io.cleave.core.ring.TopicNames;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The workload format's keys and defaults. */
+final class WorkloadParser {
+    private WorkloadParser() {}
+
+    static Workload parse(String yaml) {
+        YAMLMapper mapper = YAMLMapper.builder()
+                .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+                .build();
+        try {
+            return Section.read("", mapper.readTree(yaml), WorkloadParser::workload);
+        } catch (JsonProcessingException e) {
+            throw new WorkloadException("the workload isn't valid YAML: " + e.getOriginalMessage());
+        }
+    }
+
+    private static Workload workload(Section in) {
+        String name = in.text("name", "unnamed");
+        long seed = in.whole("seed", 1);
+        Workload.Cluster cluster = in.section("cluster", WorkloadParser::cluster);
+        Workload.Topics topics = in.section("topics", section -> topics(section, cluster));
+        return new Workload(
+                name,
+                seed,
+                cluster,
+                topics,
+                in.section("traffic", WorkloadParser::traffic),
+                in.list("events", event -> EventParser.event(event, topics.hot().size())),
+                in.section("expect", WorkloadParser::limits),
+                in.section("expect_at_least", WorkloadParser::limits));
+    }
+
+    private static Workload.Cluster cluster(Section in) {
+        return new Workload.Cluster(
+                in.count("nodes", 3, 9),
+                in.count("machines", 1, 3),
+                in.count("store_members", 1, 3),
+                in.text("coordinators", "").equals("all") ? Workload.Cluster.ALL : in.count("coordinators", 1, 2),
+                in.count("partitions", 1, 64),
+                in.duration("lease", Duration.ofSeconds(5)),
+                in.duration("gossip_delay", Duration.ZERO));
+    }
+
+    private static Workload.Topics topics(Section in, Workload.Cluster cluster) {
+        int count = in.count("count", 1, 10_000);
+        String name = in.text("name", "topic-{n}");
+        in.check(name.contains("{n}") || name.contains("{hex}"), "name", "a pattern with {n} or {hex} in it");
+        in.check(TopicNames.isLegal(name), "name", "legal: " + TopicNames.RULE);
+        int history = in.count("history", 0, 1);
+        List<Workload.Hot> hot = in.list(
+                "hot",
+                one -> new Workload.Hot(
+                        one.count("topics", 1, 0), one.share("share"), one.count("history", 0, history)));
+        in.check(hot.size() <= cluster.partitions(), "hot", "no longer than cluster.partitions");
+        in.check(hot.stream().mapToLong(Workload.Hot::topics).sum() <= count, "hot", "within topics.count, " + count);
+        in.check(hot.stream().mapToDouble(Workload.Hot::share).sum() <= 1 + 1e-9, "hot", "within a total share of 1");
+        return new Workload.Topics(count, name, history, hot);
+    }
+
+    private static Workload.Traffic traffic(Section in) {
+        List<Workload.Size> sizes = in.section("sizes", WorkloadParser::sizes);
+        return new Workload.Traffic(
+                in.number("rate", 10_000),
+                in.duration("warmup", Duration.ofSeconds(10)),
+                in.duration("duration", Duration.ofSeconds(60)),
+                in.count("producers", 1, 16),
+                in.count("writers_per_topic", 1, 1),
+                in.number("zipf", 1),
+                in.duration("reshuffle_every", Duration.ZERO),
+                sizes.isEmpty() ? List.of(new Workload.Size(200, 1)) : sizes,
+                in.number("new_topics_per_s", 0),
+                in.list(
+                        "bursts",
+                        one -> new Workload.Burst(one.duration("at"), one.duration("for"), one.number("times"))),
+                in.count("tailed_topics", 0, 100),
+                in.number("replayed_topics_per_s", 0));
+    }
+
+    private static List<Workload.Size> sizes(Section in) {
+        double total = in.keys().stream().mapToDouble(in::number).sum();
+        List<Workload.Size> sizes = new ArrayList<>();
+        for (String bytes : in.keys()) {
+            in.check(
+                    bytes.matches("\\d{1,9}") && total > 0,
+                    bytes,
+                    "a number of bytes with its share, such as 200: 1.0");
+            sizes.add(new Workload.Size(Integer.parseInt(bytes), in.number(bytes) / total));
+        }
+        return List.copyOf(sizes);
+    }
+
+    private static Map<String, Double> limits(Section in) {
+        Map<String, Double> limits = new LinkedHashMap<>();
+        in.keys().forEach(figure -> limits.put(figure, in.number(figure)));
+        return Collections.unmodifiableMap(limits);
+    }
+}

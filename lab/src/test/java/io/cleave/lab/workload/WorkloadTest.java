@@ -1,0 +1,48 @@
+package io.cleave.lab.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class WorkloadTest {
+    @Test
+    void readsEveryShippedWorkload() throws IOException {
+        try (Stream<Path> files = Files.walk(Path.of("../workloads"))) {
+            assertThat(files.filter(file -> file.toString().endsWith(".yaml")).map(Workload::read))
+                    .hasSizeGreaterThan(7);
+        }
+    }
+
+    @Test
+    void fillsInDefaults() {
+        Workload workload = Workload.parse(
+                "{topics: {history: 3, hot: [{topics: 5, share: 0.5}]}, events: [{at: 1s, do: kill, target: node}]}");
+        assertThat(workload.cluster().nodes()).isEqualTo(9);
+        assertThat(workload.topics().hot()).containsExactly(new Workload.Hot(5, 0.5, 3));
+        assertThat(workload.traffic().sizes()).containsExactly(new Workload.Size(200, 1));
+        assertThat(workload.events().get(0).action()).isEqualTo(new Action.Kill(Target.NODE, null, Action.Disk.KEPT));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            colour: red                                           | unknown key colour
+            cluster: {nodez: 3}                                   | unknown key cluster.nodez
+            traffic: {warmup: 10}                                 | traffic.warmup can't be 10
+            traffic: {sizes: {big: 1}}                            | traffic.sizes.big
+            topics: {hot: [{topics: 5}]}                          | topics.hot[0].share is needed
+            events: [{at: 1s, do: abort, ways: 2}]                | unknown key events[0].ways
+            events: [{att: 1s, do: abort}]                        | its keys are att, do
+            events: [{at: 1s, do: split, partition: hot0}]        | events[0].partition can't be "hot0"
+            events: [{at: 1s, do: pause, target: moon, for: 1s}]  | events[0].target can't be "moon"
+            """)
+    void namesTheKeyThatIsWrong(String yaml, String complaint) {
+        assertThatThrownBy(() -> Workload.parse(yaml)).hasMessageContaining(complaint);
+    }
+}
