@@ -19,6 +19,17 @@ public record Split(
         long stalledMs,
         Timeline timeline) {
 
+    /** Who asks for the moves that even out the nodes' shares. No operator can go by this name. */
+    public static final String REBALANCER = "(rebalancer)";
+
+    public enum Kind {
+        SPLIT,
+        MOVE,
+        MERGE,
+        /** A move that no operator asked for. */
+        REBALANCE
+    }
+
     /**
      * What the operator asked for.
      *
@@ -38,6 +49,16 @@ public record Split(
 
     public Split {
         children = List.copyOf(children);
+    }
+
+    public Kind kind() {
+        if (terms.requestedBy().equals(REBALANCER)) {
+            return Kind.REBALANCE;
+        }
+        if (terms.mergeWith() >= 0) {
+            return Kind.MERGE;
+        }
+        return children.size() == 1 ? Kind.MOVE : Kind.SPLIT;
     }
 
     public List<Child> moving() {

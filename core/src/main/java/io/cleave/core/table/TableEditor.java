@@ -11,6 +11,7 @@ import java.util.TreeMap;
 /** Applies one commit to a table, and checks the rules that no coordinator may break. */
 final class TableEditor {
     private static final int ENDED_SPLITS_KEPT = 64;
+    private static final int ENDED_REBALANCES_KEPT = 16;
 
     private final Table before;
     private final Commit commit;
@@ -39,7 +40,8 @@ final class TableEditor {
         Invariant.check(commit.fence() >= before.leader().fence(), "the fence went backwards");
         Invariant.check(commit.ringVersion() >= before.ringVersion(), "the ring version went backwards");
         commit.changes().forEach(this::apply);
-        forgetOldSplits();
+        forgetOldSplits(false, ENDED_SPLITS_KEPT);
+        forgetOldSplits(true, ENDED_REBALANCES_KEPT);
         return new Snapshot(
                 clusterId,
                 commit.version(),
@@ -123,13 +125,14 @@ final class TableEditor {
         split.children().forEach(child -> nextId = Math.max(nextId, child.partition() + 1));
     }
 
-    private void forgetOldSplits() {
+    /** Rebalancing moves are counted apart, so that a run of them doesn't push out what operators asked for. */
+    private void forgetOldSplits(boolean rebalances, int kept) {
         splits.values().stream()
-                .filter(split -> !split.phase().isOpen())
+                .filter(split -> !split.phase().isOpen() && (split.kind() == Split.Kind.REBALANCE) == rebalances)
                 .sorted(Comparator.comparingLong(
                                 (Split split) -> split.timeline().endedAtMs())
                         .reversed())
-                .skip(ENDED_SPLITS_KEPT)
+                .skip(kept)
                 .toList()
                 .forEach(split -> splits.remove(split.id()));
     }

@@ -1,0 +1,13 @@
+package io.cleave.core.coordinator;
+
+import io.cleave.core.table.Commit;
+import io.cleave.core.table.Table;
+import java.util.List;
+
+/**
+ * A write that the coordinator wants. Nothing comes of it until it is handed to {@link Coordinator#landed}.
+ *
+ * @param after the table that the commit makes
+ * @param onLanding what the coordinator then does, such as answering an operator
+ */
+public record Decision(Commit commit, Table after, List<Runnable> onLanding) {}

@@ -1,0 +1,18 @@
+package io.cleave.core.coordinator;
+
+import io.cleave.core.protocol.Control;
+import io.cleave.core.table.Table;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the lease holder knows at one moment, for people.
+ *
+ * @param nodes by id, the live members that it has heard from
+ * @param loads by partition id, the last that was measured
+ * @param waitingFor in plain words, what keeps it from repairing something
+ */
+public record Overview(
+        Table table, Map<Integer, NodeReport> nodes, Map<Long, Control.PartitionLoad> loads, List<String> waitingFor) {
+    public record NodeReport(long silentMs, boolean writable, long logStalledMs, long tableVersion, long ringVersion) {}
+}

@@ -1,0 +1,23 @@
+package io.cleave.server.admin;
+
+import io.cleave.core.coordinator.Coordinator;
+import io.cleave.core.table.Commit;
+import io.cleave.core.table.Table;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** What the admin API needs from the process that it runs in. Called on any thread. */
+public interface Candidate {
+    /** The newest table that this process knows, which names the lease holder to forward to. */
+    Table table();
+
+    /**
+     * Queues a task for the coordinator's thread.
+     *
+     * @return false, and the task is never run, if this process doesn't hold the lease or the queue is full
+     */
+    boolean whileLeading(Consumer<Coordinator> task);
+
+    /** Reads the table's history from the store, oldest first. It may block for a bounded time, and may throw. */
+    List<Commit> commitsAfter(long version, int limit);
+}

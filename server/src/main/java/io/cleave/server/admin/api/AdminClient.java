@@ -1,0 +1,134 @@
+package io.cleave.server.admin.api;
+
+import io.cleave.core.ring.Address;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Calls the admin API of whichever coordinator answers. A call keeps trying the endpoints in turn until its timeout,
+ * so it rides out a change of lease holder, and throws {@link AdminException} if it is refused or time runs out. Any
+ * thread may use it.
+ */
+public final class AdminClient {
+    /** Long enough for a lease holder to survey and commit, and short enough to get away from a frozen one. */
+    private static final Duration ATTEMPT = Duration.ofSeconds(4);
+
+    private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(50);
+
+    private final List<Address> endpoints;
+    private final Duration timeout;
+    private final Map<String, String> headers = Map.of(Http.CALLER, System.getProperty("user.name", ""));
+    private volatile int preferred;
+
+    public AdminClient(List<Address> endpoints, Duration timeout) {
+        this.endpoints = List.copyOf(endpoints);
+        this.timeout = timeout;
+    }
+
+    public StatusView status() {
+        return get("/v1/status", StatusView.class);
+    }
+
+    /** In hash order. */
+    public List<PartitionView> partitions() {
+        return List.of(get("/v1/partitions", PartitionView[].class));
+    }
+
+    /** Oldest first: the open ones and the last few that ended, rebalancing moves included. */
+    public List<SplitView> splits() {
+        return List.of(get("/v1/splits", SplitView[].class));
+    }
+
+    public SplitView split(long id) {
+        return get("/v1/splits/" + id, SplitView.class);
+    }
+
+    /** Returns once the intent is committed. */
+    public SplitView startSplit(SplitOrder order) {
+        return post("/v1/splits", order, SplitView.class);
+    }
+
+    public SplitView startMove(SplitOrder order) {
+        return post("/v1/moves", order, SplitView.class);
+    }
+
+    public SplitView startMerge(SplitOrder order) {
+        return post("/v1/merges", order, SplitView.class);
+    }
+
+    public SplitView abort(long split) {
+        return post("/v1/splits/" + split + "/abort", Map.of(), SplitView.class);
+    }
+
+    public SplitView hold(long split, boolean held) {
+        return post("/v1/splits/" + split + (held ? "/hold" : "/release"), Map.of(), SplitView.class);
+    }
+
+    public SplitView setPace(long split, int topicsPerSecond) {
+        return post("/v1/splits/" + split + "/pace", new PaceOrder(topicsPerSecond), SplitView.class);
+    }
+
+    public NodeView drain(int node, boolean draining) {
+        return post("/v1/nodes/" + node + (draining ? "/drain" : "/undrain"), Map.of(), NodeView.class);
+    }
+
+    public LocationView locate(String topic) {
+        return get("/v1/locate?topic=" + URLEncoder.encode(topic, StandardCharsets.UTF_8), LocationView.class);
+    }
+
+    /** The newest writes to the table, oldest first: those that changed the ring, or all. */
+    public List<CommitView> history(int limit, boolean all) {
+        return List.of(get("/v1/history?limit=" + limit + "&all=" + all, CommitView[].class));
+    }
+
+    private <T> T get(String path, Class<T> type) {
+        return call("GET", path, new byte[0], type);
+    }
+
+    private <T> T post(String path, Object body, Class<T> type) {
+        return call("POST", path, Json.write(body).getBytes(StandardCharsets.UTF_8), type);
+    }
+
+    private <T> T call(String method, String path, byte[] body, Class<T> type) {
+        long deadline = System.nanoTime() + timeout.toNanos();
+        for (int turn = preferred; ; turn = (turn + 1) % endpoints.size()) {
+            Duration left = Duration.ofNanos(Math.min(ATTEMPT.toNanos(), deadline - System.nanoTime()));
+            try {
+                T answer = attempt(endpoints.get(turn), method, path, body, left, type);
+                preferred = turn;
+                return answer;
+            } catch (AdminException e) {
+                preferred = (turn + 1) % endpoints.size();
+                boolean lastChance = deadline - System.nanoTime() < 2 * BETWEEN_ATTEMPTS.toNanos();
+                if (e.isRefusal() || lastChance || Thread.currentThread().isInterrupted()) {
+                    throw e;
+                }
+            }
+            LockSupport.parkNanos(BETWEEN_ATTEMPTS.toNanos());
+        }
+    }
+
+    private <T> T attempt(Address endpoint, String method, String path, byte[] body, Duration wait, Class<T> type) {
+        Http.Reply reply;
+        try {
+            reply = Http.send(endpoint, method, path, headers, body, wait);
+        } catch (IOException e) {
+            throw AdminException.unavailable(
+                    "no coordinator answers at %s (%s). Is the cluster up, and is that its admin port?"
+                            .formatted(endpoint, e.getMessage()));
+        }
+        if (!reply.contentType().startsWith(Http.JSON)) {
+            throw AdminException.unavailable("what listens at " + endpoint + " is not Cleave's admin API");
+        }
+        if (reply.status() >= 400) {
+            ErrorView error = Json.read(reply.body(), ErrorView.class);
+            throw new AdminException(reply.status(), error.code(), error.message());
+        }
+        return Json.read(reply.body(), type);
+    }
+}

@@ -1,0 +1,48 @@
+package io.cleave.server.admin.api;
+
+import io.cleave.core.ring.Address;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.time.Duration;
+import java.util.Map;
+
+/** One HTTP exchange with an admin API. It uses the JDK's older client, which starts faster and needs no threads. */
+public final class Http {
+    /** Names the caller, for the table's history. */
+    public static final String CALLER = "Cleave-Caller";
+
+    public static final String JSON = "application/json";
+
+    private static final int CONNECT_TIMEOUT_MS = 1000;
+
+    public record Reply(int status, String contentType, byte[] body) {}
+
+    private Http() {}
+
+    public static Reply send(
+            Address to, String method, String path, Map<String, String> headers, byte[] body, Duration timeout)
+            throws IOException {
+        HttpURLConnection connection =
+                (HttpURLConnection) URI.create("http://" + to + path).toURL().openConnection(Proxy.NO_PROXY);
+        connection.setRequestMethod(method);
+        connection.setConnectTimeout(CONNECT_TIMEOUT_MS);
+        connection.setReadTimeout((int) Math.max(1, timeout.toMillis()));
+        headers.forEach(connection::setRequestProperty);
+        if (method.equals("POST")) {
+            connection.setRequestProperty("Content-Type", JSON);
+            connection.setDoOutput(true);
+            try (OutputStream out = connection.getOutputStream()) {
+                out.write(body);
+            }
+        }
+        int status = connection.getResponseCode();
+        try (InputStream in = status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+            return new Reply(
+                    status, String.valueOf(connection.getContentType()), in == null ? new byte[0] : in.readAllBytes());
+        }
+    }
+}

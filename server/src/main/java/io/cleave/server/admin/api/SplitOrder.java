@@ -1,0 +1,38 @@
+package io.cleave.server.admin.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of a request to split, move or merge. Only {@code partition} is required.
+ *
+ * @param partition an id, or {@code busiest}
+ * @param ways how many children; 2 if absent
+ * @param by {@code load}, the default, or {@code topics}
+ * @param at hashes that each start a child, in place of {@code ways} and {@code by}
+ * @param isolate a topic to give a partition of its own, in place of {@code ways} and {@code by}
+ * @param with for a merge, the neighbour
+ * @param to destination nodes for the moving children, in hash order
+ * @param topicsPerSecond the pace of the copy; 0 is unlimited
+ * @param hold whether to wait before cutover until released
+ * @param key makes a repeated request start nothing new
+ */
+public record SplitOrder(
+        @Nullable String partition,
+        @Nullable Integer ways,
+        @Nullable String by,
+        @Nullable List<String> at,
+        @Nullable String isolate,
+        @Nullable Long with,
+        @Nullable List<Integer> to,
+        int topicsPerSecond,
+        boolean hold,
+        @Nullable String key,
+        boolean dryRun) {
+
+    /** An ordinary split, with a fresh key so that it can be sent again safely. */
+    public static SplitOrder of(String partition, int ways, int topicsPerSecond) {
+        String key = java.util.UUID.randomUUID().toString();
+        return new SplitOrder(partition, ways, null, null, null, null, null, topicsPerSecond, false, key, false);
+    }
+}

@@ -1,0 +1,26 @@
+package io.cleave.server.admin.api;
+
+import java.util.List;
+
+/**
+ * The cluster as the lease holder sees it.
+ *
+ * @param serving whether every partition is settled with a live owner, or is being handed over between live nodes
+ * @param healthy whether it is serving, and there are no problems
+ * @param problems in plain words, what is wrong and what is being waited for
+ */
+public record StatusView(
+        String clusterId,
+        boolean serving,
+        boolean healthy,
+        List<String> problems,
+        String leaseHolder,
+        String leaseHolderAdmin,
+        long fence,
+        long tableVersion,
+        long ringVersion,
+        int partitions,
+        long topics,
+        double appendsPerSecond,
+        int openSplits,
+        List<NodeView> nodes) {}
