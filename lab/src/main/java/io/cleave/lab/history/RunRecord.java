@@ -1,0 +1,63 @@
+package io.cleave.lab.history;
+
+import io.cleave.core.table.Commit;
+import java.util.List;
+
+/**
+ * What happened in a run, apart from its traffic. Every time is by the {@link LabClock}.
+ *
+ * @param clockStart when the warm-up ended
+ * @param trafficEnd the clock's start plus the workload's duration
+ * @param events one for each of the workload's events, in order, fired or not
+ * @param commits the table's history from version 1, as it was followed during the run
+ * @param commitsAtEnd the same history read afresh after the run, to show that none of it was rewritten; empty if the
+ *     store couldn't be read
+ * @param nodeRings in order of time, a few a second for each node that is up
+ * @param staleWritesRejected table writes that the store rejected for a lower fence
+ */
+public record RunRecord(
+        long clockStart,
+        long trafficEnd,
+        List<Happening> events,
+        List<SplitCommand> splits,
+        List<SeenCommit> commits,
+        List<Commit> commitsAtEnd,
+        List<NodeRing> nodeRings,
+        List<ProcessUse> processes,
+        long topicsCopiedTwice,
+        long staleWritesRejected) {
+
+    /** Stands for a time that never came. */
+    public static final long NEVER = -1;
+
+    /**
+     * @param action the event's {@code do}, such as {@code pause} or {@code restart_all}
+     * @param detail for people: whom it hit, the answer that it got, or why it never fired
+     * @param fault false for {@code split}, {@code abort} and {@code add_node}
+     * @param firedAt or {@link #NEVER}
+     * @param endedAt when a fault was over, with every process started and every cut healed; or {@link #NEVER}
+     */
+    public record Happening(String action, String detail, boolean fault, long firedAt, long endedAt) {
+        public boolean fired() {
+            return firedAt != NEVER;
+        }
+    }
+
+    /**
+     * @param id the split's id in the table, or -1 if the command was refused
+     * @param endedAt when the operator saw it DONE or ABORTED, or {@link #NEVER}
+     */
+    public record SplitCommand(long id, long askedAt, long endedAt) {}
+
+    /** @param seenAt when the lab first read it, so a time by which it had certainly been committed */
+    public record SeenCommit(Commit commit, long seenAt) {}
+
+    /** @param life any number that changes when the node's process is restarted */
+    public record NodeRing(long at, int node, long life, long ringVersion) {}
+
+    /**
+     * @param cpuSeconds from the clock's start to the end of traffic, over all the process's lives
+     * @param rssMib at the end of traffic; 0 if it wasn't running
+     */
+    public record ProcessUse(String name, boolean node, double cpuSeconds, double rssMib) {}
+}
