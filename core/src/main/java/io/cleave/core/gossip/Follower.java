@@ -1,0 +1,192 @@
+package io.cleave.core.gossip;
+
+import io.cleave.core.Clock;
+import io.cleave.core.protocol.Gossip;
+import io.cleave.core.protocol.Network;
+import io.cleave.core.ring.Address;
+import io.cleave.core.table.Commit;
+import io.cleave.core.table.Table;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+
+/**
+ * Keeps one process's copy of the table up with the committed one, and helps its neighbours to do the same.
+ *
+ * <p>Everything that it is given has been committed, so it may believe whoever is furthest ahead. News is passed on at
+ * once as a rumour. Lost rumours are made up for by telling one neighbour a second which version this process has.
+ * Used by one thread, which reads {@link #table()} after each call.
+ */
+public final class Follower {
+    public static final Duration TICK = Duration.ofMillis(100);
+
+    /** A burst of commits, as when a cluster starts, travels in few rumours. */
+    private static final long RUMOUR_GAP_NANOS = 50_000_000;
+
+    private static final long PULL_GAP_NANOS = 200_000_000;
+    private static final long REMINDER_GAP_NANOS = 1_000_000_000;
+
+    /** Bigger news is only announced, so that each process fetches it once rather than hears it from every side. */
+    private static final int MAX_RUMOUR_CHANGES = 64;
+
+    private final Address self;
+    private final Network network;
+    private final Clock clock;
+    private final RandomGenerator random;
+    private final Predicate<String> isOurCluster;
+    private final RecentCommits recent = new RecentCommits();
+    private final HeldRumours held;
+
+    private Table table = Table.UNSEEDED;
+    private long spreadVersion;
+    private long nextRumourNanos;
+    private long nextPullNanos;
+    private long nextReminderNanos;
+
+    /**
+     * @param delay the longest that a change may be held back on its way here by rumour
+     * @param isOurCluster asked about a cluster's id before its first table is believed
+     */
+    public Follower(
+            Address self,
+            Network network,
+            Clock clock,
+            RandomGenerator random,
+            Duration delay,
+            Predicate<String> isOurCluster) {
+        this.self = self;
+        this.network = network;
+        this.clock = clock;
+        this.random = random;
+        this.isOurCluster = isOurCluster;
+        held = new HeldRumours(
+                clock, (long) (random.nextDouble() * Math.max(0, delay.minus(TICK).toNanos())));
+        nextRumourNanos = clock.nanos();
+        nextPullNanos = clock.nanos();
+        nextReminderNanos = clock.nanos() + random.nextLong(REMINDER_GAP_NANOS);
+    }
+
+    public Table table() {
+        return table;
+    }
+
+    /** A commit that this process's own coordinator made. */
+    public void committed(Table after, Commit commit) {
+        if (advanceTo(after)) {
+            recent.add(commit);
+            spread();
+        }
+    }
+
+    /** A table from the store or a peer. */
+    public void learn(Table whole) {
+        if (advanceTo(whole)) {
+            recent.clear();
+            spread();
+        }
+    }
+
+    /** Consecutive commits from the store or a peer. Those that don't continue this table are passed over. */
+    public void learn(List<Commit> commits) {
+        for (Commit commit : commits) {
+            if (commit.version() == table.version() + 1 && advanceTo(table.apply(commit))) {
+                recent.add(commit);
+            }
+        }
+        spread();
+    }
+
+    public void receive(Address from, Gossip message) {
+        if (message instanceof Gossip.Behind behind) {
+            answer(from, behind.version());
+        } else if (message instanceof Gossip.Commits commits) {
+            learn(commits.commits());
+        } else if (message instanceof Gossip.WholeTable whole) {
+            if (whole.snapshot().version() > table.version()) {
+                learn(new Table(whole.snapshot()));
+            }
+        } else if (message instanceof Gossip.Rumour rumour && rumour.version() > table.version()) {
+            held.add(from, rumour);
+            heedRumours();
+        }
+    }
+
+    /** Asks the leader and one neighbour for news, without waiting for a rumour. */
+    public void askAround() {
+        if (table.leader().fence() > 0) {
+            ask(table.leader().peer());
+        }
+        anyNeighbour().ifPresent(this::ask);
+    }
+
+    public void ask(Address peer) {
+        if (!peer.equals(self)) {
+            network.send(peer, new Gossip.Behind(table.version()));
+        }
+    }
+
+    /** To be called about every {@link #TICK}. */
+    public void tick() {
+        heedRumours();
+        spread();
+        if (clock.nanos() - nextReminderNanos >= 0) {
+            nextReminderNanos = clock.nanos() + REMINDER_GAP_NANOS;
+            anyNeighbour().ifPresent(to -> network.send(to, new Gossip.Rumour(table.version(), List.of())));
+            if (!Overlay.includes(table, self)) {
+                askAround();
+            }
+        }
+    }
+
+    private boolean advanceTo(Table next) {
+        boolean believed = next.version() > table.version()
+                && (next.clusterId().equals(table.clusterId())
+                        || (isOurCluster.test(next.clusterId()) && table.version() == 0));
+        if (believed) {
+            table = next;
+        }
+        return believed;
+    }
+
+    private void answer(Address asker, long theirs) {
+        if (theirs < table.version()) {
+            List<Commit> missing = recent.after(theirs);
+            network.send(
+                    asker, missing.isEmpty() ? new Gossip.WholeTable(table.snapshot()) : new Gossip.Commits(missing));
+        }
+    }
+
+    private void heedRumours() {
+        for (HeldRumours.Held due; (due = held.takeDue(table.version())) != null; ) {
+            for (Commit commit : due.rumour().commits()) {
+                if (commit.version() == table.version() + 1 && advanceTo(table.apply(commit))) {
+                    recent.add(commit);
+                }
+            }
+            if (due.rumour().version() > table.version() && clock.nanos() - nextPullNanos >= 0) {
+                nextPullNanos = clock.nanos() + PULL_GAP_NANOS;
+                ask(due.from());
+            }
+        }
+        spread();
+    }
+
+    private void spread() {
+        if (spreadVersion == table.version() || clock.nanos() - nextRumourNanos < 0) {
+            return;
+        }
+        List<Commit> news = recent.after(spreadVersion);
+        int changes = news.stream().mapToInt(commit -> commit.changes().size()).sum();
+        Gossip rumour = new Gossip.Rumour(table.version(), changes <= MAX_RUMOUR_CHANGES ? news : List.of());
+        Overlay.neighbours(table, self).forEach(to -> network.send(to, rumour));
+        spreadVersion = table.version();
+        nextRumourNanos = clock.nanos() + RUMOUR_GAP_NANOS;
+    }
+
+    private Optional<Address> anyNeighbour() {
+        List<Address> neighbours = Overlay.neighbours(table, self);
+        return neighbours.isEmpty() ? Optional.empty() : Optional.of(neighbours.get(random.nextInt(neighbours.size())));
+    }
+}

@@ -1,0 +1,117 @@
+package io.cleave.server.peer;
+
+import io.cleave.server.config.ConfigException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * Which cluster a data folder belongs to. The id is stamped on the folder before the process acts on its first table,
+ * so a folder without one holds nothing of any cluster's. It also keeps a second process out of the folder.
+ */
+public final class ClusterIdentity implements AutoCloseable {
+    private static final String STAMP = "cluster-id";
+
+    private final Path folder;
+    private final FileChannel lock;
+    private volatile String clusterId;
+
+    private ClusterIdentity(Path folder, FileChannel lock, String clusterId) {
+        this.folder = folder;
+        this.lock = lock;
+        this.clusterId = clusterId;
+    }
+
+    /** Creates the folder if need be, and holds it until closed. */
+    public static ClusterIdentity open(Path folder) {
+        try {
+            Files.createDirectories(folder);
+            String stamped = readStamp(folder.resolve(STAMP));
+            FileChannel lock =
+                    FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            if (!tryLock(lock)) {
+                lock.close();
+                throw new ConfigException(
+                        "another process is using data.dir " + folder + ": stop it, or give this one its own folder");
+            }
+            return new ClusterIdentity(folder, lock, stamped);
+        } catch (IOException e) {
+            throw new ConfigException("can't use data.dir " + folder + ": " + e);
+        }
+    }
+
+    /** Empty until this folder has been part of a cluster. */
+    public String clusterId() {
+        return clusterId;
+    }
+
+    /**
+     * Stamps the folder durably, unless it already has this id.
+     *
+     * @throws ConfigException if it has another
+     */
+    public synchronized void adopt(String id) {
+        if (clusterId.isEmpty()) {
+            stamp(id);
+            clusterId = id;
+        } else if (!clusterId.equals(id)) {
+            throw new ConfigException(("data.dir %s belongs to cluster %s, but the table is cluster %s's. Point"
+                            + " store.members and store.root at this cluster's store. To give up this folder's data"
+                            + " and join the other cluster, empty the folder.")
+                    .formatted(folder, clusterId, id));
+        }
+    }
+
+    @Override
+    public void close() {
+        try {
+            lock.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static boolean tryLock(FileChannel file) throws IOException {
+        try {
+            return file.tryLock() != null;
+        } catch (OverlappingFileLockException heldByThisProcess) {
+            return false;
+        }
+    }
+
+    private static String readStamp(Path file) throws IOException {
+        if (Files.notExists(file)) {
+            return "";
+        }
+        String id = new String(Files.readAllBytes(file), StandardCharsets.ISO_8859_1).strip();
+        if (!id.matches("\\p{Graph}+")) {
+            throw new ConfigException(file + " is damaged: copy it from another of the cluster's data folders");
+        }
+        return id;
+    }
+
+    private void stamp(String id) {
+        Path draft = folder.resolve(STAMP + ".new");
+        try {
+            Files.writeString(draft, id + "\n");
+            sync(draft);
+            Files.move(draft, folder.resolve(STAMP), StandardCopyOption.ATOMIC_MOVE);
+            sync(folder);
+            sync(folder.resolve(".."));
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't stamp " + folder + " with its cluster's id", e);
+        }
+    }
+
+    private static void sync(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package io.cleave.server.peer;
+
+import io.cleave.core.bytes.Codec;
+import io.cleave.core.protocol.Message;
+import io.cleave.core.ring.Address;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.timeout.IdleStateHandler;
+
+/** Either end of a peer connection: says hello, checks the other's, and hands on the messages that follow it. */
+final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    private static final Sparingly COMPLAINTS = new Sparingly(Duration.ofSeconds(10));
+
+    private final Supplier<Hello> ours;
+    private final BiConsumer<Address, Message> deliver;
+    private @Nullable Hello theirs;
+
+    private Connection(Supplier<Hello> ours, BiConsumer<Address, Message> deliver) {
+        this.ours = ours;
+        this.deliver = deliver;
+    }
+
+    static void install(Channel channel, Duration idle, Supplier<Hello> ours, BiConsumer<Address, Message> deliver) {
+        channel.pipeline()
+                .addLast(new IdleStateHandler(0, 0, idle.toMillis(), TimeUnit.MILLISECONDS) {
+                    @Override
+                    protected void channelIdle(
+                            ChannelHandlerContext context, io.netty.handler.timeout.IdleStateEvent event) {
+                        context.close();
+                    }
+                })
+                .addLast(new LengthFieldBasedFrameDecoder(Transport.MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES))
+                .addLast(new Connection(ours, deliver));
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+        if (!context.channel().isOpen()) {
+            return; // What was read together with a refused frame.
+        }
+        byte[] bytes = ByteBufUtil.getBytes(frame);
+        boolean first = theirs == null;
+        if (theirs == null) {
+            theirs = Hello.parse(bytes);
+        }
+        // Checked for every message, because this process may have learned its id since the hello.
+        String clusterId = ours.get().clusterId();
+        if (theirs.isStrangerTo(clusterId)) {
+            refuse(
+                    context,
+                    "%s is in cluster %s, and this process in cluster %s; check cluster.peers and data.dir on both"
+                            .formatted(theirs.from(), theirs.clusterId(), clusterId));
+        } else if (!first) {
+            deliver.accept(theirs.from(), Codec.decode(Message.class, bytes));
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof Error) {
+            Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), cause);
+        } else if (cause instanceof IOException) {
+            context.close();
+        } else {
+            refuse(context, cause.toString());
+        }
+    }
+
+    private static void refuse(ChannelHandlerContext context, String why) {
+        if (COMPLAINTS.isDue()) {
+            LOG.warn("refused the connection with {}: {}", context.channel().remoteAddress(), why);
+        }
+        context.close();
+    }
+}

@@ -1,0 +1,53 @@
+package io.cleave.server.peer;
+
+import io.cleave.core.bytes.Codec;
+import io.cleave.core.protocol.Message;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+
+/** The way to one peer, from the start of connecting until the connection closes. Used by the I/O thread. */
+final class Link {
+    /** Once this much is waiting, further messages are dropped. One message may be bigger. */
+    private static final long MAX_WAITING_BYTES = 8 << 20;
+
+    private final Channel channel;
+    private final Hello hello;
+    private long waitingBytes;
+    private boolean connected;
+
+    Link(ChannelFuture connecting, Hello hello) {
+        this.channel = connecting.channel();
+        this.hello = hello;
+        write(hello.toBytes());
+        connecting.addListener(attempt -> {
+            connected = attempt.isSuccess();
+            if (connected) {
+                channel.flush();
+            } else {
+                channel.close();
+            }
+        });
+    }
+
+    Hello hello() {
+        return hello;
+    }
+
+    void send(Message message) {
+        if (waitingBytes < MAX_WAITING_BYTES) {
+            write(Codec.encode(Message.class, message));
+            if (connected) {
+                channel.flush();
+            }
+        }
+    }
+
+    void close() {
+        channel.close();
+    }
+
+    private void write(byte[] bytes) {
+        waitingBytes += bytes.length;
+        channel.write(Transport.frame(bytes)).addListener(written -> waitingBytes -= bytes.length);
+    }
+}

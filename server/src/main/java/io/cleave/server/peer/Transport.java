@@ -1,0 +1,64 @@
+package io.cleave.server.peer;
+
+import java.nio.ByteBuffer;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+
+/** The sockets under {@link Peers}, and how frames are laid on them: a 32-bit length, then that many bytes. */
+final class Transport {
+    static final int MAX_FRAME_BYTES = 64 << 20;
+
+    /**
+     * A connection whose packets go unanswered this long is given up, and the next message makes a new one. Left alone,
+     * TCP would double its pauses through a cut, and stay silent for as long again after the cut had healed. A paused
+     * process's kernel still answers, so its connections are kept.
+     */
+    static final int PATIENCE_MS = 1000;
+
+    private Transport() {}
+
+    static EventLoopGroup oneThread() {
+        return new MultiThreadIoEventLoopGroup(
+                1,
+                new DefaultThreadFactory("peers", true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    }
+
+    static ServerBootstrap listener(EventLoopGroup thread) {
+        return new ServerBootstrap()
+                .group(thread)
+                .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true);
+    }
+
+    static Bootstrap dialer(EventLoopGroup thread) {
+        Bootstrap dialer = new Bootstrap()
+                .group(thread)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, PATIENCE_MS);
+        return Epoll.isAvailable()
+                ? dialer.channel(EpollSocketChannel.class)
+                        .option(EpollChannelOption.TCP_USER_TIMEOUT, PATIENCE_MS)
+                        .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
+                : dialer.channel(NioSocketChannel.class);
+    }
+
+    static ByteBuf frame(byte[] bytes) {
+        return Unpooled.wrappedBuffer(
+                ByteBuffer.allocate(Integer.BYTES).putInt(bytes.length).array(), bytes);
+    }
+}
