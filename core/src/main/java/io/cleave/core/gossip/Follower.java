@@ -61,8 +61,8 @@ public final class Follower {
         this.clock = clock;
         this.random = random;
         this.isOurCluster = isOurCluster;
-        held = new HeldRumours(
-                clock, (long) (random.nextDouble() * Math.max(0, delay.minus(TICK).toNanos())));
+        held = new HeldRumours(clock, (long)
+                (random.nextDouble() * Math.max(0, delay.minus(TICK).toNanos())));
         nextRumourNanos = clock.nanos();
         nextPullNanos = clock.nanos();
         nextReminderNanos = clock.nanos() + random.nextLong(REMINDER_GAP_NANOS);

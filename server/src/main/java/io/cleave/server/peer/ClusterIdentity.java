@@ -3,11 +3,11 @@ package io.cleave.server.peer;
 import io.cleave.server.config.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 

@@ -3,6 +3,13 @@ package io.cleave.server.peer;
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.ring.Address;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
@@ -11,13 +18,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
-import io.netty.handler.timeout.IdleStateHandler;
 
 /** Either end of a peer connection: says hello, checks the other's, and hands on the messages that follow it. */
 final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
@@ -42,7 +42,8 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                         context.close();
                     }
                 })
-                .addLast(new LengthFieldBasedFrameDecoder(Transport.MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES))
+                .addLast(
+                        new LengthFieldBasedFrameDecoder(Transport.MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES))
                 .addLast(new Connection(ours, deliver));
     }
 

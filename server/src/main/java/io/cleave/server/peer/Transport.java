@@ -1,6 +1,5 @@
 package io.cleave.server.peer;
 
-import java.nio.ByteBuffer;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -17,6 +16,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.ByteBuffer;
 
 /** The sockets under {@link Peers}, and how frames are laid on them: a 32-bit length, then that many bytes. */
 final class Transport {

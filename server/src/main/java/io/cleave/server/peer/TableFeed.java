@@ -1,0 +1,198 @@
+package io.cleave.server.peer;
+
+import io.cleave.core.gossip.Follower;
+import io.cleave.core.protocol.Gossip;
+import io.cleave.core.ring.Address;
+import io.cleave.core.table.Commit;
+import io.cleave.core.table.Table;
+import io.cleave.server.SystemClock;
+import io.cleave.server.config.Config;
+import io.cleave.server.config.ConfigException;
+import io.cleave.server.config.Setting;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This process's newest known table. One thread runs the {@link Follower}, and another waits on the store, so that
+ * gossip goes on while the store is away.
+ */
+public final class TableFeed implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(TableFeed.class);
+    private static final int MAX_QUEUED = 8192;
+    private static final Duration REFRESH_GAP = Duration.ofMillis(250);
+
+    /** The store, as far as a follower needs it. */
+    public interface Source {
+        /** The committed table if it is newer than {@code version}. Blocks, and throws if the store can't be reached. */
+        Optional<Table> newerThan(long version) throws Exception;
+    }
+
+    private final Source store;
+    private final ClusterIdentity identity;
+    private final List<Address> contacts;
+    private final Follower follower;
+    private final BlockingQueue<Runnable> inbox = new ArrayBlockingQueue<>(MAX_QUEUED);
+    private final Semaphore refreshWanted = new Semaphore(0);
+    private final Sparingly refreshes = new Sparingly(REFRESH_GAP);
+    private final Sparingly contactAsks = new Sparingly(Duration.ofSeconds(1));
+    private final Sparingly storeComplaints = new Sparingly(Duration.ofSeconds(10));
+    private final Sparingly refusals = new Sparingly(Duration.ofSeconds(10));
+    private final List<Consumer<Table>> listeners = new ArrayList<>();
+    private final Random random = new Random();
+    private final Thread following = new Thread(this::follow, "table-feed");
+    private final Thread loading = new Thread(this::load, "table-loader");
+    private volatile Table current = Table.UNSEEDED;
+    private volatile boolean closed;
+
+    private TableFeed(Config config, Peers peers, Source store, ClusterIdentity identity) {
+        this.store = store;
+        this.identity = identity;
+        contacts = config.addresses(Setting.PEERS);
+        follower = new Follower(
+                peers.self(),
+                peers,
+                SystemClock.INSTANCE,
+                random,
+                config.duration(Setting.GOSSIP_DELAY),
+                this::isOurCluster);
+    }
+
+    /** Returns at once. The table is {@link Table#UNSEEDED} until the store or a peer has answered. */
+    public static TableFeed start(Config config, Peers peers, Source store, ClusterIdentity identity) {
+        TableFeed feed = new TableFeed(config, peers, store, identity);
+        peers.on(Gossip.class, (from, message) -> feed.inbox.offer(() -> feed.receive(from, message)));
+        for (Thread thread : List.of(feed.following, feed.loading)) {
+            thread.setDaemon(true);
+            thread.start();
+        }
+        return feed;
+    }
+
+    public Table current() {
+        return current;
+    }
+
+    /** Calls the listener now, and then with ever newer tables, perhaps skipping some. It must only hand them on. */
+    public synchronized void onChange(Consumer<Table> listener) {
+        listeners.add(listener);
+        listener.accept(current);
+    }
+
+    /** Spreads what this process's coordinator has committed. A request for it that arrives later will be answered. */
+    public void publish(Table after, Commit commit) {
+        if (!inbox.offer(() -> follower.committed(after, commit))) {
+            refresh();
+        }
+    }
+
+    /** Asks the leader, a peer and the store for news. Returns at once, and may be called as often as is handy. */
+    public void refresh() {
+        if (refreshes.isDue()) {
+            inbox.offer(follower::askAround);
+            refreshWanted.drainPermits();
+            refreshWanted.release();
+        }
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+        loading.interrupt();
+    }
+
+    private void follow() {
+        long nextTickNanos = System.nanoTime();
+        try {
+            while (!closed) {
+                Runnable task = inbox.poll(nextTickNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                if (task != null) {
+                    task.run();
+                }
+                if (System.nanoTime() - nextTickNanos >= 0) {
+                    nextTickNanos = System.nanoTime() + Follower.TICK.toNanos();
+                    tick();
+                }
+                if (follower.table() != current) {
+                    announce(follower.table());
+                }
+            }
+        } catch (InterruptedException stopping) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void tick() {
+        unlessInvalid("a rumour", follower::tick);
+        if (follower.table().version() == 0 && !contacts.isEmpty() && contactAsks.isDue()) {
+            follower.ask(contacts.get(random.nextInt(contacts.size())));
+        }
+    }
+
+    private void receive(Address from, Gossip message) {
+        unlessInvalid("gossip from " + from, () -> follower.receive(from, message));
+    }
+
+    private void unlessInvalid(String what, Runnable step) {
+        try {
+            step.run();
+        } catch (IllegalStateException brokenRule) {
+            if (refusals.isDue()) {
+                LOG.error("ignored {} that breaks a rule of the table: {}", what, brokenRule.getMessage());
+            }
+        }
+    }
+
+    private synchronized void announce(Table table) {
+        current = table;
+        listeners.forEach(listener -> listener.accept(table));
+    }
+
+    private boolean isOurCluster(String clusterId) {
+        try {
+            identity.adopt(clusterId);
+            return true;
+        } catch (ConfigException stranger) {
+            if (refusals.isDue()) {
+                LOG.error("refused a table: {}", stranger.getMessage());
+            }
+            return false;
+        }
+    }
+
+    /** Reads the store until there is a table, and from then on when asked to. */
+    private void load() {
+        try {
+            while (!closed) {
+                readStore();
+                Thread.sleep(REFRESH_GAP.toMillis());
+                if (current.version() > 0) {
+                    refreshWanted.acquire();
+                }
+            }
+        } catch (InterruptedException stopping) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void readStore() throws InterruptedException {
+        try {
+            store.newerThan(current.version()).ifPresent(table -> inbox.offer(() -> follower.learn(table)));
+        } catch (InterruptedException stopping) {
+            throw stopping;
+        } catch (Exception e) {
+            if (!closed && storeComplaints.isDue()) {
+                LOG.warn("can't read the table from the store, and will rely on peers meanwhile: {}", e.toString());
+            }
+        }
+    }
+}
