@@ -1,0 +1,55 @@
+package io.cleave.lab.cluster;
+
+import io.cleave.lab.workload.Workload;
+import io.cleave.server.config.Setting;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The shape of a local cluster.
+ *
+ * @param coordinators how many run as processes of their own; with 0, every node is a candidate
+ * @param settings given to every process, over the lab's own choices
+ */
+public record ClusterSpec(
+        int nodes, int machines, int storeMembers, int coordinators, int partitions, Map<Setting, String> settings) {
+
+    /** On three machines, with three store members, one coordinator and sixteen partitions. */
+    public static ClusterSpec ofNodes(int nodes) {
+        return new ClusterSpec(nodes, 3, 3, 1, 16, Map.of());
+    }
+
+    public static ClusterSpec of(Workload.Cluster cluster) {
+        return new ClusterSpec(
+                        cluster.nodes(),
+                        cluster.machines(),
+                        cluster.storeMembers(),
+                        cluster.coordinators(),
+                        cluster.partitions(),
+                        Map.of())
+                .with(Setting.LEASE, cluster.lease().toMillis() + "ms")
+                .with(Setting.GOSSIP_DELAY, cluster.gossipDelay().toMillis() + "ms");
+    }
+
+    public ClusterSpec withMachines(int count) {
+        return new ClusterSpec(nodes, count, storeMembers, coordinators, partitions, settings);
+    }
+
+    public ClusterSpec withStoreMembers(int count) {
+        return new ClusterSpec(nodes, machines, count, coordinators, partitions, settings);
+    }
+
+    public ClusterSpec withCoordinators(int count) {
+        return new ClusterSpec(nodes, machines, storeMembers, count, partitions, settings);
+    }
+
+    public ClusterSpec withPartitions(int count) {
+        return new ClusterSpec(nodes, machines, storeMembers, coordinators, count, settings);
+    }
+
+    public ClusterSpec with(Setting setting, String value) {
+        Map<Setting, String> more = new HashMap<>(settings);
+        more.put(setting, value);
+        return new ClusterSpec(nodes, machines, storeMembers, coordinators, partitions, Map.copyOf(more));
+    }
+}

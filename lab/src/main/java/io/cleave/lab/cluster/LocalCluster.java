@@ -1,0 +1,152 @@
+package io.cleave.lab.cluster;
+
+import io.cleave.core.Invariant;
+import io.cleave.core.ring.Address;
+import io.cleave.core.table.Leader;
+import io.cleave.server.admin.api.AdminClient;
+import io.cleave.server.config.Config;
+import io.cleave.server.config.Role;
+import io.cleave.server.config.Setting;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+
+/**
+ * A cluster on this machine in which every node, coordinator and store member is a JVM of its own. Several can run at
+ * once. Closing it, or the end of this process, ends them all and deletes their data, but keeps their logs.
+ *
+ * <pre>
+ * try (LocalCluster cluster = LocalCluster.start(folder, ClusterSpec.ofNodes(4))) {
+ *     cluster.node(2).kill();
+ *     cluster.node(2).start();
+ *     cluster.awaitServing();
+ * }
+ * </pre>
+ */
+public final class LocalCluster implements AutoCloseable {
+    private final Path folder;
+    private final Hosts hosts;
+    private final Sizing sizing;
+    private final Layout layout;
+    private final List<ServerProcess> processes = new CopyOnWriteArrayList<>();
+    private boolean closed;
+
+    private LocalCluster(Path folder, ClusterSpec spec, Hosts hosts) {
+        this.folder = folder;
+        this.hosts = hosts;
+        this.sizing = Sizing.ofThisMachine(spec.nodes());
+        this.layout = new Layout(spec, sizing, hosts);
+        layout.founders().forEach(place -> processes.add(new ServerProcess(folder, place, sizing)));
+    }
+
+    /** Founds a new cluster on the loopback address, and returns once it serves. */
+    public static LocalCluster start(Path folder, ClusterSpec spec) {
+        return start(folder, spec, new LoopbackHosts());
+    }
+
+    public static LocalCluster start(Path folder, ClusterSpec spec, Hosts hosts) {
+        LocalCluster cluster = new LocalCluster(folder, spec, hosts);
+        Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "lab-clean-up"));
+        try {
+            cluster.processes.forEach(ServerProcess::start);
+            cluster.awaitServing();
+            return cluster;
+        } catch (RuntimeException e) {
+            cluster.close();
+            throw e;
+        }
+    }
+
+    /** Waits until every partition is served and every running node has joined. Throws if a process has crashed. */
+    public void awaitServing() {
+        long running = nodes().stream().filter(ServerProcess::isRunning).count();
+        Readiness.await(
+                adminAddresses(),
+                running,
+                sizing.startPatience(),
+                () -> processes.stream().filter(ServerProcess::hasCrashed).map(ServerProcess::folder));
+    }
+
+    public List<ServerProcess> processes() {
+        return List.copyOf(processes);
+    }
+
+    /** In order of id, from 0. */
+    public List<ServerProcess> nodes() {
+        return with(Role.NODE);
+    }
+
+    public ServerProcess node(int id) {
+        return nodes().get(id);
+    }
+
+    public List<ServerProcess> coordinators() {
+        return with(Role.COORDINATOR);
+    }
+
+    public List<ServerProcess> storeMembers() {
+        return with(Role.STORE);
+    }
+
+    /** The process that a table's leader ran in. */
+    public Optional<ServerProcess> coordinator(Leader leader) {
+        return coordinators().stream()
+                .filter(process -> process.config().address(Setting.PEER_PORT).equals(leader.peer()))
+                .findFirst();
+    }
+
+    /** Starts one more node, on the next machine in turn, and doesn't wait for it. */
+    public synchronized ServerProcess addNode() {
+        Invariant.check(!closed, "the cluster is closed");
+        ServerProcess node = new ServerProcess(folder, layout.node(nodes().size(), hosts.claim()), sizing);
+        processes.add(node);
+        node.start();
+        return node;
+    }
+
+    public List<Address> kafkaAddresses() {
+        return addresses(Role.NODE, Setting.KAFKA_PORT);
+    }
+
+    /** For a stock Kafka client's {@code bootstrap.servers}. */
+    public String bootstrapServers() {
+        return kafkaAddresses().stream().map(Address::toString).collect(Collectors.joining(","));
+    }
+
+    public List<Address> adminAddresses() {
+        return addresses(Role.COORDINATOR, Setting.ADMIN_PORT);
+    }
+
+    /** Its calls ride out a change of lease holder. */
+    public AdminClient admin() {
+        return new AdminClient(adminAddresses(), Duration.ofSeconds(60));
+    }
+
+    /** Enough to open a session with the store. */
+    public Config storeConfig() {
+        return processes.get(0).config();
+    }
+
+    private List<Address> addresses(Role role, Setting port) {
+        return with(role).stream()
+                .map(process -> process.config().address(port))
+                .toList();
+    }
+
+    private List<ServerProcess> with(Role role) {
+        return processes.stream().filter(process -> process.has(role)).toList();
+    }
+
+    @Override
+    public synchronized void close() {
+        if (!closed) {
+            closed = true;
+            processes.forEach(ServerProcess::retire);
+            processes.forEach(ServerProcess::deleteData);
+            hosts.close();
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.cleave.lab.cluster;
+
+import io.cleave.lab.os.LabException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+
+/**
+ * Blocks of ports on 127.0.0.1. A block is claimed by listening on a spare port before it, so clusters that run at once
+ * can't take each other's ports, even while a process is down, and the claim ends with its holder.
+ */
+public final class LoopbackHosts implements Hosts {
+    /** Below the range that outgoing connections draw from. */
+    private static final int FIRST = 12_000;
+
+    private static final int BLOCK = Host.PORTS + 1;
+    private static final int BLOCKS = 4_000;
+
+    private final List<ServerSocket> claims = new ArrayList<>();
+    private int next = new Random().nextInt(BLOCKS);
+
+    @Override
+    public synchronized Host claim() {
+        for (int tried = 0; tried < BLOCKS; tried++) {
+            int spare = FIRST + next++ % BLOCKS * BLOCK;
+            if (IntStream.rangeClosed(spare, spare + Host.PORTS).allMatch(LoopbackHosts::isFree) && hold(spare)) {
+                return new Host("127.0.0.1", spare + 1, List.of());
+            }
+        }
+        throw new LabException("no ports are free between " + FIRST + " and " + (FIRST + BLOCKS * BLOCK));
+    }
+
+    public static boolean isFree(int port) {
+        try {
+            listen(port).close();
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private boolean hold(int port) {
+        try {
+            return claims.add(listen(port));
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    private static ServerSocket listen(int port) throws IOException {
+        return new ServerSocket(port, 1, InetAddress.getByName("127.0.0.1"));
+    }
+
+    @Override
+    public synchronized void close() {
+        for (ServerSocket claim : claims) {
+            try {
+                claim.close();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+}

@@ -1,0 +1,56 @@
+package io.cleave.lab.cluster;
+
+import io.cleave.core.ring.Address;
+import io.cleave.lab.os.LabException;
+import io.cleave.lab.os.Threads;
+import io.cleave.server.admin.api.AdminClient;
+import io.cleave.server.admin.api.AdminException;
+import io.cleave.server.admin.api.StatusView;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Waits for a cluster to serve, by asking its admin API as an operator would. */
+final class Readiness {
+    private final AdminClient admin;
+    private final long nodes;
+    private String obstacle = "nothing was asked yet";
+
+    private Readiness(List<Address> coordinators, long nodes) {
+        this.admin = new AdminClient(coordinators, Duration.ofSeconds(1));
+        this.nodes = nodes;
+    }
+
+    /** @param crashed the folders of processes that have ended by themselves, which ends the wait at once */
+    static void await(
+            List<Address> coordinators, long nodes, Duration patience, Supplier<Stream<ServerFolder>> crashed) {
+        Readiness readiness = new Readiness(coordinators, nodes);
+        boolean serves = Threads.await(patience, Duration.ofMillis(100), () -> {
+            crashed.get().findFirst().ifPresent(folder -> {
+                throw new LabException("%s ended by itself. %s ends with:%n%s"
+                        .formatted(folder.name(), folder.log(), folder.lastWords()));
+            });
+            return readiness.serves();
+        });
+        if (!serves) {
+            throw new LabException(
+                    "the cluster doesn't serve after %d s: %s".formatted(patience.toSeconds(), readiness.obstacle));
+        }
+    }
+
+    private boolean serves() {
+        try {
+            StatusView status = admin.status();
+            // After a restart the table still lists the old incarnations as live, but those send no heartbeats.
+            long heard = status.nodes().stream()
+                    .filter(node -> node.live() && node.writable() && node.silentMs() >= 0)
+                    .count();
+            obstacle = "%d of %d nodes are ready. %s".formatted(heard, nodes, String.join("; ", status.problems()));
+            return status.serving() && heard >= nodes;
+        } catch (AdminException e) {
+            obstacle = String.valueOf(e.getMessage());
+            return false;
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package io.cleave.lab.cluster;
+
+import io.cleave.core.Invariant;
+import io.cleave.lab.os.Folders;
+import io.cleave.lab.os.LabException;
+import io.cleave.lab.os.Proc;
+import io.cleave.lab.os.Programs;
+import io.cleave.lab.os.Signal;
+import io.cleave.lab.os.Threads;
+import io.cleave.server.config.Config;
+import io.cleave.server.config.Role;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** A node, coordinator or store member of a {@link LocalCluster}, through all its lives. Any thread may use it. */
+public final class ServerProcess {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private final ServerFolder folder;
+    private final Host host;
+    private final Sizing sizing;
+    private final Config config;
+
+    private @Nullable Process process;
+    private boolean killed;
+    private boolean retired;
+    private int pauses;
+    private int lives;
+    private double cpuOfEarlierLives;
+    private double cpuOfThisLife;
+
+    ServerProcess(Path cluster, Layout.Place place, Sizing sizing) {
+        this.folder = ServerFolder.create(cluster, place.name(), place.settings());
+        this.host = place.host();
+        this.sizing = sizing;
+        this.config = Config.read(folder.configFile());
+    }
+
+    public String name() {
+        return folder.name();
+    }
+
+    public ServerFolder folder() {
+        return folder;
+    }
+
+    public Host host() {
+        return host;
+    }
+
+    public Config config() {
+        return config;
+    }
+
+    public boolean has(Role role) {
+        return config.roles().contains(role);
+    }
+
+    /** Returns at once, and does nothing if it is running. Only its very first start founds a store. */
+    public synchronized void start() {
+        if (retired || isRunning()) {
+            return;
+        }
+        awaitExit();
+        process = Programs.startTied(folder.command(host.enter(), sizing, lives == 0));
+        killed = false;
+        pauses = 0;
+        lives++;
+        cpuOfEarlierLives += cpuOfThisLife;
+        cpuOfThisLife = 0;
+    }
+
+    /** SIGKILL. Returns at once; whatever needs the process gone waits for that. */
+    public synchronized void kill() {
+        killed |= signal(Signal.KILL);
+    }
+
+    /** SIGSTOP. Pauses may overlap, and it runs again when each has been resumed. */
+    public synchronized void pause() {
+        pauses++;
+        signal(Signal.STOP);
+    }
+
+    public synchronized void resume() {
+        if (pauses > 0 && --pauses == 0) {
+            signal(Signal.CONTINUE);
+        }
+    }
+
+    /** Whether it has been started and is neither killed nor dead. It may be paused. */
+    public synchronized boolean isRunning() {
+        return process != null && !killed && process.isAlive();
+    }
+
+    public synchronized boolean isPaused() {
+        return pauses > 0 && isRunning();
+    }
+
+    /** Whether it ended without being killed by the lab. */
+    public synchronized boolean hasCrashed() {
+        return process != null && !killed && !process.isAlive();
+    }
+
+    /** How often it has been started. */
+    public synchronized int lives() {
+        return lives;
+    }
+
+    /** Copies its disk as a crash would leave it, which stops it for a moment. */
+    public void saveDisk() {
+        pause();
+        try {
+            if (!Threads.await(PATIENCE, Duration.ofMillis(1), this::isStill)) {
+                throw new LabException(name() + " didn't stop for its disk to be copied");
+            }
+            Folders.copy(folder.data(), folder.oldData());
+        } finally {
+            resume();
+        }
+    }
+
+    /** Puts back what {@link #saveDisk} copied, or nothing if it never did. Kill it first. */
+    public synchronized void rollBackDisk() {
+        emptyDisk();
+        if (Files.exists(folder.oldData())) {
+            Folders.copy(folder.oldData(), folder.data());
+        }
+    }
+
+    /** Kill it first. */
+    public synchronized void emptyDisk() {
+        Invariant.check(!isRunning(), "the disk of a running process can't be changed");
+        awaitExit();
+        Folders.delete(folder.data());
+    }
+
+    /** Over all its lives. A life that has ended counts up to the last call of this. */
+    public synchronized double cpuSeconds() {
+        if (process != null && process.isAlive()) {
+            process.info().totalCpuDuration().ifPresent(cpu -> cpuOfThisLife = cpu.toMillis() / 1e3);
+        }
+        return cpuOfEarlierLives + cpuOfThisLife;
+    }
+
+    public synchronized double rssMib() {
+        return process != null && isRunning() ? Proc.rssMib(process.pid()) : 0;
+    }
+
+    /** Kills it for good, so that a restart that is still on its way leaves nothing running. */
+    synchronized void retire() {
+        retired = true;
+        kill();
+    }
+
+    synchronized void deleteData() {
+        emptyDisk();
+        Folders.delete(folder.oldData());
+        Folders.delete(folder.scratch());
+    }
+
+    synchronized void awaitExit() {
+        if (process != null) {
+            process.onExit().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+        }
+    }
+
+    private synchronized boolean isStill() {
+        return process == null || Proc.isStopped(process.pid());
+    }
+
+    private boolean signal(Signal signal) {
+        return process != null && process.isAlive() && signal.send(process.pid());
+    }
+
+    @Override
+    public String toString() {
+        return name();
+    }
+}

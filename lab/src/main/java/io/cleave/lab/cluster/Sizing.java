@@ -1,0 +1,72 @@
+package io.cleave.lab.cluster;
+
+import io.cleave.server.config.Setting;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How much of this machine each process may take. With a core for each node, nodes are tuned for short pauses. With
+ * fewer, they are tuned to be small and to write less often. CLEAVE_SERVER_OPTS adds JVM options to every process, and
+ * CLEAVE_NODE_OPTS to nodes only; in both, {dir} stands for the process's folder.
+ */
+record Sizing(int nodes, int cores) {
+    private static final String COMMON = "-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -Djava.net.preferIPv4Stack=true";
+
+    private static final String ROOMY_NODE = "-XX:+UseZGC -Xms512m -Xmx4g -XX:SoftMaxHeapSize=1g -XX:ConcGCThreads=2"
+            + " -XX:MaxDirectMemorySize=2g -XX:ActiveProcessorCount=8";
+
+    /** The caps are high and cost nothing until used: one of these nodes will own the hot partition. */
+    private static final String SMALL =
+            "-XX:+UseSerialGC -Xms24m -Xmn12m -Xmx768m -Xss256k -XX:MaxDirectMemorySize=512m"
+                    + " -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -XX:ReservedCodeCacheSize=32m";
+
+    /** Store members and coordinators are off the path of an append, and matter most while they start. */
+    private static final String CONTROL =
+            "-XX:+UseSerialGC -Xms128m -Xmn32m -Xmx2g -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=4";
+
+    static Sizing ofThisMachine(int nodes) {
+        return new Sizing(nodes, Runtime.getRuntime().availableProcessors());
+    }
+
+    private boolean isCrowded() {
+        return nodes > cores || cores < 6;
+    }
+
+    /** CPU follows log entries rather than appends, so crowded nodes batch for longer: 400 on 32 cores, for 37 ms. */
+    Map<Setting, String> settings() {
+        if (!isCrowded()) {
+            return Map.of();
+        }
+        return Map.of(
+                Setting.SMALL, "true",
+                Setting.LOG_LINGER, Math.max(2, Math.min(40, 3 * nodes / cores)) + "ms",
+                Setting.NODE_TIMEOUT, Math.min(10_000, 2_000 + 400 * nodes / cores) + "ms");
+    }
+
+    /** Starting is bound by CPU, and is the slowest thing that a crowded cluster does. */
+    Duration startPatience() {
+        return Duration.ofSeconds(90 + 20L * nodes / cores);
+    }
+
+    Map<String, String> environment() {
+        return Map.of("MALLOC_ARENA_MAX", isCrowded() ? "1" : "4");
+    }
+
+    List<String> jvmOptions(boolean node, Path folder) {
+        String own = node ? (isCrowded() ? SMALL : ROOMY_NODE) : CONTROL;
+        String extra = variable("CLEAVE_SERVER_OPTS") + " " + (node ? variable("CLEAVE_NODE_OPTS") : "");
+        if (extra.matches(".*-XX:\\+Use\\w+GC.*")) {
+            own = own.replaceAll("-XX:\\+Use\\w+GC", "");
+        }
+        return Arrays.stream(String.join(" ", COMMON, own, extra).strip().split("\\s+"))
+                .map(option -> option.replace("{dir}", folder.toString()))
+                .toList();
+    }
+
+    private static String variable(String name) {
+        return System.getenv().getOrDefault(name, "");
+    }
+}

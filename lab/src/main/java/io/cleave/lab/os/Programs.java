@@ -1,0 +1,97 @@
+package io.cleave.lab.os;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+
+/** Starts other programs. */
+public final class Programs {
+    /** The kernel ties a child to the thread that started it, so they are all started by one that never ends. */
+    private static final ExecutorService PARENT = Executors.newSingleThreadExecutor(Threads.named("parent"));
+
+    private Programs() {}
+
+    public static String java() {
+        return Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    }
+
+    public static List<String> classPath() {
+        return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
+                .filter(entry -> !entry.isEmpty())
+                .map(entry -> Path.of(entry).toAbsolutePath().normalize().toString())
+                .toList();
+    }
+
+    /** Also looks in the sbin folders, which an ordinary account's PATH leaves out. */
+    public static Optional<String> find(String name) {
+        String folders = System.getenv().getOrDefault("PATH", "") + ":/usr/sbin:/sbin";
+        return Arrays.stream(folders.split(":"))
+                .map(folder -> Path.of(folder, name))
+                .filter(Files::isExecutable)
+                .map(Path::toString)
+                .findFirst();
+    }
+
+    /** On Linux the child dies when this process does, even by SIGKILL. Elsewhere the caller must end it. */
+    public static Process startTied(ProcessBuilder builder) {
+        return startUnder("setpriv", List.of("--pdeathsig", "KILL"), builder);
+    }
+
+    /** The child outlives this process and its terminal. */
+    public static Process startDetached(ProcessBuilder builder) {
+        return startUnder(find("setsid").isPresent() ? "setsid" : "nohup", List.of(), builder);
+    }
+
+    /** Runs a short command to its end, and throws with its output if it fails. */
+    public static void run(List<String> command, String input) {
+        try {
+            Process process =
+                    new ProcessBuilder(command).redirectErrorStream(true).start();
+            process.onExit().orTimeout(2, TimeUnit.MINUTES).whenComplete((ended, late) -> {
+                if (late != null) {
+                    process.destroyForcibly();
+                }
+            });
+            try (OutputStream in = process.getOutputStream()) {
+                in.write(input.getBytes(StandardCharsets.UTF_8));
+            }
+            String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+            if (process.onExit().join().exitValue() != 0) {
+                throw new LabException("`" + String.join(" ", command) + "` failed: " + output.strip());
+            }
+        } catch (IOException e) {
+            throw new LabException("can't run " + command.get(0), e);
+        }
+    }
+
+    /** The wrapper replaces itself with the command, so the process id is the command's own. */
+    private static Process startUnder(String wrapper, List<String> options, ProcessBuilder builder) {
+        List<String> command = new ArrayList<>();
+        find(wrapper).ifPresent(path -> {
+            command.add(path);
+            command.addAll(options);
+        });
+        command.addAll(builder.command());
+        return CompletableFuture.supplyAsync(() -> start(builder.command(command)), PARENT)
+                .join();
+    }
+
+    private static Process start(ProcessBuilder builder) {
+        try {
+            return builder.start();
+        } catch (IOException e) {
+            throw new LabException("can't start " + builder.command().get(0), e);
+        }
+    }
+}
