@@ -1,0 +1,88 @@
+package io.cleave.server.store;
+
+import io.cleave.core.bytes.Codec;
+import io.cleave.core.table.Snapshot;
+import io.cleave.core.table.Table;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.apache.zookeeper.Op;
+
+/**
+ * Keeps loading quick and the history bounded: stores a snapshot of the table, then drops older snapshots and the oldest
+ * commits. It may be interrupted anywhere, since readers see a snapshot only once all its chunks are stored.
+ */
+public final class Archivist {
+    /** How many commits a reader may have to replay. */
+    public static final int SNAPSHOT_EVERY = 256;
+
+    private static final int COMMITS_KEPT = 50_000;
+    // Small, because the lease holder's commits queue behind these writes.
+    private static final int CHUNK_BYTES = 128 << 10;
+    private static final int DROPS_AT_ONCE = 256;
+
+    private final StoreSession session;
+    private final Layout layout;
+    private final TableWriter writer;
+    private final long fence;
+    private final int commitsKept;
+
+    public Archivist(StoreSession session, long fence) {
+        this(session, fence, COMMITS_KEPT);
+    }
+
+    Archivist(StoreSession session, long fence, int commitsKept) {
+        this.session = session;
+        this.layout = new Layout(session.root());
+        this.writer = new TableWriter(session);
+        this.fence = fence;
+        this.commitsKept = commitsKept;
+    }
+
+    /** Blocks, so it is called off the lease holder's thread. {@code table} must be committed. */
+    public void archive(Table table) {
+        Layout.Archive before = new TableReader(session).archive();
+        if (table.version() <= before.snapshot()) {
+            return;
+        }
+        dropChunksExcept(before.snapshot());
+        int chunks = writeChunks(table);
+        long oldest = before.oldestCommit();
+        long keepFrom = Math.max(oldest, table.version() - commitsKept + 1);
+        do {
+            long next = Math.min(keepFrom, oldest + DROPS_AT_ONCE);
+            List<Op> edits = new ArrayList<>();
+            byte[] after = Codec.encode(Layout.Archive.class, new Layout.Archive(table.version(), chunks, next));
+            edits.add(Op.setData(layout.archive(), after, -1));
+            LongStream.range(oldest, next).forEach(version -> edits.add(Op.delete(layout.commit(version), -1)));
+            write(edits);
+            oldest = next;
+        } while (oldest < keepFrom);
+    }
+
+    private int writeChunks(Table table) {
+        byte[] bytes = Codec.encode(Snapshot.class, table.snapshot());
+        int chunks = 0;
+        for (int from = 0; from < bytes.length; from += CHUNK_BYTES) {
+            byte[] chunk = Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + CHUNK_BYTES));
+            write(List.of(TableWriter.create(layout.chunk(table.version(), chunks++), chunk)));
+        }
+        return chunks;
+    }
+
+    /** A replaced snapshot stays until the one after is begun, for the sake of readers who are half way through it. */
+    private void dropChunksExcept(long snapshot) {
+        write(session.call(client -> client.getChildren(layout.archive(), false)).stream()
+                .filter(name -> !name.startsWith(snapshot + "-"))
+                .map(name -> Op.delete(layout.archive() + "/" + name, -1))
+                .toList());
+    }
+
+    private void write(List<Op> edits) {
+        TableWriter.Verdict verdict = writer.fenced(fence, edits);
+        if (verdict != TableWriter.Verdict.COMMITTED) {
+            throw new StoreException("the store refused a snapshot: " + verdict);
+        }
+    }
+}

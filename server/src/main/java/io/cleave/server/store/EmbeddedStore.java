@@ -1,0 +1,143 @@
+package io.cleave.server.store;
+
+import io.cleave.server.config.Config;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.apache.zookeeper.metrics.impl.NullMetricsProvider;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ServerMetrics;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One member of the store, in this process: a stock ZooKeeper server but for {@link WaryPeer}'s care at the start. */
+public final class EmbeddedStore implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(EmbeddedStore.class);
+
+    private static final int TICK_MS = 100;
+    /** A killed leader is missed at once. This is for a frozen one, and leaves room for a slow fsync. */
+    private static final int SILENCE_TICKS = 20;
+
+    private static final int CATCH_UP_TICKS = 100;
+    private static final int MAX_SESSION_MS = 600_000;
+    private static final int CONNECTION_BACKLOG = 1024;
+    private static final int ANY_NUMBER_OF_CLIENTS = 0;
+    private static final int FAST_LEADER_ELECTION = 3;
+    private static final int PURGE_EVERY_MINUTES = 1;
+
+    /** ZooKeeper takes these only from system properties. */
+    private static final Map<String, String> TUNING = Map.of(
+            "zookeeper.admin.enableServer", "false",
+            "zookeeper.jmx.log4j.disable", "true",
+            "zookeeper.preAllocSize", "1024",
+            "zookeeper.snapCount", "20000",
+            "zookeeper.snapSizeLimitInKb", "65536",
+            "zookeeper.nio.numSelectorThreads", "1",
+            "zookeeper.nio.numWorkerThreads", "2",
+            "zookeeper.commitProcessor.numWorkerThreads", "2",
+            // The defaults back off for up to a minute, which a healed cut would have to wait out.
+            "zookeeper.fastleader.maxNotificationInterval", "800",
+            "zookeeper.cnxTimeout", "1000");
+
+    private final Roll roll;
+    private final WaryPeer peer;
+    private final ScheduledExecutorService purger =
+            Executors.newSingleThreadScheduledExecutor(task -> new Thread(task, "store-purge"));
+
+    private EmbeddedStore(Ensemble ensemble, MemberDisk disk, boolean founding) throws IOException {
+        roll = new Roll(ensemble);
+        try {
+            peer = startOrResync(ensemble, disk, founding);
+        } catch (IOException | RuntimeException e) {
+            roll.close();
+            throw e;
+        }
+        roll.answerWith(peer::standing);
+        purger.scheduleWithFixedDelay(() -> purge(disk), PURGE_EVERY_MINUTES, PURGE_EVERY_MINUTES, TimeUnit.MINUTES);
+    }
+
+    /**
+     * Returns once the member listens, without waiting for a quorum.
+     *
+     * @param founding whether an operator says that the store is new. It counts only if every member is empty and was told so.
+     */
+    public static EmbeddedStore start(Config config, boolean founding) {
+        TUNING.forEach(System.getProperties()::putIfAbsent);
+        ServerMetrics.metricsProviderInitialized(NullMetricsProvider.INSTANCE);
+        Ensemble ensemble = Ensemble.of(config);
+        try {
+            return new EmbeddedStore(ensemble, new MemberDisk(config.dataDir().resolve("store")), founding);
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't start the store member at " + ensemble.clientAddress() + ": " + e, e);
+        }
+    }
+
+    /** Whether this member is part of a working quorum. */
+    public boolean isServing() {
+        return peer.getZabState() == WaryPeer.ZabState.BROADCAST;
+    }
+
+    public boolean isLeader() {
+        return isServing() && peer.getPeerState() == WaryPeer.ServerState.LEADING;
+    }
+
+    private WaryPeer startOrResync(Ensemble ensemble, MemberDisk disk, boolean founding) throws IOException {
+        WaryPeer first = configure(ensemble, disk, founding);
+        try {
+            first.start();
+            return first;
+        } catch (RuntimeException unreadable) {
+            first.shutdown();
+            LOG.error(
+                    "the store's data is damaged; moved it to {}, and will copy it from the other members",
+                    disk.setAside(),
+                    unreadable);
+        }
+        WaryPeer empty = configure(ensemble, disk, false);
+        empty.start();
+        return empty;
+    }
+
+    private WaryPeer configure(Ensemble ensemble, MemberDisk disk, boolean founding) throws IOException {
+        WaryPeer member = new WaryPeer(roll, disk, founding);
+        member.setMyid(ensemble.self());
+        member.setElectionType(FAST_LEADER_ELECTION);
+        member.setTickTime(TICK_MS);
+        member.setSyncLimit(SILENCE_TICKS);
+        member.setInitLimit(CATCH_UP_TICKS);
+        member.setConnectToLearnerMasterLimit(SILENCE_TICKS);
+        member.setMaxSessionTimeout(MAX_SESSION_MS);
+        member.setQuorumVerifier(ensemble.quorum(), false);
+        member.initConfigInZKDatabase();
+        ServerCnxnFactory clients = ServerCnxnFactory.createFactory();
+        clients.configure(ensemble.clientAddress(), ANY_NUMBER_OF_CLIENTS, CONNECTION_BACKLOG, false);
+        member.setCnxnFactory(clients);
+        member.initialize();
+        return member;
+    }
+
+    private static void purge(MemberDisk disk) {
+        try {
+            disk.purge();
+        } catch (IOException e) {
+            LOG.warn("can't delete the store's old files", e);
+        }
+    }
+
+    @Override
+    public void close() {
+        purger.shutdownNow();
+        try {
+            roll.close();
+            peer.shutdown();
+            peer.join(CATCH_UP_TICKS * TICK_MS);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package io.cleave.server.store;
+
+import io.cleave.core.ring.Address;
+import io.cleave.server.config.Config;
+import io.cleave.server.config.ConfigException;
+import io.cleave.server.config.Setting;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.zookeeper.server.quorum.QuorumPeer;
+import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+
+/** The store's members, numbered from 1, and the four ports that each listens on. */
+record Ensemble(List<Address> members, int self) {
+    private static final int CLIENTS = 0;
+    private static final int FOLLOWERS = 1;
+    private static final int ELECTIONS = 2;
+    private static final int ROLL_CALLS = 3;
+
+    static Ensemble of(Config config) {
+        List<Address> members = config.addresses(Setting.STORE_MEMBERS);
+        int self = config.number(Setting.STORE_ID);
+        if (members.size() % 2 == 0) {
+            throw new ConfigException("store.members lists " + members.size() + " members; list 1, 3 or 5");
+        }
+        if (self < 1 || self > members.size()) {
+            throw new ConfigException("store.id can't be " + self + ": it is from 1 to " + members.size());
+        }
+        return new Ensemble(members, self);
+    }
+
+    int size() {
+        return members.size();
+    }
+
+    InetSocketAddress clientAddress() {
+        return address(self, CLIENTS);
+    }
+
+    InetSocketAddress rollAddress(int id) {
+        return address(id, ROLL_CALLS);
+    }
+
+    QuorumMaj quorum() {
+        Map<Long, QuorumPeer.QuorumServer> servers = new HashMap<>();
+        for (int id = 1; id <= size(); id++) {
+            servers.put(
+                    (long) id,
+                    new QuorumPeer.QuorumServer(
+                            id, address(id, FOLLOWERS), address(id, ELECTIONS), address(id, CLIENTS)));
+        }
+        return new QuorumMaj(servers);
+    }
+
+    private InetSocketAddress address(int id, int offset) {
+        Address member = members.get(id - 1);
+        return new InetSocketAddress(member.host(), member.port() + offset);
+    }
+}

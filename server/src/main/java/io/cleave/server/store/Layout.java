@@ -1,0 +1,47 @@
+package io.cleave.server.store;
+
+/**
+ * Where the table lies in the store. The fence and the table's version are the data versions of two nodes, because a
+ * data version is the one thing that the store can compare inside a transaction.
+ */
+record Layout(String root) {
+    /** The store refuses a request or an answer of a mebibyte. */
+    static final int MAX_NODE_BYTES = 900_000;
+
+    /** The newest complete snapshot, or version 0 if there is none, and the oldest commit that is still kept. */
+    record Archive(long snapshot, int chunks, long oldestCommit) {
+        static final Archive EMPTY = new Archive(0, 0, 1);
+    }
+
+    /** Its data version is the highest fence. */
+    String fence() {
+        return root + "/fence";
+    }
+
+    /** Ephemeral, and holds the holder's name. */
+    String lease() {
+        return root + "/lease";
+    }
+
+    /** Made by seeding. Its data version is the table's version, and everything about the table lies under it. */
+    String table() {
+        return root + "/table";
+    }
+
+    String commits() {
+        return table() + "/commits";
+    }
+
+    String commit(long version) {
+        return commits() + "/" + version;
+    }
+
+    /** Holds an {@link Archive}, and has the snapshots' chunks as children. */
+    String archive() {
+        return table() + "/archive";
+    }
+
+    String chunk(long snapshot, int index) {
+        return archive() + "/" + snapshot + "-" + index;
+    }
+}

@@ -1,0 +1,115 @@
+package io.cleave.server.store;
+
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One candidate's dealings with the coordinators' lease. The lease only keeps candidates from getting in each other's
+ * way; what makes a write safe is the fence that comes with it. Used by one thread.
+ */
+public final class Lease {
+    private final StoreSession session;
+    private final Layout layout;
+    private final byte[] name;
+    private final Semaphore changed = new Semaphore(0);
+    private final Watcher onChange = event -> changed.release();
+    private @Nullable ZooKeeper takenWith;
+
+    /** No two running processes share a {@code name}, so a lease in that name is left from before and needn't be waited for. */
+    public Lease(StoreSession session, String name) {
+        this.session = session;
+        this.layout = new Layout(session.root());
+        this.name = name.getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** Returns true if nobody else holds the lease. Otherwise waits for that to change, up to {@code timeout}, and says. */
+    public boolean awaitFree(Duration timeout) {
+        return session.call(client -> {
+            changed.drainPermits();
+            if (isOthers(holder(client))) {
+                return changed.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS) && !isOthers(holder(client));
+            }
+            return true;
+        });
+    }
+
+    /** Takes the lease and raises the fence in one transaction. Returns the new fence, or nothing if another was first. */
+    public OptionalLong take() {
+        return session.call(client -> {
+            // Read before the holder: anybody who takes the lease after that raises the fence, and fails this attempt.
+            int fence = highestFence(client);
+            byte[] holder = holder(client);
+            if (isOthers(holder)) {
+                return OptionalLong.empty();
+            }
+            List<Op> transaction = new ArrayList<>();
+            transaction.add(Op.setData(layout.fence(), name, fence));
+            if (holder != null) {
+                transaction.add(Op.delete(layout.lease(), -1));
+            }
+            transaction.add(Op.create(layout.lease(), name, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL));
+            try {
+                client.multi(transaction);
+                takenWith = client;
+                return OptionalLong.of(fence + 1L);
+            } catch (KeeperException.BadVersionException
+                    | KeeperException.NodeExistsException
+                    | KeeperException.NoNodeException lost) {
+                return OptionalLong.empty();
+            }
+        });
+    }
+
+    /** Whether the session that took the lease has ended. Only the store can say whether the fence is still good. */
+    public boolean hasLapsed() {
+        return session.current() != takenWith;
+    }
+
+    /** Lets the next candidate in at once. Does nothing if the lease has moved on since {@code fence}. */
+    public void release(long fence) {
+        new TableWriter(session).fenced(fence, List.of(Op.delete(layout.lease(), -1)));
+    }
+
+    private boolean isOthers(byte @Nullable [] holder) {
+        return holder != null && !Arrays.equals(holder, name);
+    }
+
+    private byte @Nullable [] holder(ZooKeeper client) throws KeeperException, InterruptedException {
+        try {
+            return client.getData(layout.lease(), onChange, null);
+        } catch (KeeperException.NoNodeException free) {
+            return null;
+        }
+    }
+
+    private int highestFence(ZooKeeper client) throws KeeperException, InterruptedException {
+        Stat fence = client.exists(layout.fence(), false);
+        if (fence != null) {
+            return fence.getVersion();
+        }
+        String path = "";
+        for (String step : layout.fence().substring(1).split("/")) {
+            path += "/" + step;
+            try {
+                client.create(path, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+            } catch (KeeperException.NodeExistsException madeByAnother) {
+                // As good as making it.
+            }
+        }
+        return 0;
+    }
+}

@@ -1,0 +1,80 @@
+package io.cleave.server.store;
+
+import io.cleave.core.bytes.Codec;
+import io.cleave.core.bytes.MalformedException;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** How store members ask each other for their {@link Standing}: whoever connects is sent it, and nothing is read. */
+final class Roll implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Roll.class);
+    private static final int TIMEOUT_MS = 500;
+    private static final int MAX_ANSWER_BYTES = 256;
+
+    private final Ensemble ensemble;
+    private final ServerSocket listener = new ServerSocket();
+
+    Roll(Ensemble ensemble) throws IOException {
+        this.ensemble = ensemble;
+        listener.setReuseAddress(true);
+        listener.bind(ensemble.rollAddress(ensemble.self()));
+    }
+
+    void answerWith(Supplier<Optional<Standing>> own) {
+        inBackground(() -> {
+            while (!listener.isClosed()) {
+                try (Socket asker = listener.accept();
+                        OutputStream out = asker.getOutputStream()) {
+                    out.write(own.get()
+                            .map(standing -> Codec.encode(Standing.class, standing))
+                            .orElse(new byte[0]));
+                } catch (IOException | RuntimeException e) {
+                    LOG.debug("a roll call went unanswered", e);
+                }
+            }
+        });
+    }
+
+    /** Asks everybody at once, so that those who are away cost one timeout between them. */
+    RollCall call() {
+        var questions = IntStream.rangeClosed(1, ensemble.size())
+                .mapToObj(id -> CompletableFuture.supplyAsync(() -> ask(id), Roll::inBackground))
+                .toList();
+        return new RollCall(
+                ensemble.size(),
+                questions.stream().flatMap(answer -> answer.join().stream()).toList());
+    }
+
+    Optional<Standing> ask(int id) {
+        InetSocketAddress address = ensemble.rollAddress(id);
+        try (Socket socket = new Socket()) {
+            socket.connect(address, TIMEOUT_MS);
+            socket.setSoTimeout(TIMEOUT_MS);
+            return Optional.of(
+                            Codec.decode(Standing.class, socket.getInputStream().readNBytes(MAX_ANSWER_BYTES)))
+                    .filter(standing -> standing.id() == id);
+        } catch (IOException | MalformedException away) {
+            return Optional.empty();
+        }
+    }
+
+    private static void inBackground(Runnable task) {
+        Thread thread = new Thread(task, "store-roll");
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    @Override
+    public void close() throws IOException {
+        listener.close();
+    }
+}

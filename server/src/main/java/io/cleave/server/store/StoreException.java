@@ -1,0 +1,14 @@
+package io.cleave.server.store;
+
+/** The store gave no usable answer. A write that ends this way may have landed, or may land later. */
+public final class StoreException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    StoreException(String message) {
+        super(message);
+    }
+
+    StoreException(Throwable cause) {
+        super("the store is out of reach: " + cause.getMessage(), cause);
+    }
+}

@@ -1,0 +1,117 @@
+package io.cleave.server.store;
+
+import io.cleave.core.ring.Address;
+import io.cleave.server.config.Config;
+import io.cleave.server.config.ConfigException;
+import io.cleave.server.config.Setting;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.stream.Collectors;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A process's connection to the store. It connects in the background, and replaces a session that has expired. */
+public final class StoreSession implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(StoreSession.class);
+
+    private final String members;
+    private final String root;
+    private final int timeoutMs;
+    private ZooKeeper client;
+    private boolean closed;
+    private volatile boolean connected;
+
+    public StoreSession(Config config) {
+        members = config.addresses(Setting.STORE_MEMBERS).stream()
+                .map(Address::toString)
+                .collect(Collectors.joining(","));
+        root = config.text(Setting.STORE_ROOT);
+        if (!root.matches("(/[\\w-]+)+")) {
+            throw new ConfigException("store.root can't be '" + root + "': it is a path such as /cleave");
+        }
+        // The lease is an ephemeral node, so it lasts as long as a silent session does.
+        timeoutMs = (int) config.duration(Setting.LEASE).toMillis();
+        synchronized (this) {
+            client = connect();
+        }
+    }
+
+    /** The newest session, connected or not. Ask again for every operation. */
+    public synchronized ZooKeeper current() {
+        if (!closed && !client.getState().isAlive()) {
+            connected = false;
+            client = connect();
+        }
+        return client;
+    }
+
+    public String root() {
+        return root;
+    }
+
+    /** A hint, for deciding whether an operation is worth trying. */
+    public boolean isConnected() {
+        return connected;
+    }
+
+    interface Operation<T> {
+        T on(ZooKeeper client) throws KeeperException, InterruptedException;
+    }
+
+    /** The client gives up on a silent member within the session's timeout, which bounds the wait. */
+    <T> T call(Operation<T> operation) {
+        try {
+            return operation.on(current());
+        } catch (KeeperException e) {
+            throw new StoreException(e);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new StoreException(e);
+        }
+    }
+
+    private ZooKeeper connect() {
+        ZKClientConfig settings = new ZKClientConfig();
+        // Looking for a Kerberos principal costs a reverse name look-up on every connection.
+        settings.setProperty(
+                ZKClientConfig.ENABLE_CLIENT_SASL_KEY,
+                String.valueOf(System.getProperty("java.security.auth.login.config") != null));
+        try {
+            return new ZooKeeper(members, timeoutMs, this::stateChanged, settings);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void stateChanged(WatchedEvent event) {
+        if (event.getType() != Watcher.Event.EventType.None) {
+            return;
+        }
+        // The event may be a replaced session's last, so it only prompts a look at the current one.
+        synchronized (this) {
+            boolean now =
+                    current().getState().isConnected() && event.getState() != Watcher.Event.KeeperState.Disconnected;
+            if (now != connected && !closed) {
+                LOG.info(now ? "connected to the store at {}" : "lost the connection to the store at {}", members);
+            }
+            connected = now;
+        }
+    }
+
+    @Override
+    public void close() {
+        synchronized (this) {
+            closed = true;
+        }
+        try {
+            current().close();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}

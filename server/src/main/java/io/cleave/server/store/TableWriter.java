@@ -1,0 +1,99 @@
+package io.cleave.server.store;
+
+import io.cleave.core.Invariant;
+import io.cleave.core.bytes.Codec;
+import io.cleave.core.table.Commit;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.ZooDefs;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The only code that writes the table. It checks nothing itself: each write is one transaction, in which the store
+ * compares the writer's fence and the version that it expects to replace.
+ */
+public final class TableWriter {
+    private static final Logger LOG = LoggerFactory.getLogger(TableWriter.class);
+
+    /** The store's final word on a commit. One that was rejected has not landed and never will. */
+    public enum Verdict {
+        COMMITTED,
+        LOWER_FENCE,
+        OUTDATED_VERSION
+    }
+
+    private final StoreSession session;
+    private final Layout layout;
+    private final TableReader reader;
+
+    public TableWriter(StoreSession session) {
+        this.session = session;
+        this.layout = new Layout(session.root());
+        this.reader = new TableReader(session);
+    }
+
+    /**
+     * Writes a commit; version 1 seeds the table, if it is absent.
+     *
+     * <p>After a {@link StoreException}, call again with the same commit until there is a verdict. All the copies expect
+     * the same version, so one lands at most, and whatever gives a verdict also bars those that are still on their way.
+     */
+    public Verdict write(Commit commit) {
+        byte[] bytes = Codec.encode(Commit.class, commit);
+        Invariant.check(bytes.length <= Layout.MAX_NODE_BYTES, "a commit is too large for the store");
+        List<Op> edits = new ArrayList<>();
+        if (commit.version() == 1) {
+            edits.add(create(layout.table(), new byte[0]));
+            edits.add(create(layout.commits(), new byte[0]));
+            edits.add(create(layout.archive(), Codec.encode(Layout.Archive.class, Layout.Archive.EMPTY)));
+        }
+        edits.add(Op.setData(layout.table(), new byte[0], Math.toIntExact(commit.version() - 1)));
+        edits.add(create(layout.commit(commit.version()), bytes));
+
+        Verdict verdict = fenced(commit.fence(), edits);
+        if (verdict == Verdict.COMMITTED || hasLanded(commit)) {
+            return Verdict.COMMITTED;
+        }
+        LOG.warn(
+                "version {} ({}) with fence {} was rejected by the store: {}",
+                commit.version(),
+                commit.why(),
+                commit.fence(),
+                verdict == Verdict.LOWER_FENCE ? "lower fence" : "outdated version");
+        return verdict;
+    }
+
+    /** A rejection goes through the store's leader like any write, so this read, which follows one, isn't stale. */
+    private boolean hasLanded(Commit commit) {
+        return reader.commitsAfter(commit.version() - 1, 1).stream().anyMatch(stored -> stored.id() == commit.id());
+    }
+
+    /** One transaction, which does nothing unless {@code fence} is the highest. */
+    Verdict fenced(long fence, List<Op> edits) {
+        Invariant.check(fence > 0, "a write without a fence");
+        List<Op> transaction = new ArrayList<>();
+        transaction.add(Op.check(layout.fence(), Math.toIntExact(fence)));
+        transaction.addAll(edits);
+        return session.call(client -> {
+            try {
+                client.multi(transaction);
+                return Verdict.COMMITTED;
+            } catch (KeeperException.BadVersionException
+                    | KeeperException.NodeExistsException
+                    | KeeperException.NoNodeException e) {
+                boolean fenceHeld = e.getResults().get(0) instanceof OpResult.ErrorResult check
+                        && check.getErr() == KeeperException.Code.OK.intValue();
+                return fenceHeld ? Verdict.OUTDATED_VERSION : Verdict.LOWER_FENCE;
+            }
+        });
+    }
+
+    static Op create(String path, byte[] data) {
+        return Op.create(path, data, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+    }
+}

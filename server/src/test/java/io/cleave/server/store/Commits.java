@@ -1,0 +1,27 @@
+package io.cleave.server.store;
+
+import io.cleave.core.ring.Address;
+import io.cleave.core.table.Change;
+import io.cleave.core.table.Commit;
+import io.cleave.core.table.Leader;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Commits for tests of the store, which doesn't look inside them. */
+final class Commits {
+    private Commits() {}
+
+    static Commit seed(long fence, String clusterId, int partitions) {
+        return commit(1, fence, new Change.Seed(clusterId, partitions));
+    }
+
+    static Commit lead(long version, long fence) {
+        Address nowhere = new Address("nowhere", 1);
+        return commit(version, fence, new Change.Lead(new Leader(fence, "test", nowhere, nowhere)));
+    }
+
+    private static Commit commit(long version, long fence, Change change) {
+        return new Commit(
+                version, 1, fence, ThreadLocalRandom.current().nextLong(), 0, "test", "a test", List.of(change));
+    }
+}
