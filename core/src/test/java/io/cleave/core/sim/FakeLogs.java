@@ -1,0 +1,217 @@
+package io.cleave.core.sim;
+
+import io.cleave.core.log.LogReader;
+import io.cleave.core.log.Logs;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Table;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Every incarnation's log, as unhelpful as {@link Logs} allows. Entries in flight at a close may survive or not, news of
+ * durability can arrive after the close, and a writer learns that it is fenced only by writing, if at all. It also
+ * checks the callers' side of the contract.
+ */
+final class FakeLogs {
+    private static final long RETRY = 50 * World.MS;
+
+    private static final class Log {
+        final List<byte[]> entries = new ArrayList<>();
+        int durable;
+        boolean opened;
+        boolean closed;
+    }
+
+    private final World world;
+    private final Wire wire;
+    private final Supplier<Table> committed;
+    private final Map<Long, Log> logs = new HashMap<>();
+    private Consumer<Host> onAppend = writer -> {};
+
+    FakeLogs(World world, Wire wire, Supplier<Table> committed) {
+        this.world = world;
+        this.wire = wire;
+        this.committed = committed;
+    }
+
+    void onAppend(Consumer<Host> observer) {
+        onAppend = observer;
+    }
+
+    boolean isClosed(Incarnation writer) {
+        return log(writer.logId()).closed;
+    }
+
+    /** The logs as one life of a host sees them. */
+    Logs at(Host host) {
+        Executor life = host.thisLife();
+        return new Logs() {
+            @Override
+            public Writer open(long logId, Listener listener) {
+                Log log = log(logId);
+                world.require(!log.opened, () -> "log " + Incarnation.ofLog(logId) + " was opened twice");
+                log.opened = true;
+                return new LogWriter(host, logId, listener);
+            }
+
+            @Override
+            public CompletableFuture<Long> close(long logId) {
+                return remotely(host, life, () -> closeNow(host, logId));
+            }
+
+            @Override
+            public CompletableFuture<byte[]> readEntry(long logId, long entry) {
+                byte[] bytes = durableEntry(logId, entry);
+                return remotely(host, life, bytes::clone);
+            }
+
+            @Override
+            public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
+                byte[] record = record(logId, entry, position);
+                return remotely(host, life, () -> record);
+            }
+        };
+    }
+
+    /** Reads that take no time and never fail, for the checks. */
+    LogReader instant() {
+        return new LogReader() {
+            @Override
+            public CompletableFuture<byte[]> readEntry(long logId, long entry) {
+                return CompletableFuture.completedFuture(durableEntry(logId, entry));
+            }
+
+            @Override
+            public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
+                return CompletableFuture.completedFuture(record(logId, entry, position));
+            }
+        };
+    }
+
+    private Log log(long logId) {
+        return logs.computeIfAbsent(logId, id -> new Log());
+    }
+
+    private byte[] durableEntry(long logId, long entry) {
+        Log log = log(logId);
+        world.require(
+                entry >= 0 && entry < log.durable,
+                () -> "entry %d of log %s was read, but isn't durable".formatted(entry, Incarnation.ofLog(logId)));
+        return log.entries.get((int) entry);
+    }
+
+    private byte[] record(long logId, long entry, int position) {
+        byte[] bytes = durableEntry(logId, entry);
+        int start = position + Integer.BYTES;
+        return Arrays.copyOfRange(bytes, start, start + ByteBuffer.wrap(bytes).getInt(position));
+    }
+
+    private long closeNow(Host closer, long logId) {
+        Incarnation writer = Incarnation.ofLog(logId);
+        world.require(
+                writer.joinedAt() <= committed.get().version() && !committed.get().isLive(writer),
+                () -> closer + " closed the log of " + writer + ", which isn't evicted");
+        Log log = log(logId);
+        if (!log.closed) {
+            log.closed = true;
+            log.durable = world.random.nextInt(log.durable, log.entries.size() + 1);
+            world.trace(() -> "%s closes log %s, keeping %d of %d entries"
+                    .formatted(closer, writer, log.durable, log.entries.size()));
+        }
+        return log.durable;
+    }
+
+    /** A failure may come before or after the work is done. */
+    private <T> CompletableFuture<T> remotely(Host host, Executor life, Supplier<T> work) {
+        CompletableFuture<T> future = new CompletableFuture<>();
+        world.after(wire.latency(), () -> {
+            T result = wire.reaches(host.address(), Wire.LOGS) && !fails() ? work.get() : null;
+            if (result != null && wire.reaches(Wire.LOGS, host.address()) && !fails()) {
+                world.after(wire.latency(), () -> life.execute(() -> future.complete(result)));
+            } else {
+                world.after(
+                        world.between(World.MS, 300 * World.MS),
+                        () -> life.execute(() -> future.completeExceptionally(new IOException("too few bookies"))));
+            }
+        });
+        return future;
+    }
+
+    private boolean fails() {
+        return world.chance(wire.weather().failing() / 8);
+    }
+
+    private final class LogWriter implements Logs.Writer {
+        private final Host host;
+        private final Executor life;
+        private final long logId;
+        private final Log log;
+        private final Logs.Listener listener;
+        private int appended;
+        private int reported;
+        private boolean stopped;
+
+        LogWriter(Host host, long logId, Logs.Listener listener) {
+            this.host = host;
+            this.life = host.thisLife();
+            this.logId = logId;
+            this.log = log(logId);
+            this.listener = listener;
+        }
+
+        @Override
+        public void append(ByteBuffer entry) {
+            byte[] bytes = new byte[entry.remaining()];
+            entry.duplicate().get(bytes);
+            if (!log.closed) {
+                log.entries.add(bytes);
+            }
+            int count = ++appended;
+            world.trace(() -> "log %s gets entry %d, of %d bytes"
+                    .formatted(Incarnation.ofLog(logId), count - 1, bytes.length));
+            world.after(wire.latency(), () -> store(count));
+            onAppend.accept(host);
+        }
+
+        @Override
+        public void abandon() {
+            stopped = true;
+        }
+
+        private void store(int count) {
+            boolean arrives = wire.reaches(host.address(), Wire.LOGS);
+            if (arrives && !log.closed) {
+                log.durable = Math.max(log.durable, count);
+            }
+            if (arrives && wire.reaches(Wire.LOGS, host.address())) {
+                world.after(wire.latency(), () -> life.execute(() -> report(count)));
+            } else if (count == appended && !stopped) {
+                world.after(RETRY, () -> life.execute(() -> store(count)));
+            }
+        }
+
+        private void report(int count) {
+            if (stopped || count <= reported) {
+                return;
+            }
+            if (count <= log.durable) {
+                reported = count;
+                world.trace(() -> "log " + Incarnation.ofLog(logId) + " hears that " + count + " entries are durable");
+                listener.durable(count);
+            } else {
+                stopped = true;
+                world.trace(() -> "log " + Incarnation.ofLog(logId) + " hears that it is fenced");
+                listener.fenced();
+            }
+        }
+    }
+}
