@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one process's copy of the table up with the committed one, and helps its neighbours to do the same.
@@ -26,6 +27,7 @@ public final class Follower {
     private static final long RUMOUR_GAP_NANOS = 50_000_000;
 
     private static final long PULL_GAP_NANOS = 200_000_000;
+    private static final int PULLS_FOR_A_GAP = 25;
     private static final long REMINDER_GAP_NANOS = 1_000_000_000;
 
     /** Bigger news is only announced, so that each process fetches it once rather than hears it from every side. */
@@ -40,6 +42,10 @@ public final class Follower {
     private final HeldRumours held;
 
     private Table table = Table.UNSEEDED;
+    /** The last rumour that this table couldn't be brought up to. */
+    private HeldRumours.@Nullable Held gap;
+
+    private int pullsLeft;
     private long spreadVersion;
     private long nextRumourNanos;
     private long nextPullNanos;
@@ -90,11 +96,7 @@ public final class Follower {
 
     /** Consecutive commits from the store or a peer. Those that don't continue this table are passed over. */
     public void learn(List<Commit> commits) {
-        for (Commit commit : commits) {
-            if (commit.version() == table.version() + 1 && advanceTo(table.apply(commit))) {
-                recent.add(commit);
-            }
-        }
+        apply(commits);
         spread();
     }
 
@@ -160,17 +162,29 @@ public final class Follower {
 
     private void heedRumours() {
         for (HeldRumours.Held due; (due = held.takeDue(table.version())) != null; ) {
-            for (Commit commit : due.rumour().commits()) {
-                if (commit.version() == table.version() + 1 && advanceTo(table.apply(commit))) {
-                    recent.add(commit);
-                }
-            }
-            if (due.rumour().version() > table.version() && clock.nanos() - nextPullNanos >= 0) {
-                nextPullNanos = clock.nanos() + PULL_GAP_NANOS;
-                ask(due.from());
+            apply(due.rumour().commits());
+            if (due.rumour().version() > table.version()) {
+                gap = due;
+                pullsLeft = PULLS_FOR_A_GAP;
             }
         }
+        if (gap != null
+                && gap.rumour().version() > table.version()
+                && pullsLeft > 0
+                && clock.nanos() - nextPullNanos >= 0) {
+            nextPullNanos = clock.nanos() + PULL_GAP_NANOS;
+            pullsLeft--;
+            ask(gap.from());
+        }
         spread();
+    }
+
+    private void apply(List<Commit> commits) {
+        for (Commit commit : commits) {
+            if (commit.version() == table.version() + 1 && advanceTo(table.apply(commit))) {
+                recent.add(commit);
+            }
+        }
     }
 
     private void spread() {

@@ -1,9 +1,17 @@
 package io.cleave.core.gossip;
 
+import static io.cleave.core.sim.World.MS;
+import static io.cleave.core.sim.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.ring.Address;
+import io.cleave.core.sim.Host;
+import io.cleave.core.sim.Weather;
+import io.cleave.core.sim.Wire;
+import io.cleave.core.sim.World;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
@@ -15,13 +23,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.cleave.core.sim.World.MS;
-import static io.cleave.core.sim.World.SECOND;
-import io.cleave.core.sim.Host;
-import io.cleave.core.sim.Weather;
-import io.cleave.core.sim.Wire;
-import io.cleave.core.sim.World;
 
 class FollowerTest {
     private final World world = new World(1, null);
@@ -37,7 +38,9 @@ class FollowerTest {
         commit(List.of());
 
         assertThat(world.runUntil(this::allKnow, 100 * MS)).isTrue();
-        assertThat(sent.stream().map(packet -> List.of(packet.from(), packet.to())).distinct())
+        assertThat(sent.stream()
+                        .map(packet -> List.of(packet.from(), packet.to()))
+                        .distinct())
                 .hasSizeLessThanOrEqualTo(401 * 10);
     }
 

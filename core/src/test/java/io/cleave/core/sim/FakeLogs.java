@@ -118,7 +118,8 @@ final class FakeLogs {
     private long closeNow(Host closer, long logId) {
         Incarnation writer = Incarnation.ofLog(logId);
         world.require(
-                writer.joinedAt() <= committed.get().version() && !committed.get().isLive(writer),
+                writer.joinedAt() <= committed.get().version()
+                        && !committed.get().isLive(writer),
                 () -> closer + " closed the log of " + writer + ", which isn't evicted");
         Log log = log(logId);
         if (!log.closed) {
@@ -176,8 +177,8 @@ final class FakeLogs {
                 log.entries.add(bytes);
             }
             int count = ++appended;
-            world.trace(() -> "log %s gets entry %d, of %d bytes"
-                    .formatted(Incarnation.ofLog(logId), count - 1, bytes.length));
+            world.trace(() ->
+                    "log %s gets entry %d, of %d bytes".formatted(Incarnation.ofLog(logId), count - 1, bytes.length));
             world.after(wire.latency(), () -> store(count));
             onAppend.accept(host);
         }

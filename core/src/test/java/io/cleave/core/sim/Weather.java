@@ -1,7 +1,5 @@
 package io.cleave.core.sim;
 
-
-
 /**
  * The steady misbehaviour of the network, the disks and the store, as opposed to the faults that strike now and then.
  *

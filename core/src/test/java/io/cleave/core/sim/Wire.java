@@ -89,8 +89,7 @@ public final class Wire {
             return;
         }
         // A few go through the codec, which shows that every message can; all would double the cost of a run.
-        Message sent =
-                world.chance(0.02) ? Codec.decode(Message.class, Codec.encode(Message.class, message)) : message;
+        Message sent = world.chance(0.02) ? Codec.decode(Message.class, Codec.encode(Message.class, message)) : message;
         do {
             world.after(latency(), () -> receiver.thisLife().execute(() -> receiver.receive(from.address(), sent)));
         } while (world.chance(weather.duplicates()));

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,7 @@ public final class World {
     }
 
     /** Tries the condition after every step. Returns whether it came true in time. */
-    public boolean runUntil(java.util.function.BooleanSupplier condition, long limit) {
+    public boolean runUntil(BooleanSupplier condition, long limit) {
         long end = now + limit;
         while (!condition.getAsBoolean()) {
             if (events.isEmpty() || events.element().at() > end) {

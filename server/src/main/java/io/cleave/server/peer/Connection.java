@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,8 +38,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         channel.pipeline()
                 .addLast(new IdleStateHandler(0, 0, idle.toMillis(), TimeUnit.MILLISECONDS) {
                     @Override
-                    protected void channelIdle(
-                            ChannelHandlerContext context, io.netty.handler.timeout.IdleStateEvent event) {
+                    protected void channelIdle(ChannelHandlerContext context, IdleStateEvent event) {
                         context.close();
                     }
                 })

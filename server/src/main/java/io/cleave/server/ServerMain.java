@@ -1,0 +1,116 @@
+package io.cleave.server;
+
+import io.cleave.server.config.Config;
+import io.cleave.server.config.ConfigException;
+import io.cleave.server.config.Role;
+import io.cleave.server.config.Setting;
+import io.cleave.server.peer.ClusterIdentity;
+import io.cleave.server.peer.Peers;
+import io.cleave.server.peer.TableFeed;
+import io.cleave.server.store.EmbeddedStore;
+import io.cleave.server.store.StoreSession;
+import io.cleave.server.store.TableReader;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One process of a cluster, with the roles that its configuration gives it: {@code ServerMain FILE [--found]}. */
+public final class ServerMain {
+    private static final Logger LOG = LoggerFactory.getLogger(ServerMain.class);
+    private static final int FAILED = 1;
+    private static final int BAD_CONFIGURATION = 2;
+
+    /** Every part survives being killed, so a tidy stop is a courtesy that isn't worth a long wait. */
+    private static final Duration STOP_PATIENCE = Duration.ofSeconds(3);
+
+    private final Deque<AutoCloseable> started = new ConcurrentLinkedDeque<>();
+    private volatile boolean stopping;
+
+    private ServerMain() {}
+
+    /** Runs until the process is told to stop. {@code --found} is for the first start of a new cluster's store. */
+    public static void main(String[] args) throws InterruptedException {
+        boolean founding = args.length == 2 && args[1].equals("--found");
+        if (args.length != 1 && !founding) {
+            System.err.println("usage: ServerMain FILE [--found]");
+            System.exit(BAD_CONFIGURATION);
+        }
+        ServerMain server = new ServerMain();
+        Thread.setDefaultUncaughtExceptionHandler(server::halt);
+        Runtime.getRuntime().addShutdownHook(new Thread(server::stopPromptly, "shutdown"));
+        server.start(Config.read(Path.of(args[0])), founding);
+        Thread.currentThread().join();
+    }
+
+    private void start(Config config, boolean founding) {
+        Set<Role> roles = config.roles();
+        if (roles.isEmpty()) {
+            throw new ConfigException("roles is empty: give any of node, coordinator and store, with commas");
+        }
+        ClusterIdentity identity = keep(ClusterIdentity.open(config.dataDir()));
+        if (roles.contains(Role.STORE)) {
+            keep(EmbeddedStore.start(config, founding));
+        }
+        if (roles.contains(Role.NODE) || roles.contains(Role.COORDINATOR)) {
+            keep(connect(config, identity).tables());
+        }
+        LOG.info("started as {} in {}", new TreeSet<>(roles), config.dataDir());
+    }
+
+    private ProcessContext connect(Config config, ClusterIdentity identity) {
+        Peers peers = keep(new Peers(config.address(Setting.PEER_PORT), identity));
+        StoreSession store = keep(new StoreSession(config));
+        TableReader reader = new TableReader(store);
+        // The whole table rather than its last commits, because only the whole says which cluster it is.
+        TableFeed.Source source = version -> reader.version() > version ? reader.load() : Optional.empty();
+        return new ProcessContext(
+                config, peers, store, keep(TableFeed.start(config, peers, source, identity)), identity);
+    }
+
+    private <T extends AutoCloseable> T keep(T part) {
+        started.push(part);
+        return part;
+    }
+
+    /** With a thread gone, the process would look alive and do only some of its work. Its heirs will do better. */
+    private void halt(Thread thread, Throwable cause) {
+        if (stopping) {
+            return;
+        }
+        try {
+            if (cause instanceof ConfigException) {
+                System.err.println("cleave: " + cause.getMessage());
+            } else {
+                LOG.error("stopping, because thread {} failed", thread.getName(), cause);
+            }
+        } finally {
+            Runtime.getRuntime().halt(cause instanceof ConfigException ? BAD_CONFIGURATION : FAILED);
+        }
+    }
+
+    private void stopPromptly() {
+        stopping = true;
+        CompletableFuture.runAsync(this::closeAll, task -> new Thread(task, "closing").start())
+                .completeOnTimeout(null, STOP_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .join();
+        LOG.info("stopped");
+    }
+
+    private void closeAll() {
+        for (AutoCloseable part : started) {
+            try {
+                part.close();
+            } catch (Exception e) {
+                LOG.warn("{} didn't stop cleanly: {}", part.getClass().getSimpleName(), e.toString());
+            }
+        }
+    }
+}
