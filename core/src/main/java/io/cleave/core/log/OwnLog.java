@@ -1,0 +1,146 @@
+package io.cleave.core.log;
+
+import io.cleave.core.Clock;
+import io.cleave.core.bytes.ByteWriter;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/**
+ * An incarnation's end of its log: it packs records into entries, and says when they are durable.
+ *
+ * <p>The owner changes its memory as soon as it has added a record, and only delays the answer. That is safe because
+ * entries become durable in order, and if one never does, the incarnation is over.
+ */
+public final class OwnLog {
+    private static final int FULL_ENTRY_BYTES = 256 << 10;
+
+    /** With this many writes unanswered the disks are the limit, so waiting for a larger entry costs nothing. */
+    private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 3;
+
+    private record Waiter(long entries, Runnable durable, Runnable lost) {}
+
+    private final long logId;
+    private final Logs.Writer writer;
+    private final Clock clock;
+    private final long lingerNanos;
+    private final ByteWriter open = new ByteWriter(4096);
+    private final Queue<Waiter> waiters = new ArrayDeque<>();
+    private final Queue<Long> inFlightSinceNanos = new ArrayDeque<>();
+    private long entriesCut;
+    private long entriesDurable;
+    private long bytesCut;
+    private long stamp = 1;
+    private long replayFrom;
+    private long lastCutNanos;
+    private int recordStart;
+    private boolean wanted = true;
+
+    public OwnLog(long logId, Logs.Writer writer, Clock clock, Duration linger) {
+        this.logId = logId;
+        this.writer = writer;
+        this.clock = clock;
+        lingerNanos = linger.toNanos();
+        lastCutNanos = clock.nanos() - lingerNanos;
+        EntryHeader.reserve(open);
+    }
+
+    /** Starts a record. The caller writes its body and then calls {@link #end}. */
+    public ByteWriter begin(RecordKind kind) {
+        recordStart = open.size();
+        return open.int32(0).int8(kind.ordinal());
+    }
+
+    public Position end() {
+        open.setInt32(recordStart, open.size() - recordStart - Integer.BYTES);
+        wanted = true;
+        return new Position(logId, entriesCut, recordStart);
+    }
+
+    /** The stamp of a change made now. */
+    public long stamp() {
+        return stamp;
+    }
+
+    /** Moves the logical clock past a predecessor's. */
+    public void stampAfter(long theirs) {
+        stamp = Math.max(stamp, theirs + 1);
+        wanted = true;
+    }
+
+    public long entriesCut() {
+        return entriesCut;
+    }
+
+    public long bytesAdded() {
+        return bytesCut + open.size();
+    }
+
+    public void checkpointComplete(long beganAtEntry) {
+        replayFrom = beganAtEntry;
+    }
+
+    /** Runs one of the two, once everything added so far is durable or never will be known to be. */
+    public void afterDurable(Runnable durable, Runnable lost) {
+        long entries = wanted ? entriesCut + 1 : entriesCut;
+        if (entries <= entriesDurable) {
+            durable.run();
+        } else {
+            waiters.add(new Waiter(entries, durable, lost));
+        }
+    }
+
+    /**
+     * Makes sure of a write that starts after the given moment, even an empty one. Once that is durable, the log was
+     * unfenced at that moment, so no heir had acknowledged anything.
+     */
+    public void writeAfter(long nanos) {
+        wanted |= lastCutNanos - nanos <= 0;
+    }
+
+    /** When the open entry should be cut, if nothing else happens: {@code Long.MAX_VALUE} for never. */
+    public long dueAtNanos() {
+        boolean mayWrite = wanted && entriesCut - entriesDurable < MAX_PARTIAL_ENTRIES_IN_FLIGHT;
+        return mayWrite ? lastCutNanos + lingerNanos : Long.MAX_VALUE;
+    }
+
+    public boolean isFull() {
+        return open.size() >= FULL_ENTRY_BYTES;
+    }
+
+    public void cut() {
+        new EntryHeader(stamp++, clock.wallMillis(), replayFrom).fillIn(open);
+        lastCutNanos = clock.nanos();
+        inFlightSinceNanos.add(lastCutNanos);
+        entriesCut++;
+        bytesCut += open.size();
+        wanted = false;
+        writer.append(open.view());
+        open.truncate(EntryHeader.BYTES);
+    }
+
+    public void durable(long entries) {
+        for (; entriesDurable < entries; entriesDurable++) {
+            inFlightSinceNanos.remove();
+        }
+        while (!waiters.isEmpty() && waiters.peek().entries() <= entriesDurable) {
+            waiters.remove().durable().run();
+        }
+    }
+
+    public boolean hasTakenAWrite() {
+        return entriesDurable > 0;
+    }
+
+    public long stalledNanos() {
+        Long oldest = inFlightSinceNanos.peek();
+        return oldest == null ? 0 : clock.nanos() - oldest;
+    }
+
+    public void abandon() {
+        writer.abandon();
+        while (!waiters.isEmpty()) {
+            waiters.remove().lost().run();
+        }
+    }
+}

@@ -1,0 +1,120 @@
+package io.cleave.core.node;
+
+import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.log.OwnLog;
+import io.cleave.core.log.RecordKind;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.topic.Topic;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds what an heir must replay, by rewriting all metadata into the log a little at a time.
+ *
+ * <p>A checkpoint has no single moment. Each topic's metadata is whole where it is written, and a replay that starts
+ * where the checkpoint began ignores a topic's appends until it has met that metadata. The work is paced by the log's
+ * own growth, so it never comes as a burst, costs an idle node nothing, and keeps up with any overload.
+ */
+final class Checkpointer {
+    /** Other bytes for each byte of checkpoint. More would spare the disks and lengthen a failover. */
+    private static final int PACE = 3;
+
+    /** What reading one more entry costs an heir, in bytes, however small the entry is. */
+    private static final int ENTRY_COST = 2048;
+
+    private static final int MAX_STEP_BYTES = 128 << 10;
+
+    /** Topics still to write: the stage's, or the held ones if there is no stage. */
+    private record Sweep(@Nullable Stage stage, HashRange left) {}
+
+    private final Estate estate;
+    private final OwnLog log;
+    private final int leastGrowth;
+    private final Deque<Sweep> sweeps = new ArrayDeque<>();
+    private long beganAtEntry;
+    private long beganAtSize;
+    private long paidUpToSize;
+
+    Checkpointer(Estate estate, int leastGrowth) {
+        this.estate = estate;
+        this.log = estate.log;
+        this.leastGrowth = leastGrowth;
+    }
+
+    /** Adds this entry's share. Called just before each entry is cut. */
+    void step() {
+        if (sweeps.isEmpty() && size() - beganAtSize >= leastGrowth) {
+            begin();
+        }
+        if (sweeps.isEmpty()) {
+            return;
+        }
+        advance(sweeps.removeFirst(), Math.min(MAX_STEP_BYTES, (size() - paidUpToSize) / PACE));
+        paidUpToSize = size();
+        if (sweeps.isEmpty()) {
+            log.checkpointComplete(beganAtEntry);
+        }
+    }
+
+    /** The stage's earlier records may lie before this checkpoint's start, and its range behind the sweep. */
+    void adopted(HashRange range) {
+        if (!sweeps.isEmpty()) {
+            sweeps.add(new Sweep(null, range));
+        }
+    }
+
+    private void begin() {
+        beganAtEntry = log.entriesCut();
+        beganAtSize = size();
+        paidUpToSize = beganAtSize;
+        for (Holding holding : estate.holdings()) {
+            if (holding.hasUnsettledAdoption()) {
+                log.begin(RecordKind.ADOPTED_EARLIER)
+                        .varint(holding.partition().id())
+                        .varint(holding.partition().epoch());
+                log.end();
+            }
+        }
+        sweeps.add(new Sweep(null, HashRange.ALL));
+        estate.stages.values().forEach(stage -> sweeps.add(new Sweep(stage, stage.range)));
+    }
+
+    private void advance(Sweep sweep, long bytes) {
+        Stage stage = sweep.stage();
+        if (stage != null && !stage.equals(estate.stages.get(stage.partition))) {
+            return;
+        }
+        long through = stage == null
+                ? writeHeld(sweep.left(), bytes)
+                : stage.writeSome(sweep.left().first(), bytes);
+        if (through < sweep.left().last()) {
+            sweeps.addFirst(
+                    new Sweep(stage, new HashRange(through + 1, sweep.left().last())));
+        } else if (stage != null) {
+            stage.writeCursor();
+        }
+    }
+
+    private long writeHeld(HashRange range, long bytes) {
+        ByteWriter out = log.begin(RecordKind.TOPICS);
+        long limit = out.size() + bytes;
+        List<Topic> spentTombstones = new ArrayList<>();
+        long through = estate.topics.scan(range, 0, (topic, stamp) -> {
+            topic.writeTo(out, stamp);
+            if (topic.isDeleted() && !estate.mayBeCopying(topic.hash())) {
+                spentTombstones.add(topic);
+            }
+            return out.size() < limit;
+        });
+        log.end();
+        spentTombstones.forEach(topic -> estate.topics.remove(topic.hash()));
+        return through;
+    }
+
+    private long size() {
+        return log.bytesAdded() + ENTRY_COST * log.entriesCut();
+    }
+}

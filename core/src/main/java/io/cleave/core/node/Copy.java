@@ -1,0 +1,161 @@
+package io.cleave.core.node;
+
+import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Handover;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Member;
+import java.time.Duration;
+
+/**
+ * Pulls a range's metadata from the live node that serves it, pass after pass, each shorter than the last. Once the
+ * table has given us the range and little is left, a last pass asks the giver to seal.
+ *
+ * <p>The seal comes when the taker asks, not when the giver learns of the cutover. So neither slow gossip nor a stalled
+ * coordinator lengthens the pause, and a taker that dies before asking causes none.
+ */
+final class Copy {
+    private static final long RESEND_NANOS = Duration.ofMillis(250).toNanos();
+
+    /** Between passes, while the cutover is awaited. */
+    private static final long REST_NANOS = Duration.ofMillis(100).toNanos();
+
+    private static final int PACED_PULLS_PER_SECOND = 20;
+
+    private final Estate estate;
+    private final Surroundings world;
+    private final int chunkTopics;
+    private final Stage stage;
+    private Cursor cursor;
+    private long durablyCopied;
+    private long steps;
+
+    private long pullId;
+    private boolean pulling;
+    private boolean writing;
+    private long pulledAtNanos;
+    private int lastChunkTopics;
+
+    private long passTopics;
+    private long previousPassTopics = Long.MAX_VALUE;
+    private boolean caughtUp;
+    private boolean passBeganOwned;
+    private boolean sealing;
+    private long sealAskedAtNanos;
+    private boolean complete;
+
+    Copy(Estate estate, Surroundings world, int chunkTopics, Stage stage, Cursor cursor) {
+        this.estate = estate;
+        this.world = world;
+        this.chunkTopics = chunkTopics;
+        this.stage = stage;
+        this.cursor = cursor;
+        durablyCopied = cursor.copied();
+        pulledAtNanos = world.clock().nanos();
+    }
+
+    /**
+     * Pulls if it is time to, and returns when to be called again.
+     *
+     * @param owned whether the table has given us the range
+     * @param topicsPerSecond the first pass's pace, or 0 for none
+     */
+    long step(Incarnation giver, boolean owned, double topicsPerSecond) {
+        Member member = estate.table().member(giver.node());
+        if (member == null || (writing && !sealing)) {
+            return Long.MAX_VALUE;
+        }
+        long now = world.clock().nanos();
+        boolean paced = cursor.isFirstPass() && topicsPerSecond > 0;
+        long dueAt = pulledAtNanos + (pulling ? RESEND_NANOS : pause(owned, paced ? topicsPerSecond : 0));
+        if (now < dueAt) {
+            return dueAt;
+        }
+        if (!pulling) {
+            beginPull(owned, now);
+        }
+        pulledAtNanos = now;
+        int limit =
+                paced ? (int) Math.min(chunkTopics, Math.ceil(topicsPerSecond / PACED_PULLS_PER_SECOND)) : chunkTopics;
+        HashRange left = new HashRange(cursor.next(), stage.range.last());
+        world.network()
+                .send(
+                        member.info().peer(),
+                        new Handover.Pull(
+                                pullId,
+                                estate.self,
+                                estate.table().version(),
+                                stage.partition,
+                                left,
+                                cursor.since(),
+                                limit,
+                                sealing));
+        return now + RESEND_NANOS;
+    }
+
+    private long pause(boolean owned, double topicsPerSecond) {
+        if (topicsPerSecond > 0) {
+            return (long) (lastChunkTopics * 1e9 / topicsPerSecond);
+        }
+        return caughtUp && !owned && isBetweenPasses() ? REST_NANOS : 0;
+    }
+
+    private void beginPull(boolean owned, long now) {
+        pulling = true;
+        pullId = world.random().nextLong();
+        if (isBetweenPasses()) {
+            // Changes pile up during a rest, so one more open pass goes before the sealed one.
+            sealing = caughtUp && passBeganOwned;
+            sealAskedAtNanos = now;
+            passBeganOwned = owned;
+        }
+    }
+
+    void receive(Handover.Chunk chunk) {
+        if (!pulling || chunk.id() != pullId) {
+            return;
+        }
+        pulling = false;
+        steps++;
+        lastChunkTopics = chunk.count();
+        passTopics += chunk.count();
+        estate.log.stampAfter(chunk.stamp());
+        stage.add(chunk.topics());
+        cursor = cursor.after(chunk, stage.range);
+        stage.reached(cursor);
+        if (isBetweenPasses()) {
+            complete = sealing;
+            // Passes that have stopped shrinking won't get any shorter: the writers are keeping up with the copy.
+            caughtUp |= passTopics < chunkTopics || passTopics >= previousPassTopics;
+            previousPassTopics = passTopics;
+            passTopics = 0;
+        }
+        // One chunk at a time in our own log, so that a copy never crowds out this node's appends.
+        writing = true;
+        long copied = cursor.copied();
+        estate.log.afterDurable(
+                () -> {
+                    writing = false;
+                    durablyCopied = copied;
+                },
+                () -> {});
+    }
+
+    /** Whether the stage now equals the sealed range. */
+    boolean isComplete() {
+        return complete;
+    }
+
+    long pauseMicros() {
+        return (world.clock().nanos() - sealAskedAtNanos) / 1000;
+    }
+
+    Control.CopyProgress progress() {
+        return new Control.CopyProgress(
+                stage.partition, durablyCopied, steps, caughtUp && !(writing && durablyCopied < cursor.copied()));
+    }
+
+    private boolean isBetweenPasses() {
+        return cursor.next() == stage.range.first();
+    }
+}

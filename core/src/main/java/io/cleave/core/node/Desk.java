@@ -1,0 +1,211 @@
+package io.cleave.core.node;
+
+import io.cleave.core.log.RecordKind;
+import io.cleave.core.ring.TopicNames;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.Sighting;
+import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicAction;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Where clients' requests are served, held or refused. */
+final class Desk {
+    static final Appended REFUSED_APPEND = Appended.without(Outcome.NOT_OWNER);
+    static final Sighting REFUSED_LOOK = new Sighting(Outcome.NOT_OWNER, null);
+
+    /** Far longer than a hand-over takes, and short enough not to hold up the rest of a connection for a failover. */
+    private static final long HOLD_NANOS = Duration.ofMillis(250).toNanos();
+
+    private record Held(Request<?, ?> request, long untilNanos) {}
+
+    private final Estate estate;
+    private final Surroundings world;
+    private final Runnable cutEntry;
+    private final Queue<Held> held = new ArrayDeque<>();
+    private long nowNanos;
+    private long nowMillis;
+
+    Desk(Estate estate, Surroundings world, Runnable cutEntry) {
+        this.estate = estate;
+        this.world = world;
+        this.cutEntry = cutEntry;
+    }
+
+    void append(long ringVersion, List<Append> appends, Consumer<List<Appended>> answer) {
+        submit(new Request<>(ringVersion, world.clock().nanos(), appends, REFUSED_APPEND, answer) {
+            @Override
+            long hashOf(Append append) {
+                return append.hash();
+            }
+
+            @Override
+            Appended serve(Append append, Holding holding) {
+                return store(append, holding);
+            }
+
+            @Override
+            Appended deposed() {
+                return Appended.without(Outcome.UNKNOWN);
+            }
+        });
+    }
+
+    void look(long ringVersion, long askedAtNanos, List<String> names, Consumer<List<Sighting>> answer) {
+        submit(new Request<>(ringVersion, askedAtNanos, names, REFUSED_LOOK, answer) {
+            @Override
+            long hashOf(String name) {
+                return TopicNames.hash(name);
+            }
+
+            @Override
+            Sighting serve(String name, Holding holding) {
+                Topic topic = existing(hashOf(name));
+                return topic != null && topic.name().equals(name)
+                        ? new Sighting(Outcome.OK, topic.view())
+                        : new Sighting(Outcome.NO_SUCH_TOPIC, null);
+            }
+
+            @Override
+            Sighting deposed() {
+                return REFUSED_LOOK;
+            }
+        });
+    }
+
+    void manage(TopicAction action, List<String> names, Consumer<List<Outcome>> answer) {
+        submit(new Request<>(Broker.NO_RING, world.clock().nanos(), names, Outcome.NOT_OWNER, answer) {
+            @Override
+            long hashOf(String name) {
+                return TopicNames.hash(name);
+            }
+
+            @Override
+            Outcome serve(String name, Holding holding) {
+                return perform(action, name);
+            }
+
+            @Override
+            Outcome deposed() {
+                return Outcome.UNKNOWN;
+            }
+        });
+    }
+
+    List<String> list(int limit) {
+        List<String> names = new ArrayList<>();
+        for (Holding holding : estate.holdings()) {
+            if (holding.isServing() && names.size() < limit) {
+                estate.topics.scan(holding.partition().range(), 0, (topic, stamp) -> {
+                    if (!topic.isDeleted()) {
+                        names.add(topic.name());
+                    }
+                    return names.size() < limit;
+                });
+            }
+        }
+        return names;
+    }
+
+    /** Goes over the held requests in their order of arrival, before any newer one is served. */
+    void retryHeld() {
+        readClocks();
+        for (int left = held.size(); left > 0; left--) {
+            Held each = held.remove();
+            if (!each.request().attempt(estate, true)) {
+                held.add(each);
+            }
+        }
+    }
+
+    /** Refuses what has waited long enough, and returns when to be called again. */
+    long expireHeld(long now) {
+        while (!held.isEmpty() && held.element().untilNanos() <= now) {
+            held.remove().request().attempt(estate, false);
+        }
+        return held.isEmpty() ? Long.MAX_VALUE : held.element().untilNanos();
+    }
+
+    void abandonHeld() {
+        while (!held.isEmpty()) {
+            held.remove().request().abandon();
+        }
+    }
+
+    private void submit(Request<?, ?> request) {
+        readClocks();
+        if (!request.attempt(estate, true)) {
+            held.add(new Held(request, nowNanos + HOLD_NANOS));
+        }
+    }
+
+    private void readClocks() {
+        nowNanos = world.clock().nanos();
+        nowMillis = world.clock().wallMillis();
+    }
+
+    private Appended store(Append append, Holding holding) {
+        Topic found = existing(append.hash());
+        Topic topic = found != null ? found : Topic.created(append.topic());
+        if (!topic.name().equals(append.topic())) {
+            return Appended.without(Outcome.NAME_COLLIDES);
+        }
+        Appended instead = topic.answerWithoutStoring(append);
+        if (instead != null) {
+            return instead;
+        }
+        if (found == null) {
+            writeWhole(topic);
+        }
+        long offset = topic.store(append, estate.log, nowMillis);
+        holding.meter.count(append, topic, nowNanos);
+        changed(topic);
+        return new Appended(Outcome.OK, offset);
+    }
+
+    private Outcome perform(TopicAction action, String name) {
+        Topic topic = existing(TopicNames.hash(name));
+        if (topic == null) {
+            return action == TopicAction.CREATE ? replaceWith(Topic.created(name)) : Outcome.NO_SUCH_TOPIC;
+        }
+        if (!topic.name().equals(name)) {
+            return action == TopicAction.CREATE ? Outcome.NAME_COLLIDES : Outcome.NO_SUCH_TOPIC;
+        }
+        return switch (action) {
+            case CHECK -> Outcome.OK;
+            case CREATE -> Outcome.ALREADY_EXISTS;
+            case DELETE -> replaceWith(topic.tombstone());
+        };
+    }
+
+    private Outcome replaceWith(Topic topic) {
+        writeWhole(topic);
+        changed(topic);
+        return Outcome.OK;
+    }
+
+    private void writeWhole(Topic topic) {
+        topic.writeTo(estate.log.begin(RecordKind.TOPICS), estate.log.stamp());
+        estate.log.end();
+    }
+
+    private void changed(Topic topic) {
+        estate.topics.put(topic, estate.log.stamp());
+        world.watcher().changed(topic.hash());
+        if (estate.log.isFull()) {
+            cutEntry.run();
+        }
+    }
+
+    private @Nullable Topic existing(long hash) {
+        Topic topic = estate.topics.get(hash);
+        return topic == null || topic.isDeleted() ? null : topic;
+    }
+}

@@ -1,0 +1,203 @@
+package io.cleave.core.node;
+
+import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Gossip;
+import io.cleave.core.protocol.Handover;
+import io.cleave.core.protocol.Message;
+import io.cleave.core.ring.Address;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.NodeInfo;
+import io.cleave.core.table.Table;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.Sighting;
+import io.cleave.core.topic.TopicAction;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's state machine. It joins, is an {@link Owner} until the table evicts it or its log is fenced, and joins again
+ * with nothing.
+ *
+ * <p>One thread makes every call, and calls {@link #tick} after each batch of other calls and mailbox tasks.
+ */
+public final class Node implements Broker {
+    private static final long HEARTBEAT_NANOS = Duration.ofMillis(200).toNanos();
+    private static final long OUT_OF_TOUCH_NANOS = Duration.ofMillis(600).toNanos();
+    private static final long CATCH_UP_GAP_NANOS = Duration.ofMillis(20).toNanos();
+
+    private final NodeInfo info;
+    private final NodeSettings settings;
+    private final Surroundings world;
+    private Table table = Table.UNSEEDED;
+    private @Nullable Owner owner;
+    private long run;
+    private long highestFence;
+    private long nextHeartbeatNanos;
+    private long heardFromCoordinatorNanos;
+    private long nextCatchUpNanos;
+
+    public Node(NodeInfo info, NodeSettings settings, Surroundings world) {
+        this.info = info;
+        this.settings = settings;
+        this.world = world;
+        run = world.random().nextLong();
+        nextHeartbeatNanos = world.clock().nanos();
+        nextCatchUpNanos = nextHeartbeatNanos;
+        heardFromCoordinatorNanos = nextHeartbeatNanos;
+    }
+
+    public Optional<Incarnation> incarnation() {
+        Owner current = owner();
+        return current == null ? Optional.empty() : Optional.of(current.estate.self);
+    }
+
+    /** Whether the coordinator that it knows of has stopped answering, so that the store should be asked for news. */
+    public boolean isOutOfTouch() {
+        return world.clock().nanos() - heardFromCoordinatorNanos > OUT_OF_TOUCH_NANOS;
+    }
+
+    public void tableChanged(Table newer) {
+        if (newer.version() <= table.version()) {
+            return;
+        }
+        if (!newer.leader().equals(table.leader())) {
+            nextHeartbeatNanos = world.clock().nanos();
+        }
+        table = newer;
+        highestFence = Math.max(highestFence, table.leader().fence());
+        Member listed = table.member(info.id());
+        Owner current = owner();
+        if (current != null && !table.isLive(current.estate.self)) {
+            current.depose();
+        } else if (current == null && listed != null && listed.run() == run) {
+            begin(listed);
+        }
+        current = owner();
+        if (current != null) {
+            current.tableChanged(table);
+        }
+    }
+
+    public void receive(Address from, Message message) {
+        Owner current = owner();
+        if (message instanceof Control.LookAt look && acceptsFence(from, look.fence())) {
+            heardFromCoordinatorNanos = world.clock().nanos();
+            if (look.version() > table.version()) {
+                world.network().send(from, new Gossip.Behind(table.version()));
+            }
+        } else if (message instanceof Control.Survey survey && acceptsFence(from, survey.fence()) && current != null) {
+            current.survey(from, survey);
+        } else if (message instanceof Handover handover && current != null) {
+            current.receive(from, handover);
+        }
+    }
+
+    /** Does what is due, and returns when it must be called again at the latest. */
+    public long tick() {
+        Owner current = owner();
+        long wakeAt = current == null ? Long.MAX_VALUE : current.step();
+        long now = world.clock().nanos();
+        if (now >= nextHeartbeatNanos || (current != null && current.hasNews())) {
+            nextHeartbeatNanos = now + HEARTBEAT_NANOS;
+            if (table.leader().fence() > 0) {
+                world.network().send(table.leader().peer(), current == null ? joinRequest() : current.heartbeat());
+            }
+        }
+        return Math.min(wakeAt, nextHeartbeatNanos);
+    }
+
+    @Override
+    public void append(long ringVersion, List<Append> appends, Consumer<List<Appended>> answer) {
+        Desk desk = deskFor(ringVersion);
+        if (desk == null) {
+            answer.accept(Collections.nCopies(appends.size(), Desk.REFUSED_APPEND));
+        } else {
+            desk.append(ringVersion, appends, answer);
+        }
+    }
+
+    @Override
+    public void look(long ringVersion, long askedAtNanos, List<String> topics, Consumer<List<Sighting>> answer) {
+        Desk desk = deskFor(ringVersion);
+        if (desk == null) {
+            answer.accept(Collections.nCopies(topics.size(), Desk.REFUSED_LOOK));
+        } else {
+            desk.look(ringVersion, askedAtNanos, topics, answer);
+        }
+    }
+
+    @Override
+    public void manage(TopicAction action, List<String> topics, Consumer<List<Outcome>> answer) {
+        Desk desk = deskFor(NO_RING);
+        if (desk == null) {
+            answer.accept(Collections.nCopies(topics.size(), Outcome.NOT_OWNER));
+        } else {
+            desk.manage(action, topics, answer);
+        }
+    }
+
+    @Override
+    public void list(int limit, Consumer<List<String>> answer) {
+        Desk desk = deskFor(NO_RING);
+        answer.accept(desk == null ? List.of() : desk.list(limit));
+    }
+
+    private @Nullable Desk deskFor(long ringVersion) {
+        if (ringVersion > table.ringVersion()) {
+            catchUp();
+        }
+        Owner current = owner();
+        return current == null ? null : current.desk;
+    }
+
+    /** A client knows a newer ring. A peer is asked as well as the coordinator, which may be away. */
+    private void catchUp() {
+        long now = world.clock().nanos();
+        if (now >= nextCatchUpNanos && !table.members().isEmpty()) {
+            nextCatchUpNanos = now + CATCH_UP_GAP_NANOS;
+            Member peer =
+                    table.members().get(world.random().nextInt(table.members().size()));
+            world.network().send(table.leader().peer(), new Gossip.Behind(table.version()));
+            world.network().send(peer.info().peer(), new Gossip.Behind(table.version()));
+        }
+    }
+
+    private @Nullable Owner owner() {
+        if (owner != null && owner.isDeposed()) {
+            world.events().accept("incarnation " + owner.estate.self + " was deposed; joining again");
+            owner = null;
+            nextHeartbeatNanos = world.clock().nanos();
+        }
+        return owner;
+    }
+
+    private void begin(Member listed) {
+        // Each request to join is good for one incarnation, even one that was evicted before we heard of it.
+        run = world.random().nextLong();
+        if (listed.live()) {
+            world.events().accept("joined as " + listed.incarnation());
+            owner = new Owner(listed.incarnation(), world, settings);
+        }
+    }
+
+    private Control.Join joinRequest() {
+        Member listed = table.member(info.id());
+        return new Control.Join(info, run, listed == null ? Incarnation.NONE : listed.incarnation());
+    }
+
+    private boolean acceptsFence(Address from, long fence) {
+        if (fence < highestFence) {
+            world.network().send(from, new Control.StaleFence(fence, highestFence));
+            return false;
+        }
+        highestFence = fence;
+        return true;
+    }
+}

@@ -1,0 +1,14 @@
+package io.cleave.core.node;
+
+import java.time.Duration;
+
+/**
+ * @param linger the least time between two log writes
+ * @param checkpointBytes the least that the log grows between the starts of two checkpoints
+ * @param chunkTopics the most topics copied or surveyed at a stretch, which bounds how long appends wait behind it
+ */
+public record NodeSettings(Duration linger, int checkpointBytes, int chunkTopics) {
+    public static NodeSettings withLinger(Duration linger) {
+        return new NodeSettings(linger, 4 << 20, 512);
+    }
+}

@@ -1,0 +1,86 @@
+package io.cleave.core.topic;
+
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.bytes.ByteWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** What one producer has written to one topic: enough to refuse a gap, and to answer a retry without storing it. */
+final class ProducerState {
+    /** Kafka's clients keep at most five batches in flight. */
+    private static final int RUNS_KEPT = 5;
+
+    /** Sequence numbers wrap from the largest int to 0. */
+    private static final int SEQUENCE_MASK = Integer.MAX_VALUE;
+
+    final long id;
+    final int epoch;
+    private long written;
+    private long lastWriteSeconds;
+
+    /**
+     * Pairs of (records written before, offset), one for each stretch that no other producer interrupted. A topic's only
+     * writer needs just one pair.
+     */
+    private long[] runs = new long[0];
+
+    ProducerState(long id, int epoch) {
+        this.id = id;
+        this.epoch = epoch;
+    }
+
+    ProducerState(ByteReader in) {
+        this(in.int64(), (int) in.varint());
+        written = in.varint();
+        lastWriteSeconds = in.varint();
+        runs = new long[2 * in.count()];
+        for (int i = 0; i < runs.length; i++) {
+            runs[i] = in.varint();
+        }
+    }
+
+    void writeTo(ByteWriter out) {
+        out.int64(id).varint(epoch).varint(written).varint(lastWriteSeconds).varint(runs.length / 2);
+        for (long value : runs) {
+            out.varint(value);
+        }
+    }
+
+    long lastWriteSeconds() {
+        return lastWriteSeconds;
+    }
+
+    /** Null if the batch is this producer's next; otherwise the answer that it gets instead of being stored. */
+    @Nullable
+    Appended answerWithoutStoring(int sequence, int records) {
+        int behind = (int) (written - sequence) & SEQUENCE_MASK;
+        if (behind == 0) {
+            return null;
+        }
+        if (behind < records || behind > Math.min(written, SEQUENCE_MASK / 2)) {
+            return Appended.without(Outcome.OUT_OF_SEQUENCE);
+        }
+        long before = written - behind;
+        for (int i = runs.length - 2; i >= 0; i -= 2) {
+            if (runs[i] <= before) {
+                return new Appended(Outcome.OK, runs[i + 1] + before - runs[i]);
+            }
+        }
+        return Appended.without(Outcome.OLD_DUPLICATE);
+    }
+
+    void wrote(long offset, int records, long seconds) {
+        int last = runs.length - 2;
+        if (last < 0 || runs[last + 1] + written - runs[last] != offset) {
+            if (runs.length < 2 * RUNS_KEPT) {
+                runs = Arrays.copyOf(runs, runs.length + 2);
+            } else {
+                System.arraycopy(runs, 2, runs, 0, last);
+            }
+            runs[runs.length - 2] = written;
+            runs[runs.length - 1] = offset;
+        }
+        written += records;
+        lastWriteSeconds = seconds;
+    }
+}

@@ -1,0 +1,187 @@
+package io.cleave.core.topic;
+
+import io.cleave.core.Invariant;
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.log.OwnLog;
+import io.cleave.core.log.Position;
+import io.cleave.core.log.RecordKind;
+import io.cleave.core.ring.TopicNames;
+import java.time.Duration;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** A topic's metadata: all that moves in a split. The records stay in the logs that they were written to. */
+public final class Topic {
+    private static final ProducerState[] NO_PRODUCERS = {};
+    private static final long PRODUCER_MEMORY_SECONDS = Duration.ofDays(1).toSeconds();
+
+    /** Keeps one topic's metadata well inside a log entry. */
+    private static final int MAX_PRODUCERS = 10_000;
+
+    private static final double LOAD_MEMORY_SECONDS = 5;
+
+    private final String name;
+    private final long hash;
+    private final boolean deleted;
+    private final IndexEdge index;
+    private ProducerState[] producers = NO_PRODUCERS;
+    private long end;
+    private long maxTimestamp = -1;
+
+    // Measured afresh by each owner, so never written anywhere.
+    private double recentRecords;
+    private long recentAsOfNanos;
+
+    private Topic(String name, long hash, boolean deleted, IndexEdge index) {
+        this.name = name;
+        this.hash = hash;
+        this.deleted = deleted;
+        this.index = index;
+    }
+
+    public static Topic created(String name) {
+        return new Topic(name, TopicNames.hash(name), false, new IndexEdge());
+    }
+
+    /** Takes a deleted topic's place, so that a copy under way learns of the deletion as of any other change. */
+    public Topic tombstone() {
+        return new Topic(name, hash, true, new IndexEdge());
+    }
+
+    static Topic read(ByteReader in) {
+        String name = in.string();
+        Topic topic = new Topic(name, TopicNames.hash(name), in.int8() != 0, new IndexEdge(in));
+        topic.end = in.varint();
+        topic.maxTimestamp = in.signedVarint();
+        topic.producers = new ProducerState[in.count()];
+        for (int i = 0; i < topic.producers.length; i++) {
+            topic.producers[i] = new ProducerState(in);
+        }
+        return topic;
+    }
+
+    /** Writes what {@link TopicMap#putAll} reads. */
+    public void writeTo(ByteWriter out, long stamp) {
+        index.writeTo(out.varint(stamp).string(name).int8(deleted ? 1 : 0));
+        out.varint(end).signedVarint(maxTimestamp).varint(producers.length);
+        for (ProducerState producer : producers) {
+            producer.writeTo(out);
+        }
+    }
+
+    public String name() {
+        return name;
+    }
+
+    public long hash() {
+        return hash;
+    }
+
+    public boolean isDeleted() {
+        return deleted;
+    }
+
+    public TopicView view() {
+        return new IndexedView(hash, end, maxTimestamp, index.copyOfPointers());
+    }
+
+    /** Null if the batch should be stored; otherwise the answer that it gets instead. */
+    public @Nullable Appended answerWithoutStoring(Append append) {
+        if (append.producer() == Append.NO_PRODUCER) {
+            return null;
+        }
+        int known = indexOfProducer(append.producer());
+        if (known < 0 || producers[known].epoch < append.producerEpoch()) {
+            // Otherwise a refused first batch could be overtaken by the one behind it.
+            return append.sequence() == 0 ? null : Appended.without(Outcome.OUT_OF_SEQUENCE);
+        }
+        return producers[known].epoch > append.producerEpoch()
+                ? Appended.without(Outcome.STALE_PRODUCER)
+                : producers[known].answerWithoutStoring(append.sequence(), append.records());
+    }
+
+    /** Adds the batch to the log, with any index nodes that it fills, and returns its offset. */
+    public long store(Append append, OwnLog log, long wallMillis) {
+        AppendRecord record = new AppendRecord(
+                hash,
+                end,
+                append.records(),
+                append.producer(),
+                append.producerEpoch(),
+                Math.max(maxTimestamp, append.maxTimestamp()));
+        record.writeTo(log.begin(RecordKind.APPEND)).raw(append.batch());
+        applyAppend(record, log.end(), wallMillis);
+        while (index.hasFullNode()) {
+            index.writeFullNode(log.begin(RecordKind.INDEX).int64(hash));
+            applyIndexNode(log.end());
+        }
+        return record.offset();
+    }
+
+    /** The owner and its heirs both go through here, so a replay can't come out differently. */
+    public void applyAppend(AppendRecord record, Position position, long wallMillis) {
+        Invariant.check(record.offset() == end, "a topic's offsets have a gap or an overlap");
+        index.add(end, position);
+        end += record.records();
+        maxTimestamp = record.maxTimestamp();
+        if (record.producer() != Append.NO_PRODUCER) {
+            long seconds = wallMillis / 1000;
+            producerOf(record, seconds).wrote(record.offset(), record.records(), seconds);
+        }
+    }
+
+    public void applyIndexNode(Position position) {
+        Invariant.check(index.hasFullNode(), "an index node was written before it was full");
+        index.fold(position);
+    }
+
+    public void countLoad(int records, long nowNanos) {
+        recentRecords = appendsPerSecond(nowNanos) * LOAD_MEMORY_SECONDS + records;
+        recentAsOfNanos = nowNanos;
+    }
+
+    /** An average that fades exponentially, so that idle topics need no upkeep. */
+    public double appendsPerSecond(long nowNanos) {
+        if (recentRecords == 0) {
+            return 0;
+        }
+        return recentRecords
+                * Math.exp((recentAsOfNanos - nowNanos) / (LOAD_MEMORY_SECONDS * 1e9))
+                / LOAD_MEMORY_SECONDS;
+    }
+
+    private int indexOfProducer(long id) {
+        for (int i = 0; i < producers.length; i++) {
+            if (producers[i].id == id) {
+                return i;
+            }
+        }
+        return -1;
+    }
+
+    private ProducerState producerOf(AppendRecord record, long seconds) {
+        int slot = indexOfProducer(record.producer());
+        if (slot >= 0 && producers[slot].epoch == record.producerEpoch()) {
+            return producers[slot];
+        }
+        slot = slot >= 0 ? slot : slotForNewProducer(seconds);
+        producers[slot] = new ProducerState(record.producer(), record.producerEpoch());
+        return producers[slot];
+    }
+
+    /** A new producer replaces one that has been idle for a day, so producers that come and go don't pile up. */
+    private int slotForNewProducer(long seconds) {
+        int idlest = 0;
+        for (int i = 1; i < producers.length; i++) {
+            idlest = producers[i].lastWriteSeconds() < producers[idlest].lastWriteSeconds() ? i : idlest;
+        }
+        boolean expired =
+                producers.length > 0 && seconds - producers[idlest].lastWriteSeconds() > PRODUCER_MEMORY_SECONDS;
+        if (expired || producers.length == MAX_PRODUCERS) {
+            return idlest;
+        }
+        producers = Arrays.copyOf(producers, producers.length + 1);
+        return producers.length - 1;
+    }
+}

@@ -1,0 +1,117 @@
+package io.cleave.core.topic;
+
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.ring.HashRange;
+import java.util.Collection;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Topics in hash order, each with the stamp of its last change. They are kept in pages, so that a whole range can be
+ * cut out or pasted in without visiting its topics: adopting 250,000 of them mustn't stall the writers who wait for it.
+ */
+public final class TopicMap {
+    public interface Visitor {
+        /** Returns whether to go on. It must not add or remove topics. */
+        boolean visit(Topic topic, long stamp);
+    }
+
+    /** By the lowest hash that each may hold. */
+    private final TreeMap<Long, TopicPage> pages = new TreeMap<>(Map.of(Long.MIN_VALUE, new TopicPage()));
+
+    public @Nullable Topic get(long hash) {
+        TopicPage page = pageOf(hash);
+        int slot = page.find(hash);
+        return slot < 0 ? null : page.topics[slot];
+    }
+
+    /** Adds, replaces or restamps. */
+    public void put(Topic topic, long stamp) {
+        TopicPage page = pageOf(topic.hash());
+        page.put(topic, stamp);
+        if (page.size >= TopicPage.CAPACITY) {
+            cutAt(page.hashes[page.size / 2]);
+        }
+    }
+
+    /** Takes in a run of topics as {@link Topic#writeTo} wrote them. */
+    public void putAll(ByteReader in) {
+        while (in.remaining() > 0) {
+            long stamp = in.varint();
+            put(Topic.read(in), stamp);
+        }
+    }
+
+    public void remove(long hash) {
+        TopicPage page = pageOf(hash);
+        page.remove(page.find(hash));
+    }
+
+    /**
+     * Visits, in order, the range's topics with a stamp of at least {@code since}.
+     *
+     * @return the last hash covered, which is the range's last unless the visitor stopped early
+     */
+    public long scan(HashRange range, long since, Visitor visitor) {
+        for (TopicPage page : pagesOver(range)) {
+            for (int slot = page.firstAtOrAfter(range.first());
+                    slot < page.size && page.hashes[slot] <= range.last();
+                    slot++) {
+                if (page.stamps[slot] >= since && !visitor.visit(page.topics[slot], page.stamps[slot])) {
+                    return page.hashes[slot];
+                }
+            }
+        }
+        return range.last();
+    }
+
+    /** Tombstones included. */
+    public long count(HashRange range) {
+        long count = 0;
+        for (TopicPage page : pagesOver(range)) {
+            int end = range.last() == Long.MAX_VALUE ? page.size : page.firstAtOrAfter(range.last() + 1);
+            count += end - page.firstAtOrAfter(range.first());
+        }
+        return count;
+    }
+
+    /** Removes the range's topics and returns them. */
+    public TopicMap cutOut(HashRange range) {
+        NavigableMap<Long, TopicPage> inside = pagesExactly(range);
+        TopicMap removed = new TopicMap();
+        removed.pages.putAll(inside);
+        inside.clear();
+        pages.put(range.first(), new TopicPage());
+        return removed;
+    }
+
+    /** Replaces the range's topics with those of {@code other}, which must not be used afterwards. */
+    public void paste(HashRange range, TopicMap other) {
+        pagesExactly(range).clear();
+        pages.putAll(other.pagesExactly(range));
+    }
+
+    private TopicPage pageOf(long hash) {
+        return pages.floorEntry(hash).getValue();
+    }
+
+    private Collection<TopicPage> pagesOver(HashRange range) {
+        return pages.subMap(pages.floorKey(range.first()), true, range.last(), true)
+                .values();
+    }
+
+    private NavigableMap<Long, TopicPage> pagesExactly(HashRange range) {
+        cutAt(range.first());
+        // After the last hash this wraps to the first, where a page always starts.
+        cutAt(range.last() + 1);
+        return pages.subMap(range.first(), true, range.last(), true);
+    }
+
+    private void cutAt(long hash) {
+        if (!pages.containsKey(hash)) {
+            pages.put(hash, pageOf(hash).splitAt(hash));
+        }
+    }
+}

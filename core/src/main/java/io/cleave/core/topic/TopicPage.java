@@ -1,0 +1,65 @@
+package io.cleave.core.topic;
+
+import java.util.Arrays;
+
+/** Neighbouring topics in hash order. Stamps sit in an array of their own, so a search for changes touches no topic. */
+final class TopicPage {
+    static final int CAPACITY = 256;
+
+    long[] hashes = new long[0];
+    long[] stamps = new long[0];
+    Topic[] topics = new Topic[0];
+    int size;
+
+    /** As {@link Arrays#binarySearch}. */
+    int find(long hash) {
+        return Arrays.binarySearch(hashes, 0, size, hash);
+    }
+
+    int firstAtOrAfter(long hash) {
+        int found = find(hash);
+        return found >= 0 ? found : -found - 1;
+    }
+
+    void put(Topic topic, long stamp) {
+        int slot = find(topic.hash());
+        if (slot < 0) {
+            slot = -slot - 1;
+            if (size == hashes.length) {
+                copyFrom(this, 0, Math.max(16, 2 * size));
+            }
+            shift(slot, slot + 1);
+        }
+        hashes[slot] = topic.hash();
+        stamps[slot] = stamp;
+        topics[slot] = topic;
+    }
+
+    void remove(int slot) {
+        shift(slot + 1, slot);
+    }
+
+    /** Moves the topics from {@code hash} on to a new page. */
+    TopicPage splitAt(long hash) {
+        int slot = firstAtOrAfter(hash);
+        TopicPage upper = new TopicPage();
+        upper.copyFrom(this, slot, size);
+        upper.size = size - slot;
+        copyFrom(this, 0, slot);
+        size = slot;
+        return upper;
+    }
+
+    private void copyFrom(TopicPage source, int from, int to) {
+        hashes = Arrays.copyOfRange(source.hashes, from, to);
+        stamps = Arrays.copyOfRange(source.stamps, from, to);
+        topics = Arrays.copyOfRange(source.topics, from, to);
+    }
+
+    private void shift(int from, int to) {
+        System.arraycopy(hashes, from, hashes, to, size - from);
+        System.arraycopy(stamps, from, stamps, to, size - from);
+        System.arraycopy(topics, from, topics, to, size - from);
+        size += to - from;
+    }
+}
