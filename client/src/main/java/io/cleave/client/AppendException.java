@@ -7,7 +7,7 @@ public final class AppendException extends CleaveException {
     public enum Fate {
         /** It isn't in the topic and never will be, so appending it again makes no duplicate. */
         NOT_STORED,
-        /** It may be in the topic, once at most, and if so before this client's later appends. */
+        /** It may be in the topic, once at most. */
         UNKNOWN
     }
 

@@ -1,0 +1,107 @@
+package io.cleave.client.append;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.record.TimestampType;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.jspecify.annotations.Nullable;
+
+/** Appends to one topic that are stored together or not at all. Nodes know a repeat by its bounds, so those are fixed. */
+final class Batch {
+    /** A record's length, attributes, two deltas, key length, value length and header count, at their longest. */
+    private static final int RECORD_OVERHEAD = 3 + 1 + 1 + 3 + 1 + 3 + 1;
+
+    private static final int FULL_BYTES = 256 << 10;
+
+    final Lane lane;
+    final List<PendingAppend> appends = new ArrayList<>(2);
+    private final long timestamp;
+    private int maxBytes = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+
+    Position position;
+
+    /** The attempt that is under way. There is one at most: the answer to an abandoned one is ignored. */
+    @Nullable
+    Flight flight;
+
+    /** Whether all the batches before it were stored when that attempt began. */
+    boolean sentAsFirst;
+
+    /** Whether an attempt has ended without saying if it stored the batch. */
+    boolean doubted;
+
+    /** Why it won't be tried again. */
+    @Nullable
+    String failure;
+
+    long offset = -1;
+
+    Batch(Lane lane, Position position, long timestamp) {
+        this.lane = lane;
+        this.position = position;
+        this.timestamp = timestamp;
+    }
+
+    boolean offer(PendingAppend append) {
+        int grown = maxBytes + RECORD_OVERHEAD + append.size();
+        if (grown > FULL_BYTES && !appends.isEmpty()) {
+            return false;
+        }
+        maxBytes = grown;
+        return appends.add(append);
+    }
+
+    boolean isStored() {
+        return offset >= 0;
+    }
+
+    int maxBytes() {
+        return maxBytes;
+    }
+
+    /** Kafka's own builder sets up a compression stream for each batch, and most of ours hold a single record. */
+    MemoryRecords encode() {
+        ByteBuffer out = ByteBuffer.allocate(maxBytes).position(DefaultRecordBatch.RECORD_BATCH_OVERHEAD);
+        int count = appends.size();
+        for (int i = 0; i < count; i++) {
+            writeRecord(out, i, appends.get(i).value);
+        }
+        int size = out.flip().limit();
+        DefaultRecordBatch.writeHeader(
+                out,
+                0,
+                count - 1,
+                size,
+                RecordBatch.MAGIC_VALUE_V2,
+                CompressionType.NONE,
+                TimestampType.CREATE_TIME,
+                timestamp,
+                timestamp,
+                position.producer(),
+                position.epoch(),
+                position.sequence(),
+                false,
+                false,
+                false,
+                RecordBatch.NO_PARTITION_LEADER_EPOCH,
+                count);
+        return MemoryRecords.readableRecords(out.position(0));
+    }
+
+    private static void writeRecord(ByteBuffer out, int index, byte[] value) {
+        ByteUtils.writeVarint(
+                4 + ByteUtils.sizeOfVarint(index) + ByteUtils.sizeOfVarint(value.length) + value.length, out);
+        out.put((byte) 0); // attributes
+        ByteUtils.writeVarlong(0, out); // timestamp delta
+        ByteUtils.writeVarint(index, out);
+        ByteUtils.writeVarint(-1, out); // no key
+        ByteUtils.writeVarint(value.length, out);
+        out.put(value);
+        ByteUtils.writeVarint(0, out); // no headers
+    }
+}

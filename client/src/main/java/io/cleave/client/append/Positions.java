@@ -1,0 +1,60 @@
+package io.cleave.client.append;
+
+import io.cleave.core.Clock;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/**
+ * Remembers the producer's position in the topics that have nothing in flight, in 16 bytes each. To forget one would
+ * reuse a sequence number, and the node would drop the new batch as a duplicate. So all are forgotten together, by
+ * becoming a new producer.
+ */
+final class Positions {
+    private static final int MAX_TOPICS = 3_000_000;
+
+    /** Well within the day for which nodes remember an idle producer. */
+    private static final long MAX_AGE_NANOS = TimeUnit.HOURS.toNanos(12);
+
+    private final RandomGenerator random;
+    private final Clock clock;
+    private final Long2LongOpenHashMap byHash = new Long2LongOpenHashMap();
+    private long producer;
+    private long bornAtNanos;
+
+    Positions(RandomGenerator random, Clock clock) {
+        this.random = random;
+        this.clock = clock;
+        becomeNewProducer();
+    }
+
+    Position resume(long hash) {
+        if (byHash.size() >= MAX_TOPICS || clock.nanos() - bornAtNanos > MAX_AGE_NANOS) {
+            becomeNewProducer();
+        }
+        long packed = byHash.get(hash);
+        return new Position(producer, (short) (packed >>> 32), (int) packed);
+    }
+
+    void remember(long hash, Position position) {
+        if (position.producer() == producer) {
+            // Two names may share a hash. Too high a position is refused and put right, but too low a one loses data.
+            byHash.mergeLong(hash, (long) position.epoch() << 32 | position.sequence(), Math::max);
+        }
+    }
+
+    /** A position that owes nothing to the batches before it. The higher epoch also shuts out their stragglers. */
+    Position restart(Position old) {
+        if (old.epoch() < Short.MAX_VALUE) {
+            return new Position(old.producer(), (short) (old.epoch() + 1), 0);
+        }
+        becomeNewProducer();
+        return new Position(producer, (short) 0, 0);
+    }
+
+    private void becomeNewProducer() {
+        producer = random.nextLong() >>> 1;
+        bornAtNanos = clock.nanos();
+        byHash.clear();
+    }
+}

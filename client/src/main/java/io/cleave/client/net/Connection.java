@@ -1,0 +1,165 @@
+package io.cleave.client.net;
+
+import io.cleave.client.wire.Transport;
+import io.cleave.core.Invariant;
+import io.cleave.core.ring.Address;
+import io.cleave.core.ring.RingUpdate;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One socket, from its opening to its end. It matches answers to requests, and knows for how long it has been silent. */
+final class Connection {
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+    private static final int MAX_FRAME_BYTES = 128 << 20;
+    private static final int CONNECT_MILLIS = 900;
+    private static final long CONNECT_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    private record Expected(int correlation, ApiKeys api, long patienceNanos, Transport.Reply reply) {}
+
+    private final Engine engine;
+    private final Address address;
+    private final Channel channel;
+    private final ArrayDeque<Expected> expected = new ArrayDeque<>(4);
+    private int correlation;
+    private boolean open;
+    private boolean ended;
+    private long quietSinceNanos = System.nanoTime();
+
+    Connection(Engine engine, Address address) {
+        this.engine = engine;
+        this.address = address;
+        ChannelFuture connecting = new Bootstrap()
+                .group(engine.loop())
+                .channel(NioSocketChannel.class)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+                .handler(new Inbound())
+                .connect(address.host(), address.port());
+        channel = connecting.channel();
+        connecting.addListener(done -> engine.later(() -> {
+            if (done.isSuccess()) {
+                open = !ended;
+            } else {
+                end();
+            }
+        }));
+    }
+
+    Address address() {
+        return address;
+    }
+
+    boolean isOpen() {
+        return open;
+    }
+
+    boolean isEnded() {
+        return ended;
+    }
+
+    boolean isWaiting() {
+        return !ended && (!open || !expected.isEmpty());
+    }
+
+    /** Since the last bytes came, or since the connection began waiting or ended. */
+    long quietNanos(long now) {
+        return now - quietSinceNanos;
+    }
+
+    /** How long it may be quiet, while it is waiting, without anything being wrong. */
+    long patienceNanos() {
+        return expected.isEmpty() ? CONNECT_PATIENCE_NANOS : expected.element().patienceNanos;
+    }
+
+    void send(ApiMessage request, long patienceNanos, Transport.Reply reply) {
+        Invariant.check(open, "a request was sent to a node that isn't ready");
+        if (expected.isEmpty()) {
+            quietSinceNanos = System.nanoTime();
+        }
+        expected.add(new Expected(++correlation, ApiKeys.forId(request.apiKey()), patienceNanos, reply));
+        channel.writeAndFlush(
+                Frames.encode(
+                        channel.alloc(), correlation, request, engine.ring().version()),
+                channel.voidPromise());
+    }
+
+    /** Closes the socket. The unanswered requests are reported lost a moment later, not from within this call. */
+    void end() {
+        if (!ended) {
+            ended = true;
+            open = false;
+            quietSinceNanos = System.nanoTime();
+            if (channel.isRegistered()) {
+                channel.close();
+            }
+            engine.later(() -> {
+                while (!expected.isEmpty()) {
+                    expected.remove().reply.lost();
+                }
+            });
+        }
+    }
+
+    private void received(ByteBuf frame) {
+        Expected request = expected.element();
+        ApiMessage response = Frames.decode(frame, request.correlation, request.api);
+        Optional<RingUpdate> update = Frames.ringUpdate(response);
+        expected.remove();
+        request.reply.answered(response);
+        update.ifPresent(engine::learn);
+    }
+
+    private final class Inbound extends LengthFieldBasedFrameDecoder {
+        Inbound() {
+            super(MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+        }
+
+        @Override
+        protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
+            quietSinceNanos = System.nanoTime();
+            ByteBuf frame = (ByteBuf) super.decode(context, in);
+            if (frame != null) {
+                try {
+                    if (!ended) {
+                        received(frame);
+                    }
+                } finally {
+                    frame.release();
+                    engine.stepSoon();
+                }
+            }
+            return null;
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) throws Exception {
+            super.channelInactive(context);
+            end();
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (cause instanceof IOException) {
+                LOG.debug("Lost the connection to {}: {}", address, cause.toString());
+            } else {
+                LOG.warn("Closing the connection to {}", address, cause);
+            }
+            end();
+        }
+    }
+}

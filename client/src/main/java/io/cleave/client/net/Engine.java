@@ -1,0 +1,229 @@
+package io.cleave.client.net;
+
+import io.cleave.client.ClientListener;
+import io.cleave.client.wire.Activity;
+import io.cleave.client.wire.Transport;
+import io.cleave.core.Clock;
+import io.cleave.core.ring.Address;
+import io.cleave.core.ring.Ring;
+import io.cleave.core.ring.RingUpdate;
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one client on one thread: it holds the ring, takes in work from other threads, and polls the activities after
+ * every event.
+ */
+public final class Engine {
+    public static final Clock CLOCK = new Clock() {
+        @Override
+        public long nanos() {
+            return System.nanoTime();
+        }
+
+        @Override
+        public long wallMillis() {
+            return System.currentTimeMillis();
+        }
+    };
+
+    private static final long WATCH_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** So that a flood of appends can't keep the thread from its sockets. */
+    private static final int WORK_PER_STEP = 8192;
+
+    private record Work(Runnable task, Runnable ifClosed) {}
+
+    private record Running(Activity activity, Links links) {}
+
+    private final EventLoop loop;
+    private final ClientListener listener;
+    private final RingFinder finder;
+    private final Queue<Work> inbox = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean stepQueued = new AtomicBoolean();
+    private final Runnable step = this::step;
+    private final List<Running> running = new CopyOnWriteArrayList<>();
+    private volatile Ring ring = Ring.UNKNOWN;
+    private volatile boolean closed;
+    private boolean doubted;
+    private long watchAtNanos = Activity.NEVER;
+    private long alarmAtNanos = Activity.NEVER;
+    private @Nullable Future<?> alarm;
+
+    public Engine(EventLoop loop, List<Address> seeds, ClientListener listener) {
+        this.loop = loop;
+        this.listener = listener;
+        this.finder = new RingFinder(this, seeds);
+    }
+
+    public Ring ring() {
+        return ring;
+    }
+
+    public boolean isOwnThread() {
+        return loop.inEventLoop();
+    }
+
+    /** Gives a new activity connections of its own, so that it never queues behind another. For any thread. */
+    public <A extends Activity> A start(Function<Transport, A> build) {
+        Links links = new Links(this);
+        A activity = build.apply(links);
+        running.add(new Running(activity, links));
+        return activity;
+    }
+
+    /** On the client's thread only. */
+    public void stop(Activity activity) {
+        for (Running each : running) {
+            if (each.activity.equals(activity)) {
+                running.remove(each);
+                activity.close();
+                each.links.close();
+            }
+        }
+    }
+
+    /** For any thread. Tasks run on the client's thread, in the order submitted; or else {@code ifClosed} runs. */
+    public void submit(Runnable task, Runnable ifClosed) {
+        inbox.add(new Work(task, ifClosed));
+        if (closed) {
+            refuseWork();
+        } else {
+            stepSoon();
+        }
+    }
+
+    /** For any thread. Completes once everything unfinished has failed. */
+    public CompletableFuture<Void> close() {
+        closed = true;
+        refuseWork();
+        try {
+            return CompletableFuture.runAsync(this::stopAll, loop);
+        } catch (RejectedExecutionException threadsAreGone) {
+            return CompletableFuture.completedFuture(null);
+        }
+    }
+
+    private void stopAll() {
+        running.forEach(each -> stop(each.activity));
+        finder.close();
+        if (alarm != null) {
+            alarm.cancel(false);
+        }
+    }
+
+    private void refuseWork() {
+        for (Work work = inbox.poll(); work != null; work = inbox.poll()) {
+            work.ifClosed.run();
+        }
+    }
+
+    /** For any thread. Events that come together share one step. */
+    public void stepSoon() {
+        if (!closed && !stepQueued.get() && stepQueued.compareAndSet(false, true)) {
+            loop.execute(step);
+        }
+    }
+
+    EventLoop loop() {
+        return loop;
+    }
+
+    /** Runs an event outside of whatever call caused it. */
+    void later(Runnable event) {
+        if (!closed) {
+            loop.execute(event);
+            loop.execute(step);
+        }
+    }
+
+    void learn(RingUpdate update) {
+        Ring newer = ring.apply(update);
+        if (newer.version() > ring.version()) {
+            ring = newer;
+            listener.ringChanged(newer);
+            for (Running each : running) {
+                each.links.ringChanged();
+                each.activity.ringChanged();
+            }
+        }
+    }
+
+    void doubtRing() {
+        doubted = true;
+    }
+
+    /** Makes sure that there is a step, and a look at the connections, before long. */
+    void watch() {
+        if (watchAtNanos == Activity.NEVER) {
+            watchAtNanos = System.nanoTime() + WATCH_GAP_NANOS;
+        }
+    }
+
+    private void step() {
+        stepQueued.set(false);
+        if (closed) {
+            return;
+        }
+        takeInWork();
+        long now = System.nanoTime();
+        if (now >= watchAtNanos) {
+            watchAtNanos = Activity.NEVER;
+            for (Running each : running) {
+                if (each.links.inspect(now)) {
+                    watch();
+                }
+            }
+        }
+        long next = Activity.NEVER;
+        for (Running each : running) {
+            next = Math.min(next, each.activity.poll());
+        }
+        if (doubted || ring.version() == Ring.UNKNOWN.version()) {
+            doubted = false;
+            finder.doubt(now);
+            watch();
+        }
+        if (finder.poll(now)) {
+            watch();
+        }
+        setAlarm(Math.min(next, watchAtNanos));
+    }
+
+    private void takeInWork() {
+        for (int i = 0; i < WORK_PER_STEP; i++) {
+            Work work = inbox.poll();
+            if (work == null) {
+                return;
+            }
+            work.task.run();
+        }
+        stepSoon();
+    }
+
+    private void setAlarm(long nanos) {
+        if (nanos < alarmAtNanos) {
+            if (alarm != null) {
+                alarm.cancel(false);
+            }
+            alarmAtNanos = nanos;
+            alarm = loop.schedule(this::alarmRang, nanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void alarmRang() {
+        alarmAtNanos = Activity.NEVER;
+        alarm = null;
+        step();
+    }
+}

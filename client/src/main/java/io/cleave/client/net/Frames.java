@@ -1,0 +1,81 @@
+package io.cleave.client.net;
+
+import io.cleave.client.wire.Tags;
+import io.cleave.core.bytes.Codec;
+import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.ring.RingUpdate;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.common.message.ApiMessageType;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.message.ResponseHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
+
+/** Requests to bytes and bytes to responses. Every node speaks these versions, so none is negotiated. */
+final class Frames {
+    private static final Set<ApiKeys> NAME_THE_RING =
+            EnumSet.of(ApiKeys.METADATA, ApiKeys.PRODUCE, ApiKeys.FETCH, ApiKeys.LIST_OFFSETS);
+
+    private Frames() {}
+
+    private static short versionOf(ApiKeys api) {
+        return switch (api) {
+            case METADATA, PRODUCE, FETCH -> 12;
+            case LIST_OFFSETS, CREATE_TOPICS -> 7;
+            case DELETE_TOPICS -> 5;
+            case API_VERSIONS -> 0;
+            default -> throw new IllegalArgumentException("the client doesn't send " + api);
+        };
+    }
+
+    static ByteBuf encode(ByteBufAllocator allocator, int correlation, ApiMessage request, long ringVersion) {
+        ApiKeys api = ApiKeys.forId(request.apiKey());
+        short version = versionOf(api);
+        short headerVersion = api.requestHeaderVersion(version);
+        if (NAME_THE_RING.contains(api)) {
+            byte[] named = ByteBuffer.allocate(Long.BYTES).putLong(ringVersion).array();
+            request.unknownTaggedFields().add(new RawTaggedField(Tags.RING_VERSION, named));
+        }
+        RequestHeaderData header = new RequestHeaderData()
+                .setRequestApiKey(api.id)
+                .setRequestApiVersion(version)
+                .setCorrelationId(correlation)
+                .setClientId("cleave");
+        ObjectSerializationCache cache = new ObjectSerializationCache();
+        int size = header.size(cache, headerVersion) + request.size(cache, version);
+        ByteBuf frame = allocator.ioBuffer(Integer.BYTES + size).writeInt(size);
+        ByteBufferAccessor out = new ByteBufferAccessor(frame.nioBuffer(Integer.BYTES, size));
+        header.write(out, cache, headerVersion);
+        request.write(out, cache, version);
+        return frame.writerIndex(Integer.BYTES + size);
+    }
+
+    /** Records in the response point into {@code frame}. */
+    static ApiMessage decode(ByteBuf frame, int correlation, ApiKeys api) {
+        short version = versionOf(api);
+        ByteBufferAccessor in = new ByteBufferAccessor(frame.nioBuffer());
+        if (new ResponseHeaderData(in, api.responseHeaderVersion(version)).correlationId() != correlation) {
+            throw new MalformedException("an answer came out of turn");
+        }
+        ApiMessage response = ApiMessageType.fromApiKey(api.id).newResponse();
+        response.read(in, version);
+        return response;
+    }
+
+    static Optional<RingUpdate> ringUpdate(ApiMessage response) {
+        for (RawTaggedField field : response.unknownTaggedFields()) {
+            if (field.tag() == Tags.RING_UPDATE) {
+                return Optional.of(Codec.decode(RingUpdate.class, field.data()));
+            }
+        }
+        return Optional.empty();
+    }
+}

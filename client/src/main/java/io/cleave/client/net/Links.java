@@ -1,0 +1,100 @@
+package io.cleave.client.net;
+
+import io.cleave.client.wire.Transport;
+import io.cleave.core.ring.Address;
+import io.cleave.core.ring.Ring;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/** One activity's connections: one to each node, opened when first needed, and watched for silence. */
+final class Links implements Transport {
+    private static final long RECONNECT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long IDLE_NANOS = TimeUnit.MINUTES.toNanos(5);
+
+    /** Failover takes a few times a request's patience. A socket still silent long after that may be half open. */
+    private static final int PATIENCES_BEFORE_CLOSING = 16;
+
+    private final Engine engine;
+    private final Int2ObjectMap<Connection> byNode = new Int2ObjectOpenHashMap<>();
+
+    Links(Engine engine) {
+        this.engine = engine;
+    }
+
+    @Override
+    public Ring ring() {
+        return engine.ring();
+    }
+
+    @Override
+    public boolean isReady(int node) {
+        Connection connection = byNode.get(node);
+        if (connection != null && !connection.isEnded()) {
+            return connection.isOpen();
+        }
+        Address address = ring().endpoints().get(node);
+        if (address == null || connection != null) {
+            doubtRing();
+        }
+        if (address != null && (connection == null || connection.quietNanos(System.nanoTime()) >= RECONNECT_NANOS)) {
+            byNode.put(node, new Connection(engine, address));
+            engine.watch();
+        }
+        return false;
+    }
+
+    @Override
+    public void send(int node, ApiMessage request, long patienceNanos, Reply reply) {
+        byNode.get(node).send(request, patienceNanos, reply);
+        engine.watch();
+    }
+
+    @Override
+    public void doubtRing() {
+        engine.doubtRing();
+    }
+
+    /** Drops the connections to addresses that nodes have left. */
+    void ringChanged() {
+        byNode.int2ObjectEntrySet().removeIf(link -> {
+            boolean left = !link.getValue().address().equals(ring().endpoints().get(link.getIntKey()));
+            if (left) {
+                link.getValue().end();
+            }
+            return left;
+        });
+    }
+
+    /** Acts on silence, and returns whether any connection is still waiting. */
+    boolean inspect(long now) {
+        boolean waiting = false;
+        for (var links = byNode.int2ObjectEntrySet().iterator(); links.hasNext(); ) {
+            var link = links.next();
+            Connection connection = link.getValue();
+            long quiet = connection.quietNanos(now);
+            if (connection.isWaiting()) {
+                waiting = true;
+                if (quiet > connection.patienceNanos() * PATIENCES_BEFORE_CLOSING) {
+                    connection.end();
+                } else if (quiet > connection.patienceNanos() && ownsAnything(link.getIntKey())) {
+                    doubtRing();
+                }
+            } else if (quiet > IDLE_NANOS) {
+                connection.end();
+                links.remove();
+            }
+        }
+        return waiting;
+    }
+
+    private boolean ownsAnything(int node) {
+        return ring().routes().stream().anyMatch(route -> route.node() == node);
+    }
+
+    void close() {
+        byNode.values().forEach(Connection::end);
+        byNode.clear();
+    }
+}

@@ -1,0 +1,33 @@
+package io.cleave.client.wire;
+
+import io.cleave.core.ring.Ring;
+import org.apache.kafka.common.protocol.ApiMessage;
+
+/**
+ * One activity's connections to the nodes. Decisions are made above this line and sockets are kept below it. No method
+ * calls back before it returns.
+ */
+public interface Transport {
+    Ring ring();
+
+    /** Whether a request can be sent to the node now. If not, connecting begins, and the caller is polled again. */
+    boolean isReady(int node);
+
+    /**
+     * Sends to a node that is ready, naming the current ring. One node's replies come in the order sent.
+     *
+     * @param patienceNanos how long a healthy node may take; after that the ring is in doubt
+     */
+    void send(int node, ApiMessage request, long patienceNanos, Reply reply);
+
+    /** The ring may be out of date. Call it on every poll for as long as that is so. */
+    void doubtRing();
+
+    /** Exactly one method is called, before any ring that came with the answer is applied. */
+    interface Reply {
+        void answered(ApiMessage response);
+
+        /** The request may have taken effect, and may yet. */
+        void lost();
+    }
+}
