@@ -1,0 +1,57 @@
+package io.cleave.core.topic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.ring.HashRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+class TopicMapTest {
+    private final TopicMap map = new TopicMap();
+    private final TreeMap<Long, Long> stampsByHash = new TreeMap<>();
+    private final Random random = new Random(1);
+
+    @Test
+    void scansCutsAndPastesLikeASortedMap() {
+        for (int round = 0; round < 200; round++) {
+            for (int i = 0; i < 50; i++) {
+                Topic topic = Topic.created("topic-" + random.nextInt(6000));
+                map.put(topic, round);
+                stampsByHash.put(topic.hash(), (long) round);
+            }
+            HashRange range = round % 10 == 0 ? HashRange.ALL : randomRange();
+            TopicMap removed = map.cutOut(range);
+            assertThat(map.count(range)).isZero();
+            assertThat(changedSince(removed, HashRange.ALL, 0)).isEqualTo(expected(range, 0));
+            map.paste(range, removed);
+
+            HashRange other = randomRange();
+            assertThat(changedSince(map, other, round / 2)).isEqualTo(expected(other, round / 2));
+            assertThat(map.count(other)).isEqualTo(expected(other, 0).size());
+        }
+        assertThat(stampsByHash.keySet()).allMatch(hash -> map.get(hash) != null);
+    }
+
+    private HashRange randomRange() {
+        long one = random.nextLong();
+        long other = random.nextLong();
+        return new HashRange(Math.min(one, other), Math.max(one, other));
+    }
+
+    private List<Long> expected(HashRange range, long since) {
+        return stampsByHash.subMap(range.first(), true, range.last(), true).entrySet().stream()
+                .filter(each -> each.getValue() >= since)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static List<Long> changedSince(TopicMap map, HashRange range, long since) {
+        List<Long> hashes = new ArrayList<>();
+        map.scan(range, since, (topic, stamp) -> hashes.add(topic.hash()));
+        return hashes;
+    }
+}

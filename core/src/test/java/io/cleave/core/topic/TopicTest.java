@@ -1,0 +1,154 @@
+package io.cleave.core.topic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.Clock;
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.log.LogReader;
+import io.cleave.core.log.Logs;
+import io.cleave.core.log.OwnLog;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class TopicTest {
+    /** One log in a list, which counts reads. */
+    private static final class ListLog implements Logs.Writer, LogReader, Clock {
+        final List<byte[]> entries = new ArrayList<>();
+        int reads;
+
+        @Override
+        public void append(ByteBuffer entry) {
+            entries.add(new ByteWriter(0).raw(entry).toBytes());
+        }
+
+        @Override
+        public void abandon() {}
+
+        @Override
+        public CompletableFuture<byte[]> readEntry(long logId, long entry) {
+            reads++;
+            return CompletableFuture.completedFuture(entries.get((int) entry));
+        }
+
+        @Override
+        public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
+            return readEntry(logId, entry).thenApply(bytes -> {
+                ByteReader in = new ByteReader(bytes);
+                in.slice(position);
+                return in.raw(in.int32());
+            });
+        }
+
+        @Override
+        public long nanos() {
+            return 0;
+        }
+
+        @Override
+        public long wallMillis() {
+            return 0;
+        }
+    }
+
+    private final ListLog disk = new ListLog();
+    private final OwnLog log = new OwnLog(7, disk, disk, Duration.ZERO);
+    private Topic topic = Topic.created("orders");
+
+    @Test
+    void anyOffsetOfALongHistoryIsAFewReadsAwayAndMetadataStaysSmall() {
+        for (int batch = 0; batch < 70_000; batch++) {
+            append(Append.NO_PRODUCER, 0, 0, 2, batch);
+        }
+        assertThat(handOver()).isLessThan(400);
+        for (long offset : List.of(0L, 1L, 31L, 32L, 8191L, 131_072L, 139_999L)) {
+            List<StoredBatch> batches = topic.view().read(disk, offset, 1 << 20).join();
+            for (int i = 0; i < batches.size(); i++) {
+                assertThat(ByteBuffer.wrap(batches.get(i).batch()).getLong()).isEqualTo(offset / 2 + i);
+            }
+            assertThat(batches).isNotEmpty();
+
+            disk.reads = 0;
+            assertThat(topic.view().read(disk, offset, 1).join()).hasSize(1);
+            assertThat(disk.reads).isLessThan(120);
+        }
+    }
+
+    @Test
+    void findsTheFirstBatchAtOrAfterATimeEvenIfTimesGoBackwards() {
+        for (long timestamp : new long[] {10, 30, 20, 20, 40, 35}) {
+            append(Append.NO_PRODUCER, 0, 0, 3, timestamp);
+        }
+        assertThat(LongStream.of(0, 10, 20, 35, 41)
+                        .map(time -> topic.view()
+                                .firstAtOrAfter(disk, time)
+                                .join()
+                                .map(StoredBatch::offset)
+                                .orElse(-1L)))
+                .containsExactly(0L, 0L, 3L, 12L, -1L);
+    }
+
+    @Test
+    void aRetryGetsItsFirstOffsetAfterAHandOver() {
+        for (int sequence = 0; sequence < 12; sequence += 2) {
+            append(1, 0, sequence, 2, 0);
+            append(2, 0, sequence / 2, 1, 0);
+        }
+        handOver();
+        assertThat(append(1, 0, 2, 2, 0)).isEqualTo(new Appended(Outcome.OK, 3));
+        assertThat(append(1, 0, 0, 2, 0).outcome()).isEqualTo(Outcome.OLD_DUPLICATE);
+        assertThat(topic.view().end()).isEqualTo(18);
+    }
+
+    @Test
+    void aRefusedFirstBatchIsNotOvertaken() {
+        assertThat(append(1, 0, 1, 1, 0).outcome()).isEqualTo(Outcome.OUT_OF_SEQUENCE);
+        assertThat(append(1, 0, 0, 1, 0)).isEqualTo(new Appended(Outcome.OK, 0));
+        assertThat(append(1, 0, 2, 1, 0).outcome()).isEqualTo(Outcome.OUT_OF_SEQUENCE);
+        assertThat(append(1, 0, 0, 2, 0).outcome()).isEqualTo(Outcome.OUT_OF_SEQUENCE);
+    }
+
+    @Test
+    void aNewerEpochStartsAgainAndShutsOutTheOlder() {
+        append(1, 0, 0, 1, 0);
+        assertThat(append(1, 1, 0, 1, 0)).isEqualTo(new Appended(Outcome.OK, 1));
+        assertThat(append(1, 0, 1, 1, 0).outcome()).isEqualTo(Outcome.STALE_PRODUCER);
+    }
+
+    @Test
+    void sequencesWrapAround() {
+        append(1, 0, 0, Integer.MAX_VALUE - 1, 0);
+        append(1, 0, Integer.MAX_VALUE - 1, 3, 0);
+        assertThat(append(1, 0, 1, 1, 0)).isEqualTo(new Appended(Outcome.OK, Integer.MAX_VALUE + 2L));
+        assertThat(append(1, 0, Integer.MAX_VALUE - 1, 3, 0))
+                .isEqualTo(new Appended(Outcome.OK, Integer.MAX_VALUE - 1));
+    }
+
+    private Appended append(long producer, int epoch, int sequence, int records, long timestamp) {
+        ByteBuffer batch = new ByteWriter(8).int64(timestamp).view();
+        Append append = new Append(topic.name(), topic.hash(), producer, epoch, sequence, records, timestamp, batch);
+        Appended instead = topic.answerWithoutStoring(append);
+        if (instead != null) {
+            return instead;
+        }
+        long offset = topic.store(append, log, 0);
+        log.cut();
+        return new Appended(Outcome.OK, offset);
+    }
+
+    /** Goes on with a copy of the metadata, and returns its size. */
+    private int handOver() {
+        ByteWriter out = new ByteWriter(0);
+        topic.writeTo(out, 1);
+        TopicMap taker = new TopicMap();
+        taker.putAll(new ByteReader(out.toBytes()));
+        topic = Objects.requireNonNull(taker.get(topic.hash()));
+        return out.size();
+    }
+}
