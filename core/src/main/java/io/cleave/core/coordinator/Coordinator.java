@@ -1,13 +1,16 @@
 package io.cleave.core.coordinator;
 
 import io.cleave.core.Clock;
+import io.cleave.core.Invariant;
 import io.cleave.core.log.Logs;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -24,10 +27,31 @@ import java.util.random.RandomGenerator;
  * resign()
  * </pre>
  *
- * <p>Deciding changes nothing, so a write that certainly didn't land needs no call: just decide again. Inputs may
- * arrive while a write is under way, but {@link #decide} must wait until its fate is known.
+ * <p>Nothing comes of a decision until it lands, so a write that certainly didn't needs no call: just decide again.
+ * Inputs may arrive while a write is under way, but {@link #decide} must wait until its fate is known.
  */
 public final class Coordinator {
+    private static final long CALL_THE_UNHEARD_EVERY_MS = 250;
+
+    private final Clock clock;
+    private final RandomGenerator random;
+    private final Attention time;
+    private final Loads loads = new Loads();
+    private final Liveness liveness;
+    private final Membership membership;
+    private final Founding founding;
+    private final LogClosings closings;
+    private final Failover failover;
+    private final SplitProgress progress;
+    private final Settlement settlement;
+    private final SplitSteps steps;
+    private final Surveys surveys;
+    private final Requests requests;
+    private final Rebalancer rebalancer;
+    private final Notices notices;
+    private Holdings holdings;
+    private long calledAt = -CALL_THE_UNHEARD_EVERY_MS;
+
     /**
      * @param table seeded, and naming this coordinator as its leader
      * @param thread runs a task later on the driving thread; it is how closed logs are reported
@@ -39,26 +63,130 @@ public final class Coordinator {
             RandomGenerator random,
             Network network,
             Logs logs,
-            Executor thread) {}
+            Executor thread) {
+        this.clock = clock;
+        this.random = random;
+        time = new Attention(clock);
+        liveness = new Liveness(settings, time, table);
+        membership = new Membership(liveness);
+        founding = new Founding(settings, liveness);
+        closings = new LogClosings(time, logs, thread);
+        failover = new Failover(settings, liveness, loads, closings);
+        progress = new SplitProgress(time);
+        settlement = new Settlement(settings, time, liveness, progress);
+        steps = new SplitSteps(settings, liveness, loads, progress, settlement);
+        surveys = new Surveys(time, network, random);
+        requests = new Requests(time, liveness, loads, surveys);
+        rebalancer = new Rebalancer(settings, time, liveness, loads);
+        notices = new Notices(network, table);
+        holdings = new Holdings(table);
+        followTable();
+    }
 
     /** Takes Join, Heartbeat and Surveyed, and ignores the rest. */
-    public void receive(Address from, Control message) {}
+    public void receive(Address from, Control message) {
+        Table table = holdings.table();
+        if (message instanceof Control.Join join) {
+            membership.asked(join, table);
+            notices.remind(from, Incarnation.NONE, table);
+        } else if (message instanceof Control.Heartbeat heartbeat) {
+            liveness.heard(heartbeat);
+            loads.heard(heartbeat, holdings);
+            progress.heard(heartbeat, holdings);
+            settlement.heard(heartbeat, holdings);
+            notices.remind(from, heartbeat.from(), table);
+        } else if (message instanceof Control.Surveyed surveyed) {
+            surveys.answered(surveyed);
+        }
+    }
 
     /** The reply is called exactly once, on the driving thread. */
-    public void request(Request request, Consumer<Answer> reply) {}
+    public void request(Request request, Consumer<Answer> reply) {
+        requests.add(request, reply);
+    }
 
-    public void tick() {}
+    public void tick() {
+        long passedMs = time.tick();
+        liveness.tick();
+        closings.tick();
+        rebalancer.tick(holdings);
+        if (!liveness.inGrace()) {
+            progress.passed(passedMs);
+            settlement.passed(passedMs);
+        }
+        if (time.since(calledAt) >= CALL_THE_UNHEARD_EVERY_MS) {
+            calledAt = time.now();
+            callTheUnheard();
+        }
+    }
 
+    /**
+     * The most urgent write, if any is needed. A write serves one concern, so its changes can't contradict each other.
+     * Requests that need no write are answered on the way.
+     */
     public Optional<Decision> decide() {
+        Draft draft = new Draft(holdings.table(), clock.wallMillis());
+        List<Runnable> byUrgency = List.of(
+                () -> membership.evict(draft, holdings),
+                () -> failover.bequeath(draft, holdings),
+                () -> steps.step(draft, holdings),
+                () -> membership.admit(draft, holdings.table()),
+                () -> founding.deal(draft, holdings),
+                () -> settlement.settle(draft, holdings),
+                () -> requests.weigh(draft, holdings),
+                () -> settlement.unstick(draft, holdings),
+                () -> progress.record(draft),
+                () -> rebalanceUnlessAsked(draft));
+        for (Runnable concern : byUrgency) {
+            concern.run();
+            if (!draft.isEmpty()) {
+                return Optional.of(draft.toDecision(random.nextLong()));
+            }
+        }
         return Optional.empty();
     }
 
-    public void landed(Decision decision) {}
+    public void landed(Decision decision) {
+        Table before = holdings.table();
+        Invariant.check(decision.commit().version() == before.version() + 1, "a decision landed out of turn");
+        notices.landed(decision.commit(), before, decision.after());
+        holdings = new Holdings(decision.after());
+        followTable();
+        decision.onLanding().forEach(Runnable::run);
+    }
 
     /** Ends the term, and answers the requests that are still waiting. */
-    public void resign() {}
+    public void resign() {
+        requests.resign();
+    }
 
     public Overview overview() {
-        return new Overview(Table.UNSEEDED, Map.of(), Map.of(), List.of());
+        List<String> waitingFor = new ArrayList<>(founding.waitingFor(holdings));
+        waitingFor.addAll(failover.waitingFor(holdings));
+        return new Overview(holdings.table(), liveness.reports(), loads.all(), waitingFor);
+    }
+
+    private void followTable() {
+        liveness.follow(holdings.table());
+        membership.follow(holdings.table());
+        closings.follow(holdings.table());
+        loads.follow(holdings);
+        progress.follow(holdings);
+        settlement.follow(holdings);
+    }
+
+    /** They may still be sending their heartbeats to a predecessor. */
+    private void callTheUnheard() {
+        for (Member member : holdings.table().members()) {
+            if (member.live() && !liveness.isHeard(member.incarnation())) {
+                notices.tell(member, holdings.table());
+            }
+        }
+    }
+
+    private void rebalanceUnlessAsked(Draft draft) {
+        if (requests.isEmpty()) {
+            rebalancer.move(draft, holdings);
+        }
     }
 }

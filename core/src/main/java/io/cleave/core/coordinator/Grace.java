@@ -1,0 +1,40 @@
+package io.cleave.core.coordinator;
+
+/** A time in which nobody is evicted and no deadline runs. It can be prolonged, but not for ever. */
+final class Grace {
+    private static final int LONGEST_IN_GRACES = 6;
+
+    private final Attention time;
+    private final long graceMs;
+    private long since;
+    private long until;
+    private long spentUntil;
+
+    Grace(Attention time, long graceMs) {
+        this.time = time;
+        this.graceMs = graceMs;
+    }
+
+    boolean isOn() {
+        return time.now() < until;
+    }
+
+    void lastAtLeast(long ms) {
+        if (time.now() < spentUntil) {
+            return;
+        }
+        if (!isOn()) {
+            since = time.now();
+        }
+        until = Math.max(until, time.now() + ms);
+        long limit = since + LONGEST_IN_GRACES * graceMs;
+        if (until > limit) {
+            until = limit;
+            spentUntil = limit + graceMs;
+        }
+    }
+
+    void lastAtMost(long ms) {
+        until = Math.min(until, time.now() + ms);
+    }
+}

@@ -1,0 +1,219 @@
+package io.cleave.core.coordinator;
+
+import io.cleave.core.protocol.Control.Heartbeat;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.Table;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which live members can be relied on, and which should be evicted.
+ *
+ * <p>A wrong eviction is safe and costs a second, so one silent machine gets no benefit of the doubt. Several at once
+ * are more likely a restart or this coordinator's own trouble, and moving all their partitions would make that worse.
+ */
+final class Liveness {
+    /** What is known of one live incarnation. */
+    private static final class Watch {
+        final Incarnation incarnation;
+        final String machine;
+        long heardAt;
+        long logWorkedAt;
+        long writableAt = NEVER;
+        long restartedAt = NEVER;
+
+        @Nullable
+        Heartbeat last;
+
+        Watch(Member member, long now) {
+            incarnation = member.incarnation();
+            machine = member.info().machine();
+            heardAt = now;
+            logWorkedAt = now;
+        }
+    }
+
+    private static final long NEVER = Long.MIN_VALUE / 2;
+
+    private final Attention time;
+    private final long timeoutMs;
+    private final long graceMs;
+    private final Grace grace;
+    private final Map<Integer, Watch> watches = new TreeMap<>();
+    private long severalMachines;
+
+    Liveness(Settings settings, Attention time, Table table) {
+        this.time = time;
+        timeoutMs = settings.nodeTimeout().toMillis();
+        graceMs = settings.grace().toMillis();
+        grace = new Grace(time, graceMs);
+        follow(table);
+        // The nodes have yet to learn where to send their heartbeats.
+        grace.lastAtLeast(2 * timeoutMs);
+    }
+
+    void follow(Table table) {
+        boolean restarts = false;
+        for (Member member : table.members()) {
+            Watch old = watches.get(member.id());
+            if (!member.live()) {
+                watches.remove(member.id());
+            } else if (old == null || !old.incarnation.equals(member.incarnation())) {
+                Watch fresh = new Watch(member, time.now());
+                fresh.restartedAt = old == null ? NEVER : time.now();
+                restarts |= old != null;
+                watches.put(member.id(), fresh);
+            }
+        }
+        severalMachines = Math.max(2, machinesWhere(watch -> true) / 10);
+        if (restarts && onSeveralMachines(watch -> isQuiet(watch) || time.since(watch.restartedAt) < 2 * timeoutMs)) {
+            grace.lastAtLeast(graceMs);
+        }
+    }
+
+    /** A sign of life other than a heartbeat, from a node that hasn't yet seen that it was admitted. */
+    void heard(Incarnation from) {
+        Watch watch = watchOf(from);
+        if (watch != null) {
+            watch.heardAt = time.now();
+        }
+    }
+
+    void heard(Heartbeat heartbeat) {
+        Watch watch = watchOf(heartbeat.from());
+        if (watch == null) {
+            return;
+        }
+        watch.heardAt = time.now();
+        watch.last = heartbeat;
+        if (heartbeat.writable() && watch.writableAt == NEVER) {
+            watch.writableAt = time.now();
+        }
+        if (!isStalled(watch)) {
+            watch.logWorkedAt = time.now();
+        }
+    }
+
+    void tick() {
+        if (onSeveralMachines(watch -> silence(watch) > timeoutMs && silence(watch) < graceMs)) {
+            // It outlasts the silence a little, because connections don't all come back at the same moment.
+            grace.lastAtLeast(timeoutMs);
+        } else if (grace.isOn() && watches.values().stream().allMatch(this::isFit)) {
+            grace.lastAtMost(timeoutMs);
+        }
+        long stalled = watches.values().stream().filter(this::isStalled).count();
+        if (stalled > 0
+                && stalled >= watches.values().stream().filter(this::isFit).count()) {
+            // The bookies are at fault, and an heir's log would do no better.
+            watches.values().forEach(watch -> watch.logWorkedAt = time.now());
+        }
+    }
+
+    boolean inGrace() {
+        return grace.isOn();
+    }
+
+    /** Who should be evicted now, and why. */
+    Map<Incarnation, String> overdue() {
+        if (grace.isOn() || watches.values().stream().noneMatch(this::isOverdue) || !anyFit()) {
+            return Map.of();
+        }
+        // Machines that fell silent together pass the timeout up to a heartbeat apart.
+        boolean mayBeShared = onSeveralMachines(this::isQuiet);
+        Map<Incarnation, String> overdue = new LinkedHashMap<>();
+        for (Watch watch : watches.values()) {
+            if (isOverdue(watch) && !(mayBeShared && silence(watch) < 3 * timeoutMs / 2)) {
+                overdue.put(
+                        watch.incarnation,
+                        silence(watch) > timeoutMs ? "silent for " + silence(watch) + " ms" : "its log is stalled");
+            }
+        }
+        return overdue;
+    }
+
+    /** Whether it is live, and has sent a heartbeat lately. */
+    boolean isHeard(Incarnation incarnation) {
+        Watch watch = watchOf(incarnation);
+        return watch != null && watch.last != null && !isQuiet(watch);
+    }
+
+    /** Whether it is heard and its log works, so that it may be given partitions. */
+    boolean isFit(Incarnation incarnation) {
+        Watch watch = watchOf(incarnation);
+        return watch != null && isFit(watch);
+    }
+
+    boolean anyFitBesides(Incarnation incarnation) {
+        return watches.values().stream().anyMatch(watch -> isFit(watch) && !watch.incarnation.equals(incarnation));
+    }
+
+    /** How long ago it first reported a working log, or -1 if it hasn't. */
+    long writableForMs(Incarnation incarnation) {
+        Watch watch = watchOf(incarnation);
+        return watch == null || watch.writableAt == NEVER ? -1 : time.since(watch.writableAt);
+    }
+
+    Map<Integer, Overview.NodeReport> reports() {
+        Map<Integer, Overview.NodeReport> reports = new TreeMap<>();
+        watches.forEach((node, watch) -> {
+            Heartbeat last = watch.last;
+            if (last != null) {
+                reports.put(
+                        node,
+                        new Overview.NodeReport(
+                                silence(watch),
+                                last.writable(),
+                                last.logStalledMs(),
+                                last.tableVersion(),
+                                last.ringVersion()));
+            }
+        });
+        return reports;
+    }
+
+    private @Nullable Watch watchOf(Incarnation incarnation) {
+        Watch watch = watches.get(incarnation.node());
+        return watch != null && watch.incarnation.equals(incarnation) ? watch : null;
+    }
+
+    private boolean anyFit() {
+        return anyFitBesides(Incarnation.NONE);
+    }
+
+    private long silence(Watch watch) {
+        return time.since(watch.heardAt);
+    }
+
+    private boolean isQuiet(Watch watch) {
+        return silence(watch) > timeoutMs / 2;
+    }
+
+    /** A log that has never worked doesn't count: its node owns nothing, and would only join again. */
+    private boolean isStalled(Watch watch) {
+        return watch.last != null && watch.writableAt != NEVER && watch.last.logStalledMs() > timeoutMs / 2;
+    }
+
+    private boolean isFit(Watch watch) {
+        return watch.writableAt != NEVER && !isQuiet(watch) && !isStalled(watch);
+    }
+
+    private boolean isOverdue(Watch watch) {
+        return silence(watch) > timeoutMs || (isStalled(watch) && time.since(watch.logWorkedAt) > 2 * timeoutMs);
+    }
+
+    private boolean onSeveralMachines(Predicate<Watch> condition) {
+        return machinesWhere(condition) >= severalMachines;
+    }
+
+    private long machinesWhere(Predicate<Watch> condition) {
+        return watches.values().stream()
+                .filter(condition)
+                .map(watch -> watch.machine)
+                .distinct()
+                .count();
+    }
+}

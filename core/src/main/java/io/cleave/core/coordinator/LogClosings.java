@@ -1,0 +1,99 @@
+package io.cleave.core.coordinator;
+
+import io.cleave.core.log.Logs;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Table;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Has every evicted incarnation's log fenced and closed, and keeps trying until it is. */
+final class LogClosings {
+    private static final int AT_ONCE = 64;
+    private static final long RETRY_MS = 100;
+    private static final long GIVE_UP_ATTEMPT_MS = 20_000;
+
+    private static final class Closing {
+        final long evictedAt;
+        long nextAttemptAt;
+        int attempt;
+        boolean underWay;
+        boolean closed;
+        String obstacle = "";
+
+        Closing(long now) {
+            evictedAt = now;
+            nextAttemptAt = now;
+        }
+    }
+
+    private final Attention time;
+    private final Logs logs;
+    private final Executor thread;
+    private final Map<Incarnation, Closing> closings = new LinkedHashMap<>();
+
+    LogClosings(Attention time, Logs logs, Executor thread) {
+        this.time = time;
+        this.logs = logs;
+        this.thread = thread;
+    }
+
+    void follow(Table table) {
+        closings.keySet().retainAll(new HashSet<>(table.evicted()));
+        table.evicted().forEach(evicted -> closings.computeIfAbsent(evicted, key -> new Closing(time.now())));
+        tick();
+    }
+
+    /** The longest overdue go first, so that logs which can't be closed yet don't keep the others waiting. */
+    void tick() {
+        long underWay = closings.values().stream()
+                .filter(closing -> closing.underWay && closing.nextAttemptAt > time.now())
+                .count();
+        closings.entrySet().stream()
+                .filter(entry -> !entry.getValue().closed && entry.getValue().nextAttemptAt <= time.now())
+                .sorted(Comparator.comparingLong(entry -> entry.getValue().nextAttemptAt))
+                .limit(Math.max(0, AT_ONCE - underWay))
+                .toList()
+                .forEach(entry -> attempt(entry.getKey(), entry.getValue()));
+    }
+
+    boolean isClosed(Incarnation evicted) {
+        Closing closing = closings.get(evicted);
+        return closing != null && closing.closed;
+    }
+
+    long evictedForMs(Incarnation evicted) {
+        Closing closing = closings.get(evicted);
+        return closing == null ? 0 : time.since(closing.evictedAt);
+    }
+
+    /** Why the last attempt failed, or empty. */
+    String obstacle(Incarnation evicted) {
+        Closing closing = closings.get(evicted);
+        return closing == null ? "" : closing.obstacle;
+    }
+
+    private void attempt(Incarnation evicted, Closing closing) {
+        int attempt = ++closing.attempt;
+        closing.underWay = true;
+        closing.nextAttemptAt = time.now() + GIVE_UP_ATTEMPT_MS;
+        logs.close(evicted.logId())
+                .whenComplete((entries, failure) -> thread.execute(() -> ended(closing, attempt, failure)));
+    }
+
+    private void ended(Closing closing, int attempt, @Nullable Throwable failure) {
+        if (failure == null) {
+            closing.closed = true;
+            closing.underWay = false;
+        } else if (attempt == closing.attempt) {
+            Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+            closing.obstacle = cause == null ? "" : String.valueOf(cause.getMessage());
+            closing.underWay = false;
+            closing.nextAttemptAt = time.now() + RETRY_MS * Math.min(attempt, 5);
+        }
+    }
+}
