@@ -1,0 +1,178 @@
+package io.cleave.client.append;
+
+import static io.cleave.client.Attempt.Result.REFUSED;
+import static io.cleave.client.Attempt.Result.STORED;
+import static io.cleave.client.Attempt.Result.UNKNOWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.client.AppendException.Fate;
+import io.cleave.client.ClientOptions;
+import io.cleave.client.append.Writer.Written;
+import io.cleave.client.model.ModelCluster;
+import io.cleave.client.model.ModelNetwork;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class AppenderTest {
+    private static final Duration LINGER = ClientOptions.DEFAULTS.linger();
+    private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+    private final Writer writer = new Writer(TIMEOUT);
+    private final ModelCluster cluster = writer.cluster;
+    private final ModelNetwork network = writer.network;
+
+    @Test
+    void theFirstAppendGoesAtOnceAndThoseBehindItShareARequest() {
+        writer.append("first");
+        assertThat(network.requestsSent()).isEqualTo(1);
+        IntStream.range(0, 100).forEach(i -> writer.append("topic-" + i % 10));
+        assertThat(network.requestsSent()).isEqualTo(1);
+
+        writer.pass(LINGER);
+        network.roundTrip(0);
+        network.roundTrip(0);
+
+        assertThat(network.requestsSent()).isEqualTo(2);
+        assertThat(writer.written).allMatch(Written::isAcknowledged);
+        assertThat(network.ringWasDoubted()).isFalse();
+    }
+
+    @Test
+    void aRefusalThatBringsANewerRingIsSentAgainWithNoTimePassing() {
+        cluster.move("a", 1);
+        Written append = writer.append("a");
+
+        network.roundTrip(0);
+        network.roundTrip(1);
+
+        assertThat(append.offset()).isCompletedWithValue(0L);
+        assertThat(append.attempts()).containsExactly(REFUSED, STORED);
+        assertThat(network.ringWasDoubted()).isFalse();
+    }
+
+    @Test
+    void aRefusalWithoutNewsWaitsAndDoubtsTheRing() {
+        cluster.move("a", 1);
+        writer.append("a");
+
+        network.arrive(0);
+        network.answer(0, false);
+
+        assertThat(network.requestsSent()).isEqualTo(1);
+        assertThat(network.ringWasDoubted()).isTrue();
+    }
+
+    @Test
+    void aBatchAtASilentOwnerMovesWithTheRouteAndIsStoredOnce() {
+        Written append = writer.append("a");
+        network.arrive(0);
+        cluster.move("a", 2);
+
+        network.learn(cluster.ring());
+        network.roundTrip(2);
+
+        assertThat(append.attempts()).containsExactly(UNKNOWN, STORED);
+        assertThat(cluster.topic("a").values()).containsExactly(append.value());
+    }
+
+    @Test
+    void aTopicHasNoMoreBatchesInFlightThanANodeRemembers() {
+        for (int i = 0; i < 20; i++) {
+            writer.append("a");
+            writer.pass(Duration.ofMillis(100));
+        }
+        assertThat(network.requestsSent()).isEqualTo(Lane.WINDOW);
+
+        writer.append("b");
+        assertThat(network.requestsSent()).isEqualTo(Lane.WINDOW + 1);
+    }
+
+    @Test
+    void aBacklogDrainsInFewRequests() {
+        IntStream.range(0, 100_000).forEach(i -> writer.append("topic-" + i % 20_000));
+        cluster.move("topic-0", 1);
+
+        network.heal();
+
+        assertThat(writer.unfinished).isZero();
+        assertThat(network.requestsSent()).isLessThan(200);
+    }
+
+    @Test
+    void aTimeoutSaysWhichAppendsMayBeStored() {
+        List<Written> appends = new ArrayList<>();
+        for (int i = 0; i <= Lane.WINDOW; i++) {
+            appends.add(writer.append("a"));
+            writer.pass(Duration.ofMillis(100));
+        }
+
+        writer.pass(TIMEOUT);
+
+        assertThat(appends.subList(0, Lane.WINDOW)).allMatch(append -> append.fate() == Fate.UNKNOWN);
+        assertThat(appends.get(Lane.WINDOW).fate()).isEqualTo(Fate.NOT_STORED);
+    }
+
+    @Test
+    void anAppendThatWasGivenUpCannotLandBehindALaterOne() {
+        writer.append("a");
+        cluster.pass(TIMEOUT.multipliedBy(2));
+        network.disconnect(0);
+        Written later = writer.append("a");
+        network.heal();
+
+        network.deliverStragglers();
+
+        assertThat(cluster.topic("a").values()).containsExactly(later.value());
+    }
+
+    @Test
+    void writingGoesOnAfterTheTopicIsDeleted() {
+        writer.append("a");
+        network.heal();
+        cluster.delete("a");
+
+        Written append = writer.append("a");
+        network.heal();
+
+        assertThat(append.offset()).isCompletedWithValue(0L);
+    }
+
+    @Test
+    void writingGoesOnAfterADayOfSilence() {
+        writer.append("a");
+        network.heal();
+        writer.pass(Duration.ofDays(1));
+
+        Written append = writer.append("a");
+        network.heal();
+
+        assertThat(append.offset()).isCompletedWithValue(1L);
+    }
+
+    @Test
+    void aRejectedTopicFailsAlone() {
+        cluster.reject("bad");
+        Written bad = writer.append("bad");
+        Written good = writer.append("good");
+
+        network.heal();
+
+        assertThat(bad.fate()).isEqualTo(Fate.NOT_STORED);
+        assertThat(good.isAcknowledged()).isTrue();
+    }
+
+    @Test
+    void closingFailsEverything() {
+        Written sent = writer.append("a");
+        Written unsent = writer.append("b");
+
+        writer.appender.close();
+
+        assertThat(sent.fate()).isEqualTo(Fate.UNKNOWN);
+        assertThat(unsent.fate()).isEqualTo(Fate.NOT_STORED);
+        assertThat(writer.unfinished).isZero();
+    }
+}

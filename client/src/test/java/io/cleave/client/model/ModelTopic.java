@@ -1,0 +1,80 @@
+package io.cleave.client.model;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+
+/** A topic under the rules that nodes promise to producers, written down as plainly as possible. */
+public final class ModelTopic {
+    private static final int REMEMBERED_BATCHES = 5;
+
+    private record Stored(int sequence, int count, long offset) {}
+
+    private static final class Producer {
+        int epoch;
+        int next;
+        final ArrayDeque<Stored> recent = new ArrayDeque<>();
+    }
+
+    private final List<String> values = new ArrayList<>();
+    private final Map<Long, Producer> producers = new HashMap<>();
+
+    public List<String> values() {
+        return values;
+    }
+
+    ProduceResponseData.PartitionProduceResponse append(RecordBatch batch) {
+        batch.ensureValid();
+        var answer = new ProduceResponseData.PartitionProduceResponse();
+        Producer producer = producers.computeIfAbsent(batch.producerId(), id -> new Producer());
+        int count = batch.lastSequence() - batch.baseSequence() + 1;
+        if (batch.producerEpoch() < producer.epoch) {
+            return answer.setErrorCode(Errors.INVALID_PRODUCER_EPOCH.code());
+        }
+        int expected = batch.producerEpoch() > producer.epoch ? 0 : producer.next;
+        if (batch.baseSequence() > expected) {
+            return answer.setErrorCode(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
+        }
+        if (batch.baseSequence() < expected) {
+            return producer.recent.stream()
+                    .filter(stored -> stored.sequence == batch.baseSequence() && stored.count == count)
+                    .findFirst()
+                    .map(stored -> answer.setBaseOffset(stored.offset))
+                    .orElseGet(() -> answer.setErrorCode(Errors.DUPLICATE_SEQUENCE_NUMBER.code()));
+        }
+        if (expected == 0) {
+            producer.recent.clear();
+        } else if (producer.recent.size() == REMEMBERED_BATCHES) {
+            producer.recent.remove();
+        }
+        producer.epoch = batch.producerEpoch();
+        producer.next = expected + count;
+        producer.recent.add(new Stored(expected, count, values.size()));
+        answer.setBaseOffset(values.size());
+        batch.forEach(record -> values.add(Utils.utf8(record.value())));
+        return answer;
+    }
+
+    /** A few records, starting a little before {@code offset} as a stored batch may. */
+    FetchResponseData.PartitionData read(long offset) {
+        var answer = new FetchResponseData.PartitionData().setHighWatermark(values.size());
+        if (offset >= values.size()) {
+            return offset == values.size() ? answer : answer.setErrorCode(Errors.OFFSET_OUT_OF_RANGE.code());
+        }
+        int first = (int) offset / 4 * 4;
+        SimpleRecord[] records = values.subList(first, Math.min(first + 4, values.size())).stream()
+                .map(value -> new SimpleRecord(Utils.utf8(value)))
+                .toArray(SimpleRecord[]::new);
+        return answer.setRecords(MemoryRecords.withRecords(first, Compression.NONE, records));
+    }
+}

@@ -1,0 +1,138 @@
+package io.cleave.client.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.client.CleaveException;
+import io.cleave.client.ClientListener;
+import io.cleave.client.RecordHandler;
+import io.cleave.client.TopicRecord;
+import io.cleave.client.model.ModelCluster;
+import io.cleave.client.model.ModelNetwork;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ReadersTest implements RecordHandler {
+    private static final int SEEDS = 100;
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final List<String> TOPICS = List.of("a", "b", "c", "d", "topic-5");
+
+    private final Map<String, List<String>> seen = new HashMap<>();
+    private final List<String> failed = new ArrayList<>();
+    private ModelCluster cluster = new ModelCluster();
+
+    @Override
+    public void onRecord(TopicRecord record) {
+        seen.computeIfAbsent(record.topic(), topic -> new ArrayList<>())
+                .add(new String(record.value(), StandardCharsets.UTF_8));
+    }
+
+    @Override
+    public void onFailure(String topic, CleaveException failure) {
+        failed.add(topic);
+    }
+
+    private ModelNetwork tail() {
+        return new ModelNetwork(cluster, transport -> new Tailer(transport, cluster, ClientListener.NONE, this));
+    }
+
+    private ModelNetwork bulk() {
+        return new ModelNetwork(
+                cluster,
+                transport ->
+                        new BulkReads(new Errands<>(transport, cluster, new Fetches(ClientListener.NONE), TIMEOUT)));
+    }
+
+    private void write(String topic, int count) {
+        List<String> values = cluster.topic(topic).values();
+        IntStream.range(0, count).forEach(i -> values.add(topic + values.size()));
+    }
+
+    private void stir(ModelNetwork network, RandomGenerator random, boolean writing) {
+        for (int step = 0; step < 1000; step++) {
+            String topic = TOPICS.get(random.nextInt(TOPICS.size()));
+            int draw = random.nextInt(100);
+            if (draw < 3) {
+                cluster.move(topic, random.nextInt(ModelCluster.NODES));
+            } else if (draw < 4) {
+                cluster.forgetSessions();
+            } else if (draw < 15 && writing) {
+                write(topic, 1);
+            } else {
+                network.misbehave(random);
+            }
+        }
+        network.heal();
+    }
+
+    private void assertSawEverything(int seed) {
+        for (String topic : TOPICS) {
+            assertThat(seen.getOrDefault(topic, List.of()))
+                    .as("seed %d", seed)
+                    .isEqualTo(cluster.topic(topic).values());
+        }
+        assertThat(failed).isEmpty();
+        seen.clear();
+        cluster = new ModelCluster();
+    }
+
+    @Test
+    void aTailSeesEachRecordOnceWhateverMovesOrIsLost() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            ModelNetwork network = tail();
+            TOPICS.forEach(topic -> network.activity(Tailer.class).follow(topic, 0));
+            stir(network, new SplittableRandom(seed), true);
+            assertSawEverything(seed);
+        }
+    }
+
+    @Test
+    void aBulkReadSeesEachRecordOnceWhateverMovesOrIsLost() {
+        for (int seed = 0; seed < SEEDS; seed++) {
+            TOPICS.subList(1, TOPICS.size()).forEach(topic -> write(topic, 150));
+            ModelNetwork network = bulk();
+            CompletableFuture<Void> done = new CompletableFuture<>();
+            network.activity(BulkReads.class).add(TOPICS.iterator(), this, done);
+            stir(network, new SplittableRandom(seed), false);
+            assertThat(done).isCompleted();
+            assertSawEverything(seed);
+        }
+    }
+
+    @Test
+    void aTailDropsADeletedTopicAndKeepsTheRest() {
+        ModelNetwork network = tail();
+        write("a", 3);
+        network.activity(Tailer.class).follow("a", 1);
+        network.activity(Tailer.class).follow("b", 0);
+        network.heal();
+
+        cluster.delete("a");
+        write("b", 1);
+        network.heal();
+
+        assertThat(failed).containsExactly("a");
+        assertThat(seen).isEqualTo(Map.of("a", List.of("a1", "a2"), "b", List.of("b0")));
+    }
+
+    @Test
+    void aReadThatIsNeverAnsweredFails() {
+        BulkReads reads = bulk().activity(BulkReads.class);
+        Page page = new Page("a", 0);
+        reads.add(page);
+        reads.poll();
+
+        cluster.pass(TIMEOUT);
+        reads.poll();
+
+        assertThat(page.result()).isCompletedExceptionally();
+    }
+}
