@@ -1,0 +1,165 @@
+package io.cleave.server.log;
+
+import io.cleave.core.ring.Address;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+
+/** A bookie's files, locked against a second process, and the BookKeeper settings that go with them. */
+final class BookieFolder implements AutoCloseable {
+    private static final long MB = 1 << 20;
+    private static final long LEAST_FREE_BYTES_TO_START = 16 * MB;
+    private static final long RESERVE_BYTES = 1024 * MB;
+
+    /** Left to itself, RocksDB starts 40 threads and reserves hundreds of megabytes. */
+    private static final String INDEX_OPTIONS = """
+            [Version]
+             rocksdb_version=9.9.3
+             options_file_version=1.1
+            [DBOptions]
+             create_if_missing=true
+             max_background_jobs=2
+             max_file_opening_threads=1
+             allow_fallocate=false
+             keep_log_file_num=2
+             stats_dump_period_sec=0
+             stats_persist_period_sec=0
+             info_log_level=WARN_LEVEL
+            [CFOptions "default"]
+             write_buffer_size=4194304
+            [TableOptions/BlockBasedTable "default"]
+             block_cache=4194304
+            """;
+
+    private final Path root;
+    private final FileChannel lock;
+
+    BookieFolder(Path root) throws IOException {
+        this.root = Files.createDirectories(root);
+        lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (!tryLock()) {
+            lock.close();
+            throw new IOException("another process is using " + root);
+        }
+    }
+
+    /** Replaying the journal writes, and a failure for want of room must not be taken for damage. */
+    void checkRoom() throws IOException {
+        if (Files.getFileStore(root).getUsableSpace() < LEAST_FREE_BYTES_TO_START) {
+            throw new IOException(
+                    "the disk that holds " + root + " is full; free some space on it, but delete nothing in there");
+        }
+    }
+
+    ServerConfiguration prepare(Address address, Budget budget) throws IOException {
+        ServerConfiguration settings = new ServerConfiguration();
+        listen(settings, address, budget);
+        journal(settings, budget);
+        storage(settings, budget);
+        // Journal files come and go, and BookKeeper syncs only their contents. Its folders at least must be durable.
+        for (String part : List.of("journal/current", "ledgers/current", "journal", "ledgers", ".", "..")) {
+            try (FileChannel folder =
+                    FileChannel.open(Files.createDirectories(root.resolve(part).normalize()))) {
+                folder.force(true);
+            }
+        }
+        return settings;
+    }
+
+    /** Keeps the ledgers, which lack only what was written in the last moments. */
+    Path setJournalAside() throws IOException {
+        Files.deleteIfExists(root.resolve("ledgers/current/lastMark"));
+        return setAside("journal");
+    }
+
+    Path setEverythingAside() throws IOException {
+        return setAside("journal", "ledgers");
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+
+    /** Damaged files may still hold the last copy of something, so only an operator deletes them. */
+    private Path setAside(String... parts) throws IOException {
+        Path aside = Files.createTempDirectory(root, "damaged-");
+        for (String part : parts) {
+            Files.move(root.resolve(part), aside.resolve(part));
+        }
+        return aside;
+    }
+
+    private boolean tryLock() throws IOException {
+        try {
+            return lock.tryLock() != null;
+        } catch (OverlappingFileLockException heldByThisProcess) {
+            return false;
+        }
+    }
+
+    private static void listen(ServerConfiguration settings, Address address, Budget budget) {
+        settings.setAdvertisedAddress(address.host());
+        settings.setBookiePort(address.port());
+        // Naming any interface makes BookKeeper bind to the advertised address, rather than to all.
+        settings.setListeningInterface("advertised");
+        settings.setAllowLoopback(true);
+        settings.setServerNumIOThreads(budget.threads());
+        settings.setNumAddWorkerThreads(0);
+        settings.setNumReadWorkerThreads(budget.threads());
+        settings.setNumHighPriorityWorkerThreads(1);
+        settings.setNumLongPollWorkerThreads(0);
+        settings.setRequestTimerTickDurationMs(1_000);
+        settings.setStatisticsEnabled(false);
+    }
+
+    private void journal(ServerConfiguration settings, Budget budget) {
+        settings.setJournalDirName(root.resolve("journal").toString());
+        settings.setJournalSyncData(true);
+        settings.setJournalFlushWhenQueueEmpty(true);
+        settings.setJournalRemovePagesFromCache(false);
+        settings.setMaxJournalSizeMB(budget.journalFileMb());
+        settings.setProperty("journalPreAllocSizeMB", budget.journalFileMb() / 8);
+        settings.setMaxBackupJournals(1);
+        settings.setJournalWriteBufferSizeKB(256);
+        settings.setJournalMaxMemorySizeMb(budget.writeCacheMb());
+        // A power loss leaves a torn last record, which must not stop the start.
+        settings.setSkipReplayJournalInvalidRecord(true);
+    }
+
+    private void storage(ServerConfiguration settings, Budget budget) throws IOException {
+        settings.setLedgerDirNames(new String[] {root.resolve("ledgers").toString()});
+        settings.setProperty("dbStorage_writeCacheMaxSizeMb", budget.writeCacheMb());
+        settings.setProperty("dbStorage_readAheadCacheMaxSizeMb", budget.readCacheMb());
+        settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);
+        settings.setFlushInterval(budget.flushMillis());
+        settings.setEntryLogSizeLimit(8 * budget.journalFileMb() * MB);
+        settings.setEntryLogFilePreAllocationEnabled(false);
+        settings.setReadBufferBytes(32 * 1024);
+        String options =
+                Files.writeString(root.resolve("index.ini"), INDEX_OPTIONS).toString();
+        settings.setDefaultRocksDBConf(options);
+        settings.setEntryLocationRocksdbConf(options);
+        settings.setLedgerMetadataRocksdbConf(options);
+
+        // With only the reserve left, the bookie turns writers away but still serves reads and recovery.
+        float full = (float) Math.min(
+                0.9999,
+                1
+                        - Math.min(
+                                0.05,
+                                (double) RESERVE_BYTES
+                                        / Files.getFileStore(root).getTotalSpace()));
+        settings.setDiskUsageThreshold(full);
+        settings.setDiskUsageWarnThreshold(full);
+        settings.setDiskLowWaterMarkUsageThreshold(full);
+        settings.setDiskCheckInterval(1_000);
+        settings.setMinUsableSizeForEntryLogCreation(LEAST_FREE_BYTES_TO_START);
+        settings.setMinUsableSizeForHighPriorityWrites(LEAST_FREE_BYTES_TO_START);
+    }
+}

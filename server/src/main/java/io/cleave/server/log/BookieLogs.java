@@ -1,0 +1,83 @@
+package io.cleave.server.log;
+
+import io.cleave.core.log.Logs;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Table;
+import io.cleave.server.config.Config;
+import io.cleave.server.config.Setting;
+import io.cleave.server.store.StoreSession;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated logs, as chains of BookKeeper ledgers on the nodes' bookies. */
+public final class BookieLogs implements Logs, AutoCloseable {
+    private final Config config;
+    private final Supplier<Table> tables;
+    private final Budget budget;
+    private final ChainStore chains;
+    private final Bookies writing;
+    private final Bookies reading;
+    private final EntryReader reader;
+    private final LogCloser closer;
+    private volatile @Nullable LogWriter newestWriter;
+
+    public BookieLogs(Config config, StoreSession store, Supplier<Table> tables) {
+        this.config = config;
+        this.tables = tables;
+        budget = Budget.of(config);
+        chains = new ChainStore(store);
+        ByteBufAllocator allocator = budget.newAllocator();
+        writing = Bookies.forWriting(tables, budget, allocator);
+        reading = Bookies.forReading(tables, budget, allocator);
+        reader = new EntryReader(chains, reading, budget.readsInFlight());
+        closer = new LogCloser(chains, reading);
+    }
+
+    @Override
+    public Writer open(long logId, Listener listener) {
+        RollPolicy policy =
+                new RollPolicy(Incarnation.ofLog(logId), config.number(Setting.FOUNDING_NODES), new Random());
+        LogWriter writer = new LogWriter(logId, listener, policy, tables, chains, writing, budget);
+        writer.start();
+        newestWriter = writer;
+        return writer;
+    }
+
+    @Override
+    public CompletableFuture<Long> close(long logId) {
+        return closer.close(logId);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readEntry(long logId, long entry) {
+        return read(logId, entry);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
+        if (position < 0 || position > EntryIds.MAX_ENTRY_BYTES) {
+            return CompletableFuture.failedFuture(new IllegalArgumentException("no entry has a position " + position));
+        }
+        return read(logId, EntryIds.record(entry, position));
+    }
+
+    @Override
+    public void close() {
+        LogWriter writer = newestWriter;
+        if (writer != null) {
+            writer.abandon();
+        }
+        writing.close();
+        reading.close();
+    }
+
+    private CompletableFuture<byte[]> read(long logId, long id) {
+        LogWriter writer = newestWriter;
+        byte[] recent =
+                writer != null && writer.logId() == logId ? writer.tail().read(id) : null;
+        return recent != null ? CompletableFuture.completedFuture(recent) : reader.read(logId, id);
+    }
+}

@@ -1,0 +1,39 @@
+package io.cleave.server.log;
+
+import io.cleave.server.config.Config;
+import io.cleave.server.config.Setting;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+
+/**
+ * The memory and threads that the log may use in one process.
+ *
+ * @param windowBytes how much may be on its way to one bookie
+ * @param tailBytes how much of its own acknowledged log a node keeps, for live readers and for a bookie that lags
+ * @param flushMillis how often a bookie moves entries to their final place. On a shared disk each flush holds up the
+ *     journal's fsyncs, so many small ones are better than a few large ones
+ */
+record Budget(
+        int windowBytes,
+        int tailBytes,
+        int readsInFlight,
+        int writeCacheMb,
+        int readCacheMb,
+        int journalFileMb,
+        int flushMillis,
+        int threads,
+        int chunkOrder) {
+    private static final int MB = 1 << 20;
+    private static final int PAGE_BYTES = 8192;
+    private static final Budget SMALL = new Budget(4 * MB, 4 * MB, 64, 8, 2, 16, 1_000, 1, 7);
+    private static final Budget NORMAL = new Budget(16 * MB, 64 * MB, 256, 64, 8, 128, 100, 2, 9);
+
+    static Budget of(Config config) {
+        return config.flag(Setting.SMALL) ? SMALL : NORMAL;
+    }
+
+    /** Off-heap, with one arena: buffers are few and large, and each further arena keeps chunks of its own. */
+    ByteBufAllocator newAllocator() {
+        return new PooledByteBufAllocator(true, 1, 1, PAGE_BYTES, chunkOrder, 0, 0, false);
+    }
+}

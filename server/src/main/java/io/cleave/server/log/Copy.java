@@ -1,0 +1,21 @@
+package io.cleave.server.log;
+
+import io.cleave.core.table.Member;
+
+/**
+ * What one node's bookie is known to hold of a ledger.
+ *
+ * @param whole it held every entry of the ledger below this one
+ * @param asOf a table version. A bookie that has restarted since may have lost any of them
+ * @param receipted whether repair left a receipt for {@code whole} on that bookie
+ */
+record Copy(int node, long whole, long asOf, boolean receipted) {
+    boolean predates(Member member) {
+        return asOf < member.incarnation().joinedAt();
+    }
+
+    /** The entry that was written last. Disks roll back in order, so one that still has it has the rest too. */
+    long witness() {
+        return receipted ? EntryIds.receipt(whole) : whole - 1;
+    }
+}

@@ -1,0 +1,84 @@
+package io.cleave.server.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.io.IOException;
+import org.apache.bookkeeper.bookie.BookieException;
+import org.apache.bookkeeper.bookie.BookieImpl;
+import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.bookie.LedgerStorage;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.discover.BookieServiceInfo;
+import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
+import org.apache.bookkeeper.stats.NullStatsLogger;
+
+/**
+ * A stock bookie that doesn't trust its own disk. Nothing on a disk can show that it wasn't rolled back, so for a
+ * ledger that began before this process joined the cluster, the bookie may have forgotten both entries and fences. It
+ * serves what it has of such a ledger, but takes nothing more from the writer, and never says "no such entry".
+ */
+final class DistrustingBookie extends BookieImpl {
+    private final RecordCutter records = new RecordCutter(super::readEntry);
+    private volatile long admittedAt = Long.MAX_VALUE;
+
+    DistrustingBookie(
+            ServerConfiguration settings, LedgerStorage storage, LedgerDirsManager folders, ByteBufAllocator allocator)
+            throws IOException, InterruptedException, BookieException {
+        super(
+                settings,
+                null,
+                storage,
+                folders.getDiskChecker(),
+                folders,
+                folders,
+                NullStatsLogger.INSTANCE,
+                allocator,
+                BookieServiceInfo.NO_INFO);
+    }
+
+    void admit(long tableVersion) {
+        admittedAt = Math.min(admittedAt, tableVersion);
+    }
+
+    @Override
+    public void addEntry(ByteBuf entry, boolean ackBeforeSync, WriteCallback done, Object context, byte[] key)
+            throws IOException, BookieException, InterruptedException {
+        refuseUnlessRunningSince(Ledger.tableVersion(Envelope.ledgerOf(entry)), entry);
+        super.addEntry(entry, false, done, context, key);
+    }
+
+    /** A receipt is stamped with the table version at which its repair began, and a restart since then voids it. */
+    @Override
+    public void recoveryAddEntry(ByteBuf entry, WriteCallback done, Object context, byte[] key)
+            throws IOException, BookieException, InterruptedException {
+        if (EntryIds.isReceipt(Envelope.idOf(entry))) {
+            refuseUnlessRunningSince(Envelope.stampOf(entry).everywhere(), entry);
+        }
+        super.recoveryAddEntry(entry, done, context, key);
+    }
+
+    @Override
+    public ByteBuf readEntry(long ledgerId, long id) throws IOException, BookieException {
+        try {
+            return EntryIds.isRecord(id) ? records.cut(ledgerId, id) : super.readEntry(ledgerId, id);
+        } catch (NoEntryException | NoLedgerException absent) {
+            if (Ledger.tableVersion(ledgerId) < admittedAt) {
+                throw BookieException.create(BookieException.Code.DataUnknownException);
+            }
+            throw absent;
+        }
+    }
+
+    /** BookKeeper looks this up for every read, and none of our readers wants it. */
+    @Override
+    public long readLastAddConfirmed(long ledgerId) {
+        return -1;
+    }
+
+    private void refuseUnlessRunningSince(long tableVersion, ByteBuf entry) throws BookieException {
+        if (tableVersion < admittedAt) {
+            entry.release();
+            throw new BookieException.OperationRejectedException();
+        }
+    }
+}

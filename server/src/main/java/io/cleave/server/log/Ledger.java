@@ -1,0 +1,88 @@
+package io.cleave.server.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * The entries of a log from {@code first} up to {@code end}, and the bookies that hold them. A bookie knows an entry by
+ * its number in the log, and entry n has the same bytes in whichever ledger it turns up. Until the end is known the
+ * ledger is open, and its copies are the fixed ensemble that the writer uses.
+ */
+record Ledger(long id, long first, long end, List<Copy> copies) {
+    static final long UNKNOWN = -1;
+    static final int COPIES = 3;
+    static final int SERIALS = 1 << 15;
+
+    private static final int VERSION_SHIFT = 31;
+
+    /**
+     * Ids grow with the table version that the writer saw, which lets a bookie tell the ledgers that began after it
+     * started from those that it may have forgotten. Only a node's live incarnation makes ids, so none is used twice.
+     */
+    static long id(long tableVersion, int writer, int serial) {
+        return tableVersion << VERSION_SHIFT | (long) writer * SERIALS | serial;
+    }
+
+    static long tableVersion(long id) {
+        return id >>> VERSION_SHIFT;
+    }
+
+    static Ledger on(long id, List<Integer> ensemble) {
+        List<Copy> copies = ensemble.stream()
+                .map(node -> new Copy(node, 0, tableVersion(id), false))
+                .toList();
+        return new Ledger(id, UNKNOWN, UNKNOWN, copies);
+    }
+
+    /** Two, except in a cluster of one node. */
+    static int quorum(int ensembleSize) {
+        return Math.min(2, ensembleSize);
+    }
+
+    List<Integer> nodes() {
+        return copies.stream().map(Copy::node).toList();
+    }
+
+    boolean isOpen() {
+        return end == UNKNOWN;
+    }
+
+    boolean mayHold(long entry) {
+        return entry >= first && (isOpen() || entry < end);
+    }
+
+    Ledger startingAt(long entry) {
+        return new Ledger(id, entry, end, copies);
+    }
+
+    /** Takes, for each place in the ensemble, the entry below which that bookie is known to have everything. */
+    Ledger endingAt(long entry, IntToLongFunction wholeAt) {
+        List<Copy> known = new ArrayList<>();
+        for (Copy copy : copies) {
+            long whole = Math.max(first, Math.min(entry, wholeAt.applyAsLong(known.size())));
+            known.add(new Copy(copy.node(), whole, copy.asOf(), false));
+        }
+        return new Ledger(id, first, entry, List.copyOf(known));
+    }
+
+    Optional<Copy> copyOn(int node) {
+        return copies.stream().filter(copy -> copy.node() == node).findFirst();
+    }
+
+    Ledger with(Copy copy) {
+        List<Copy> all = Stream.concat(without(copy.node()).copies.stream(), Stream.of(copy))
+                .toList();
+        return new Ledger(id, first, end, all);
+    }
+
+    Ledger without(int node) {
+        return new Ledger(
+                id,
+                first,
+                end,
+                copies.stream().filter(copy -> copy.node() != node).toList());
+    }
+}

@@ -1,0 +1,190 @@
+package io.cleave.server.log;
+
+import io.cleave.core.log.Logs;
+import io.cleave.core.table.Table;
+import io.cleave.server.config.Config;
+import io.cleave.server.store.StoreSession;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.commons.io.FileUtils;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ConditionFactory;
+
+/** Real bookies and a real store in this process, each behind a {@link Gate}. Every node is a machine of its own. */
+final class LogCluster implements AutoCloseable {
+    final Members members = new Members();
+    final Gate storeGate = new Gate();
+    final ChainStore chains;
+
+    private final Path folder;
+    private final ServerCnxnFactory store;
+    private final StoreSession session;
+    private final List<Gate> gates = new ArrayList<>();
+    private final Map<Integer, BookieHost> running = new HashMap<>();
+    private final Deque<AutoCloseable> opened = new ArrayDeque<>();
+
+    LogCluster(Path folder, int nodes) throws Exception {
+        this.folder = folder;
+        store = ServerCnxnFactory.createFactory(new InetSocketAddress("127.0.0.1", 0), 0);
+        store.startup(new ZooKeeperServer(
+                folder.resolve("store").toFile(), folder.resolve("store").toFile(), 500));
+        storeGate.leadTo(store.getLocalPort());
+        session = new StoreSession(config(Map.of()));
+        session.current().create(session.root(), new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+        chains = new ChainStore(session);
+        for (int node = 0; node < nodes; node++) {
+            addNode();
+        }
+    }
+
+    static ConditionFactory eventually() {
+        return Awaitility.await().pollInterval(Duration.ofMillis(10)).atMost(Duration.ofSeconds(30));
+    }
+
+    int addNode() throws IOException {
+        gates.add(new Gate());
+        start(gates.size() - 1);
+        return gates.size() - 1;
+    }
+
+    Gate gate(int node) {
+        return gates.get(node);
+    }
+
+    Path disk(int node) {
+        return folder.resolve("node" + node);
+    }
+
+    /** A client with nothing cached, as in another process. */
+    BookieLogs newLogs() {
+        return closedAtEnd(new BookieLogs(config(Map.of()), session, members::table));
+    }
+
+    /** A writer whose table stays as it is now, like one that is cut off. */
+    BookieLogs newStaleLogs() {
+        Table table = members.table();
+        return closedAtEnd(new BookieLogs(config(Map.of()), session, () -> table));
+    }
+
+    Bookies newBookies() {
+        Budget budget = Budget.of(config(Map.of()));
+        return closedAtEnd(Bookies.forReading(members::table, budget, budget.newAllocator()));
+    }
+
+    WrittenLog write(int node) {
+        return write(node, newLogs());
+    }
+
+    WrittenLog write(int node, Logs logs) {
+        return new WrittenLog(logs, members.member(node).incarnation().logId());
+    }
+
+    Chain chain(WrittenLog log) {
+        return chains.read(log.id).join();
+    }
+
+    Ledger lastLedger(WrittenLog log) {
+        List<Ledger> ledgers = chain(log).ledgers();
+        return ledgers.get(ledgers.size() - 1);
+    }
+
+    void stop(int node) throws IOException {
+        Objects.requireNonNull(running.remove(node)).close();
+        gate(node).reset();
+    }
+
+    void start(int node) throws IOException {
+        startWithoutJoining(node)
+                .admit(members.join(node, "machine" + node, gate(node).address())
+                        .joinedAt());
+    }
+
+    BookieHost startWithoutJoining(int node) throws IOException {
+        int port;
+        try (ServerSocket free = new ServerSocket(0)) {
+            port = free.getLocalPort();
+        }
+        BookieHost host = BookieHost.start(config(Map.of("data.dir", disk(node).toString(), "bookie.port", "" + port)));
+        running.put(node, host);
+        gate(node).leadTo(port);
+        return host;
+    }
+
+    void restart(int node) throws IOException {
+        stop(node);
+        start(node);
+    }
+
+    void restartEmpty(int node) throws IOException {
+        stop(node);
+        FileUtils.deleteDirectory(disk(node).toFile());
+        start(node);
+    }
+
+    /** Copies the disk of a quiet but running bookie, which has had no chance to tidy up. */
+    Path snapshot(int node) throws IOException {
+        Path copy = Files.createTempDirectory(folder, "snapshot");
+        // The mark goes first and the journal last, so that the journal covers whatever the ledgers lack.
+        FileUtils.copyDirectory(
+                disk(node).resolve("bookie/ledgers").toFile(),
+                copy.resolve("bookie/ledgers").toFile());
+        Files.deleteIfExists(copy.resolve("bookie/ledgers/current/lastMark"));
+        FileUtils.copyDirectory(
+                disk(node).resolve("bookie/journal").toFile(),
+                copy.resolve("bookie/journal").toFile());
+        return copy;
+    }
+
+    void restartFrom(int node, Path snapshot) throws IOException {
+        stop(node);
+        FileUtils.deleteDirectory(disk(node).toFile());
+        Files.move(snapshot, disk(node));
+        start(node);
+    }
+
+    Config config(Map<String, String> extra) {
+        Map<String, String> values = new HashMap<>(extra);
+        values.put("small", "true");
+        values.put("store.members", storeGate.address().toString());
+        return new Config(values);
+    }
+
+    <T extends AutoCloseable> T closedAtEnd(T resource) {
+        opened.push(resource);
+        return resource;
+    }
+
+    StoreSession session() {
+        return session;
+    }
+
+    @Override
+    public void close() throws Exception {
+        storeGate.release();
+        for (AutoCloseable resource : opened) {
+            resource.close();
+        }
+        running.values().parallelStream().forEach(BookieHost::close);
+        session.close();
+        store.shutdown();
+        storeGate.close();
+        for (Gate gate : gates) {
+            gate.close();
+        }
+    }
+}
