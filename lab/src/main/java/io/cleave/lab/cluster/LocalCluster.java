@@ -101,7 +101,8 @@ public final class LocalCluster implements AutoCloseable {
     /** Starts one more node, on the next machine in turn, and doesn't wait for it. */
     public synchronized ServerProcess addNode() {
         Invariant.check(!closed, "the cluster is closed");
-        ServerProcess node = new ServerProcess(folder, layout.node(nodes().size(), hosts.claim()), sizing);
+        int id = nodes().size();
+ServerProcess node = new ServerProcess(folder, layout.node(id, hosts.claim("node-" + id)), sizing);
         processes.add(node);
         node.start();
         return node;

@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 
@@ -24,8 +25,27 @@ public final class LoopbackHosts implements Hosts {
     private final List<ServerSocket> claims = new ArrayList<>();
     private int next = new Random().nextInt(BLOCKS);
 
+    private final Map<String, Integer> fixedFirstPorts;
+
+    public LoopbackHosts() {
+        this(Map.of());
+    }
+
+    private LoopbackHosts(Map<String, Integer> fixedFirstPorts) {
+        this.fixedFirstPorts = fixedFirstPorts;
+    }
+
+    /** With the first node and the first coordinator on the given ports, where people can find them. */
+    public static LoopbackHosts withFrontDoor(int kafkaPort, int adminPort) {
+        return new LoopbackHosts(Map.of("node-0", kafkaPort, "coordinator-1", adminPort - (Host.PORTS - 1)));
+    }
+
     @Override
-    public synchronized Host claim() {
+    public synchronized Host claim(String process) {
+        Integer fixed = fixedFirstPorts.get(process);
+        if (fixed != null) {
+            return new Host("127.0.0.1", fixed, List.of());
+        }
         for (int tried = 0; tried < BLOCKS; tried++) {
             int spare = FIRST + next++ % BLOCKS * BLOCK;
             if (IntStream.rangeClosed(spare, spare + Host.PORTS).allMatch(LoopbackHosts::isFree) && hold(spare)) {

@@ -1,6 +1,7 @@
 package io.cleave.lab.workload;
 
 import java.time.Duration;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** What an event does. */
@@ -32,6 +33,11 @@ public sealed interface Action {
         KEPT,
         EMPTY,
         OLD
+    }
+
+    /** Its {@code do} in the file. */
+    default String word() {
+        return getClass().getSimpleName().replaceAll("(?<=.)([A-Z])", "_$1").toLowerCase(Locale.ROOT);
     }
 
     /** Whether it breaks something, as opposed to being an operator's request. */

@@ -39,8 +39,7 @@ final class EventParser {
             case "add_node" -> new Action.AddNode();
             case "pause" -> new Action.Pause(target(in), in.duration("for"));
             case "kill" ->
-                new Action.Kill(
-                        target(in),
+                new Action.Kill(mortal(in),
                         in.has("for") ? in.duration("for") : null,
                         in.has("disk") ? in.choice("disk", List.of(Action.Disk.values())) : Action.Disk.KEPT);
             case "cut" ->
@@ -61,6 +60,12 @@ final class EventParser {
         double share = in.share("cut_from_store", 0);
         Duration cutFor = share > 0 ? in.duration("cut_for") : in.duration("cut_for", Duration.ZERO);
         return new Action.RestartAll(in.duration("for", Duration.ZERO), share, cutFor);
+    }
+
+    /** The clients keep the history, so killing them would leave nothing to check. */
+    private static Target mortal(Section in) {
+        in.check(target(in) != Target.CLIENTS, "target", "a server: clients can be paused, cut or slowed");
+        return target(in);
     }
 
     private static Target target(Section in) {

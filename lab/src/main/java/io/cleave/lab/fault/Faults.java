@@ -1,0 +1,173 @@
+package io.cleave.lab.fault;
+
+import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.lab.net.Party;
+import io.cleave.lab.net.Switchboard;
+import io.cleave.lab.os.Programs;
+import io.cleave.lab.os.Signal;
+import io.cleave.lab.workload.Action;
+import io.cleave.lab.workload.Target;
+import io.cleave.server.config.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes a workload's faults ready to strike a local cluster. */
+public final class Faults {
+    private final LocalCluster cluster;
+    private final @Nullable Switchboard network;
+
+    /** @param network needed only for the actions for which {@link #needsSandbox} says so */
+    public Faults(LocalCluster cluster, @Nullable Switchboard network) {
+        this.cluster = cluster;
+        this.network = network;
+        Signal.NONE.send(ProcessHandle.current().pid());
+    }
+
+    /** Pausing the clients stops the lab itself, which a terminal would mistake for Ctrl-Z outside a sandbox. */
+    public static boolean needsSandbox(Action action) {
+        return action instanceof Action.Cut
+                || action instanceof Action.Slow
+                || (action instanceof Action.RestartAll restart && restart.cutFromStore() > 0)
+                || (action instanceof Action.Pause pause && pause.target() == Target.CLIENTS);
+    }
+
+    /** Copies the disks that some action may later roll back. One at a time, since each process stops for its copy. */
+    public void saveDisks(List<Action> actions) {
+        Set<Role> roles = EnumSet.noneOf(Role.class);
+        for (Action action : actions) {
+            if (action instanceof Action.Kill kill && kill.disk() == Action.Disk.OLD) {
+                roles.addAll(switch (kill.target()) {
+                    case STORE, STORE_LEADER, STORE_FOLLOWER -> List.of(Role.STORE);
+                    case SOURCE, DESTINATION, NODE, MACHINE -> List.of(Role.NODE);
+                    case COORDINATOR -> List.of(Role.COORDINATOR);
+                    case ALL, CLIENTS -> List.of(Role.values());
+                });
+            }
+        }
+        cluster.processes().stream()
+                .filter(process -> roles.stream().anyMatch(process::has))
+                .forEach(ServerProcess::saveDisk);
+    }
+
+    /** Changes nothing. Empty if nobody plays the target's part just now, as while the store elects a leader. */
+    public Optional<Fault> aim(Action action, Cast cast, long seed) {
+        Victims victims = new Victims(cluster, cast, seed);
+        if (action instanceof Action.Pause pause) {
+            return pause.target() == Target.CLIENTS
+                    ? Optional.of(pauseClients(pause.length()))
+                    : running(victims.of(pause.target())).map(party -> pause(party, pause.length()));
+        } else if (action instanceof Action.Kill kill) {
+            return running(victims.of(kill.target())).map(party -> kill(party, kill));
+        } else if (action instanceof Action.Cut cut) {
+            return cut(victims, cut);
+        } else if (action instanceof Action.Slow slow) {
+            return slow(victims, slow);
+        }
+        return Optional.of(restartAll(victims, (Action.RestartAll) action));
+    }
+
+    private static Optional<Party> running(Party party) {
+        return Optional.of(Party.of(party.processes().stream().filter(ServerProcess::isRunning).toList()))
+                .filter(running -> !running.isEmpty());
+    }
+
+    private static Fault pause(Party party, Duration length) {
+        return new Fault(party.toString(), each(party, ServerProcess::pause), List.of(new Fault.Repair(length, each(party, ServerProcess::resume))));
+    }
+
+    /** The clients live in this process, so another one has to wake it. */
+    private static Fault pauseClients(Duration length) {
+        long self = ProcessHandle.current().pid();
+        String script = "kill -STOP %d; sleep %s; kill -CONT %d".formatted(self, length.toMillis() / 1e3, self);
+        return new Fault(
+                "the clients",
+                () -> Programs.startTied(new ProcessBuilder("sh", "-c", script)),
+                List.of(new Fault.Repair(length, () -> {})));
+    }
+
+    private static Fault kill(Party party, Action.Kill kill) {
+        Runnable strike = each(party, ServerProcess::kill);
+        Duration length = kill.length();
+        if (length == null) {
+            return new Fault(party + ", for good", strike, List.of());
+        }
+        Runnable restart = each(party, process -> {
+            switch (kill.disk()) {
+                case EMPTY -> process.emptyDisk();
+                case OLD -> process.rollBackDisk();
+                case KEPT -> {}
+            }
+            process.start();
+        });
+        String detail = party + ", disk " + kill.disk().name().toLowerCase(Locale.ROOT);
+        return new Fault(detail, strike, List.of(new Fault.Repair(length, restart)));
+    }
+
+    private Optional<Fault> cut(Victims victims, Action.Cut cut) {
+        Party target = victims.of(cut.target());
+        Party from = victims.of(cut.from());
+        // Beside another target, "all" means all the others: a machine that is cut off still reaches itself.
+        if (cut.from() == Target.ALL && cut.target() != Target.ALL) {
+            from = from.without(target);
+        } else if (cut.target() == Target.ALL && cut.from() != Target.ALL) {
+            target = target.without(from);
+        }
+        if (target.isEmpty() || from.isEmpty()) {
+            return Optional.empty();
+        }
+        String detail = target + (cut.oneWay() ? " to " : " from ") + from + (cut.oneWay() ? ", one way" : "");
+        return Optional.of(lasting(detail, network().cut(target, from, cut.oneWay()), cut.length()));
+    }
+
+    private Optional<Fault> slow(Victims victims, Action.Slow slow) {
+        Party target = victims.of(slow.target());
+        if (target.isEmpty()) {
+            return Optional.empty();
+        }
+        String detail = "%s, by %d ms, losing %s".formatted(target, slow.delay().toMillis(), slow.loss());
+        return Optional.of(lasting(detail, network().slow(target, victims.of(Target.ALL), slow.delay(), slow.loss()), slow.length()));
+    }
+
+    private Fault restartAll(Victims victims, Action.RestartAll restart) {
+        // Who is running is settled only by the strike: a process that is down then stays as its own fault left it.
+        Party all = victims.of(Target.ALL);
+        List<ServerProcess> killed = new CopyOnWriteArrayList<>();
+        Runnable strike = each(all, process -> {
+            if (process.isRunning()) {
+                process.kill();
+                killed.add(process);
+            }
+        });
+        List<Fault.Repair> repairs = new ArrayList<>(List.of(new Fault.Repair(restart.length(), () -> killed.forEach(ServerProcess::start))));
+        if (restart.cutFromStore() == 0) {
+            return new Fault("every process", strike, repairs);
+        }
+        Party cutOff = victims.shareOfNodes(restart.cutFromStore());
+        Switchboard.Disturbance cut = network().cut(cutOff, victims.of(Target.STORE), false);
+        repairs.add(0, new Fault.Repair(Duration.ZERO, cut.begin()));
+        repairs.add(new Fault.Repair(restart.cutFor(), cut.end()));
+        return new Fault("every process; " + cutOff + " cut from the store", strike, repairs);
+    }
+
+    private static Fault lasting(String detail, Switchboard.Disturbance disturbance, Duration length) {
+        return new Fault(detail, disturbance.begin(), List.of(new Fault.Repair(length, disturbance.end())));
+    }
+
+    private static Runnable each(Party party, Consumer<ServerProcess> deed) {
+        return () -> party.processes().forEach(deed);
+    }
+
+    private Switchboard network() {
+        return Objects.requireNonNull(network, "this cluster is not on a network that can be disturbed");
+    }
+}

@@ -1,0 +1,102 @@
+package io.cleave.lab.fault;
+
+import io.cleave.lab.cluster.Host;
+import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.lab.net.Party;
+import io.cleave.lab.workload.Target;
+import io.cleave.server.config.Setting;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.regex.Pattern;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+
+/** Turns one event's targets into processes. The same seed makes the same draws from the same running processes. */
+final class Victims {
+    private static final int STORE_ANSWER_MS = 300;
+
+    private final LocalCluster cluster;
+    private final Cast cast;
+    private final Random random;
+    private final Set<ServerProcess> drawn = new HashSet<>();
+
+    Victims(LocalCluster cluster, Cast cast, long seed) {
+        this.cluster = cluster;
+        this.cast = cast;
+        this.random = new Random(new SplittableRandom(seed).nextLong());
+    }
+
+    /** Empty if nobody plays that part just now. A second random draw never repeats the first. */
+    Party of(Target target) {
+        return switch (target) {
+            case COORDINATOR -> Party.of(cluster.coordinator(cast.leader()).stream().toList());
+            case SOURCE -> node(cast.source());
+            case DESTINATION -> node(cast.destination());
+            case STORE -> Party.of(cluster.storeMembers());
+            case STORE_LEADER -> Party.of(storeMembersIn("leader|standalone"));
+            case STORE_FOLLOWER -> Party.of(draw(storeMembersIn("follower"), 1));
+            case NODE -> Party.of(draw(cluster.nodes(), 1));
+            case MACHINE -> machine();
+            case CLIENTS -> new Party(List.of(), true);
+            case ALL -> new Party(cluster.processes(), true);
+        };
+    }
+
+    Party shareOfNodes(double share) {
+        return Party.of(draw(cluster.nodes(), (int) Math.ceil(share * cluster.nodes().size() - 1e-9)));
+    }
+
+    private Party node(int id) {
+        return Party.of(id < 0 ? List.of() : List.of(cluster.node(id)));
+    }
+
+    private Party machine() {
+        List<String> machines = draw(cluster.nodes(), 1).stream().map(Victims::machineOf).toList();
+        List<ServerProcess> nodes = cluster.nodes().stream().filter(node -> machines.contains(machineOf(node))).toList();
+        drawn.addAll(nodes);
+        return Party.of(nodes);
+    }
+
+    private static String machineOf(ServerProcess node) {
+        return node.config().text(Setting.NODE_MACHINE);
+    }
+
+    private List<ServerProcess> draw(List<ServerProcess> from, int count) {
+        List<ServerProcess> shuffled = new ArrayList<>(from);
+        Collections.shuffle(shuffled, random);
+        List<ServerProcess> chosen = shuffled.stream()
+                .filter(process -> process.isRunning() && !drawn.contains(process))
+                .limit(count)
+                .toList();
+        drawn.addAll(chosen);
+        return chosen;
+    }
+
+    private List<ServerProcess> storeMembersIn(String modes) {
+        Pattern wanted = Pattern.compile("Mode: (" + modes + ")");
+        return cluster.storeMembers().stream()
+                .filter(member -> member.isRunning() && !member.isPaused())
+                .filter(member -> wanted.matcher(describe(member.host())).find())
+                .toList();
+    }
+
+    /** ZooKeeper's own account of a member, by its srvr command; empty if it gives none. */
+    private static String describe(Host member) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(member.address(), member.firstPort()), STORE_ANSWER_MS);
+            socket.setSoTimeout(STORE_ANSWER_MS);
+            socket.getOutputStream().write("srvr".getBytes(StandardCharsets.US_ASCII));
+            return new String(socket.getInputStream().readNBytes(4096), StandardCharsets.US_ASCII);
+        } catch (IOException e) {
+            return "";
+        }
+    }
+}
