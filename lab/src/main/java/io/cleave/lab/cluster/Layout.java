@@ -23,8 +23,12 @@ final class Layout {
 
     Layout(ClusterSpec spec, Sizing sizing, Hosts hosts) {
         this.spec = spec;
-        List<Host> store = IntStream.rangeClosed(1, spec.storeMembers()).mapToObj(id -> hosts.claim("store-" + id)).toList();
-        List<Host> nodes = IntStream.range(0, spec.nodes()).mapToObj(id -> hosts.claim("node-" + id)).toList();
+        List<Host> store = IntStream.rangeClosed(1, spec.storeMembers())
+                .mapToObj(id -> hosts.claim("store-" + id))
+                .toList();
+        List<Host> nodes = IntStream.range(0, spec.nodes())
+                .mapToObj(id -> hosts.claim("node-" + id))
+                .toList();
         shared.put(
                 Setting.STORE_MEMBERS, join(store.stream().map(host -> new Address(host.address(), host.firstPort()))));
         shared.put(
@@ -42,7 +46,8 @@ final class Layout {
                     Map.of(Setting.ROLES, "store", Setting.STORE_ID, Integer.toString(id))));
         }
         for (int id = 1; id <= spec.coordinators(); id++) {
-            founders.add(place("coordinator-" + id, hosts.claim("coordinator-" + id), Map.of(Setting.ROLES, "coordinator")));
+            founders.add(
+                    place("coordinator-" + id, hosts.claim("coordinator-" + id), Map.of(Setting.ROLES, "coordinator")));
         }
         for (int id = 0; id < nodes.size(); id++) {
             founders.add(node(id, nodes.get(id)));

@@ -102,7 +102,7 @@ public final class LocalCluster implements AutoCloseable {
     public synchronized ServerProcess addNode() {
         Invariant.check(!closed, "the cluster is closed");
         int id = nodes().size();
-ServerProcess node = new ServerProcess(folder, layout.node(id, hosts.claim("node-" + id)), sizing);
+        ServerProcess node = new ServerProcess(folder, layout.node(id, hosts.claim("node-" + id)), sizing);
         processes.add(node);
         node.start();
         return node;

@@ -43,6 +43,10 @@ public record ServerFolder(Path path) {
         return path.resolve("cleave.properties");
     }
 
+    public Config config() {
+        return Config.read(configFile());
+    }
+
     /** Standard output and error, over all the process's lives. */
     public Path log() {
         return path.resolve("server.log");
@@ -77,7 +81,7 @@ public record ServerFolder(Path path) {
 
     /** @param founding true only at the very first start of a new cluster */
     ProcessBuilder command(List<String> enter, Sizing sizing, boolean founding) {
-        Set<Role> roles = Config.read(configFile()).roles();
+        Set<Role> roles = config().roles();
         // A killed JVM leaves the native libraries that it unpacked, so each life starts with an empty folder for them.
         Folders.delete(scratch());
         List<String> command = new ArrayList<>(enter);
@@ -94,7 +98,6 @@ public record ServerFolder(Path path) {
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
                 .redirectErrorStream(true);
         builder.environment().putAll(sizing.environment());
-        builder.environment().put("CLASSPATH", String.join(File.pathSeparator, Programs.classPath()));
         return builder;
     }
 }

@@ -36,7 +36,7 @@ public final class ServerProcess {
         this.folder = ServerFolder.create(cluster, place.name(), place.settings());
         this.host = place.host();
         this.sizing = sizing;
-        this.config = Config.read(folder.configFile());
+        this.config = folder.config();
     }
 
     public String name() {

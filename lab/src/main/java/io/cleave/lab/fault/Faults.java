@@ -46,12 +46,13 @@ public final class Faults {
         Set<Role> roles = EnumSet.noneOf(Role.class);
         for (Action action : actions) {
             if (action instanceof Action.Kill kill && kill.disk() == Action.Disk.OLD) {
-                roles.addAll(switch (kill.target()) {
-                    case STORE, STORE_LEADER, STORE_FOLLOWER -> List.of(Role.STORE);
-                    case SOURCE, DESTINATION, NODE, MACHINE -> List.of(Role.NODE);
-                    case COORDINATOR -> List.of(Role.COORDINATOR);
-                    case ALL, CLIENTS -> List.of(Role.values());
-                });
+                roles.addAll(
+                        switch (kill.target()) {
+                            case STORE, STORE_LEADER, STORE_FOLLOWER -> List.of(Role.STORE);
+                            case SOURCE, DESTINATION, NODE, MACHINE -> List.of(Role.NODE);
+                            case COORDINATOR -> List.of(Role.COORDINATOR);
+                            case ALL, CLIENTS -> List.of(Role.values());
+                        });
             }
         }
         cluster.processes().stream()
@@ -77,12 +78,17 @@ public final class Faults {
     }
 
     private static Optional<Party> running(Party party) {
-        return Optional.of(Party.of(party.processes().stream().filter(ServerProcess::isRunning).toList()))
+        return Optional.of(Party.of(party.processes().stream()
+                        .filter(ServerProcess::isRunning)
+                        .toList()))
                 .filter(running -> !running.isEmpty());
     }
 
     private static Fault pause(Party party, Duration length) {
-        return new Fault(party.toString(), each(party, ServerProcess::pause), List.of(new Fault.Repair(length, each(party, ServerProcess::resume))));
+        return new Fault(
+                party.toString(),
+                each(party, ServerProcess::pause),
+                List.of(new Fault.Repair(length, each(party, ServerProcess::resume))));
     }
 
     /** The clients live in this process, so another one has to wake it. */
@@ -135,7 +141,8 @@ public final class Faults {
             return Optional.empty();
         }
         String detail = "%s, by %d ms, losing %s".formatted(target, slow.delay().toMillis(), slow.loss());
-        return Optional.of(lasting(detail, network().slow(target, victims.of(Target.ALL), slow.delay(), slow.loss()), slow.length()));
+        return Optional.of(lasting(
+                detail, network().slow(target, victims.of(Target.ALL), slow.delay(), slow.loss()), slow.length()));
     }
 
     private Fault restartAll(Victims victims, Action.RestartAll restart) {
@@ -148,7 +155,8 @@ public final class Faults {
                 killed.add(process);
             }
         });
-        List<Fault.Repair> repairs = new ArrayList<>(List.of(new Fault.Repair(restart.length(), () -> killed.forEach(ServerProcess::start))));
+        List<Fault.Repair> repairs = new ArrayList<>(
+                List.of(new Fault.Repair(restart.length(), () -> killed.forEach(ServerProcess::start))));
         if (restart.cutFromStore() == 0) {
             return new Fault("every process", strike, repairs);
         }

@@ -7,6 +7,8 @@ import io.cleave.lab.net.Party;
 import io.cleave.lab.workload.Target;
 import io.cleave.server.config.Setting;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,8 +18,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 
 /** Turns one event's targets into processes. The same seed makes the same draws from the same running processes. */
 final class Victims {
@@ -37,7 +37,8 @@ final class Victims {
     /** Empty if nobody plays that part just now. A second random draw never repeats the first. */
     Party of(Target target) {
         return switch (target) {
-            case COORDINATOR -> Party.of(cluster.coordinator(cast.leader()).stream().toList());
+            case COORDINATOR ->
+                Party.of(cluster.coordinator(cast.leader()).stream().toList());
             case SOURCE -> node(cast.source());
             case DESTINATION -> node(cast.destination());
             case STORE -> Party.of(cluster.storeMembers());
@@ -51,7 +52,8 @@ final class Victims {
     }
 
     Party shareOfNodes(double share) {
-        return Party.of(draw(cluster.nodes(), (int) Math.ceil(share * cluster.nodes().size() - 1e-9)));
+        return Party.of(
+                draw(cluster.nodes(), (int) Math.ceil(share * cluster.nodes().size() - 1e-9)));
     }
 
     private Party node(int id) {
@@ -59,8 +61,11 @@ final class Victims {
     }
 
     private Party machine() {
-        List<String> machines = draw(cluster.nodes(), 1).stream().map(Victims::machineOf).toList();
-        List<ServerProcess> nodes = cluster.nodes().stream().filter(node -> machines.contains(machineOf(node))).toList();
+        List<String> machines =
+                draw(cluster.nodes(), 1).stream().map(Victims::machineOf).toList();
+        List<ServerProcess> nodes = cluster.nodes().stream()
+                .filter(node -> machines.contains(machineOf(node)))
+                .toList();
         drawn.addAll(nodes);
         return Party.of(nodes);
     }

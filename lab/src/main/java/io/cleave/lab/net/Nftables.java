@@ -1,6 +1,5 @@
 package io.cleave.lab.net;
 
-
 import com.sun.jna.Library;
 import com.sun.jna.Native;
 import com.sun.jna.Pointer;

@@ -13,7 +13,11 @@ public record Party(List<ServerProcess> processes, boolean clients) {
     }
 
     public Party without(Party other) {
-        return new Party(processes.stream().filter(process -> !other.processes.contains(process)).toList(), clients && !other.clients);
+        return new Party(
+                processes.stream()
+                        .filter(process -> !other.processes.contains(process))
+                        .toList(),
+                clients && !other.clients);
     }
 
     public boolean isEmpty() {
@@ -25,7 +29,8 @@ public record Party(List<ServerProcess> processes, boolean clients) {
     }
 
     List<String> nodeAddresses() {
-        return of(processes.stream().filter(process -> process.has(Role.NODE)).toList()).addresses();
+        return of(processes.stream().filter(process -> process.has(Role.NODE)).toList())
+                .addresses();
     }
 
     @Override
@@ -33,6 +38,7 @@ public record Party(List<ServerProcess> processes, boolean clients) {
         Stream<String> names = processes.size() > 8
                 ? Stream.of(processes.size() + " processes")
                 : processes.stream().map(ServerProcess::name);
-        return Stream.concat(names, clients ? Stream.of("the clients") : Stream.of()).collect(Collectors.joining(", "));
+        return Stream.concat(names, clients ? Stream.of("the clients") : Stream.of())
+                .collect(Collectors.joining(", "));
     }
 }

@@ -1,8 +1,10 @@
 package io.cleave.lab.net;
 
+import com.sun.jna.NativeLong;
 import io.cleave.lab.os.Libc;
 import io.cleave.lab.os.Threads;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -10,10 +12,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
-import com.sun.jna.NativeLong;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.Delayed;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Delays and loses packets. The kernel routes them into a tunnel device, and this writes them back when they are due.
@@ -52,7 +53,7 @@ final class Relay {
     Relay(long seed) {
         random = new SplittableRandom(seed);
         tunnel = Libc.open("/dev/net/tun", READ_WRITE);
-        ByteBuffer request = ByteBuffer.allocate(40).order(java.nio.ByteOrder.nativeOrder());
+        ByteBuffer request = ByteBuffer.allocate(40).order(ByteOrder.nativeOrder());
         request.put(DEVICE.getBytes(StandardCharsets.US_ASCII)).putShort(16, TUN_WITHOUT_HEADER);
         if (tunnel < 0 || Libc.ioctl(tunnel, TUNSETIFF, request.array()) < 0) {
             throw Sandbox.missing("/dev/net/tun, which `slow` also needs, can't be used");
@@ -72,7 +73,8 @@ final class Relay {
     private void take() {
         byte[] buffer = new byte[Switchboard.MTU];
         while (true) {
-            int length = Libc.read(tunnel, buffer, new NativeLong(buffer.length)).intValue();
+            int length =
+                    Libc.read(tunnel, buffer, new NativeLong(buffer.length)).intValue();
             if (length > SOURCE_OFFSET) {
                 hold(Arrays.copyOf(buffer, length));
             }

@@ -6,8 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import java.io.File;
-import java.lang.management.ManagementFactory;
 
 /**
  * Runs the lab again inside a new network namespace. Nothing that it does there touches this machine's network or
@@ -27,11 +25,7 @@ public final class Sandbox {
     /** Runs {@code cleave} with these arguments in a new sandbox, and returns its exit code. */
     public static int run(List<String> arguments) throws InterruptedException {
         List<String> command = new ArrayList<>(unshare());
-        command.add(Programs.java());
-        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-        command.addAll(List.of("-D" + INSIDE + "=true", "-Djava.net.preferIPv4Stack=true"));
-        command.addAll(List.of("-cp", String.join(File.pathSeparator, Programs.classPath()), "io.cleave.cli.Cleave"));
-        command.addAll(arguments);
+        command.addAll(Programs.cleave(List.of("-D" + INSIDE + "=true", "-Djava.net.preferIPv4Stack=true"), arguments));
         Process inner = Programs.startTied(new ProcessBuilder(command).inheritIO());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             inner.destroy();

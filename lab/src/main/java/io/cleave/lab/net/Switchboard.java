@@ -6,6 +6,8 @@ import io.cleave.lab.cluster.Hosts;
 import io.cleave.lab.os.LabException;
 import io.cleave.lab.os.Programs;
 import java.io.IOException;
+import java.net.NetworkInterface;
+import java.net.SocketException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,11 +15,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import java.net.NetworkInterface;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A network in which every process has a namespace of its own, with one cable to the lab's namespace. That routes
@@ -46,8 +47,7 @@ public final class Switchboard implements Hosts {
 
     /** Works only inside a {@link Sandbox}. */
     public Switchboard(long seed) throws IOException {
-        Invariant.check(
-                Sandbox.isInside() && !hasAddresses(), "the lab changes no network but a new one of its own");
+        Invariant.check(Sandbox.isInside() && !hasAddresses(), "the lab changes no network but a new one of its own");
         this.seed = seed;
         filter = new Nftables();
         set("ip_forward", 1);
@@ -64,11 +64,13 @@ public final class Switchboard implements Hosts {
         String cable = "cable" + index;
         long holder = newNamespace();
         List<String> enter = List.of(Sandbox.tool("nsenter"), "--net=/proc/" + holder + "/ns/net");
-        ip(List.of(),
+        ip(
+                List.of(),
                 "link add %s type veth peer name eth0 netns %d".formatted(cable, holder),
                 "link set %s %s".formatted(cable, CABLE_END),
                 "route add %s/32 dev %s src %s".formatted(address, cable, HUB));
-        ip(enter,
+        ip(
+                enter,
                 "link set lo up",
                 "link set eth0 " + CABLE_END,
                 "address add %s/32 dev eth0".formatted(address),
@@ -88,7 +90,9 @@ public final class Switchboard implements Hosts {
     /** Delays the packets from one party to the other, and loses a share of them. */
     public Disturbance slow(Party from, Party to, Duration delay, double loss) {
         Set<Integer> sources = Stream.concat(from.addresses().stream(), from.clients() ? Stream.of(HUB) : Stream.of())
-                .map(address -> Arrays.stream(address.split("\\.")).map(Integer::valueOf).reduce(0, (high, low) -> high << 8 | low))
+                .map(address -> Arrays.stream(address.split("\\."))
+                        .map(Integer::valueOf)
+                        .reduce(0, (high, low) -> high << 8 | low))
                 .collect(Collectors.toSet());
         Relay.Hindrance hindrance = new Relay.Hindrance(sources, delay, loss);
         Relay detour = relay();
@@ -108,10 +112,13 @@ public final class Switchboard implements Hosts {
         List<String> rules = new ArrayList<>();
         String arriving = "arriving iifname != %s ip saddr ".formatted(Relay.DEVICE);
         if (!from.processes().isEmpty() && !to.processes().isEmpty()) {
-            rules.add(arriving + "%s ip daddr %s %s".formatted(setOf(from.addresses()), setOf(to.addresses()), verdict));
+            rules.add(
+                    arriving + "%s ip daddr %s %s".formatted(setOf(from.addresses()), setOf(to.addresses()), verdict));
         }
         if (to.clients() && !from.nodeAddresses().isEmpty()) {
-            rules.add(arriving + "%s ip daddr %s tcp sport %d %s".formatted(setOf(from.nodeAddresses()), HUB, KAFKA_PORT, verdict));
+            rules.add(arriving
+                    + "%s ip daddr %s tcp sport %d %s"
+                            .formatted(setOf(from.nodeAddresses()), HUB, KAFKA_PORT, verdict));
         }
         if (from.clients() && !to.nodeAddresses().isEmpty()) {
             rules.add("leaving ip daddr %s tcp dport %d %s".formatted(setOf(to.nodeAddresses()), KAFKA_PORT, verdict));
@@ -127,7 +134,9 @@ public final class Switchboard implements Hosts {
                 add chain %1$s arriving { type filter hook prerouting priority mangle; }
                 add chain %1$s leaving { type route hook output priority mangle; }
                 """.formatted(table)
-                + rules.stream().map(rule -> "add rule " + table + " " + rule + "\n").collect(Collectors.joining());
+                + rules.stream()
+                        .map(rule -> "add rule " + table + " " + rule + "\n")
+                        .collect(Collectors.joining());
         return new Disturbance(() -> filter.run(begin), () -> filter.run("delete table " + table));
     }
 
@@ -135,7 +144,8 @@ public final class Switchboard implements Hosts {
         if (relay == null) {
             relay = new Relay(seed);
             // Marked packets take the detour even if they are for the lab itself, so that rule must come first.
-            ip(List.of(),
+            ip(
+                    List.of(),
                     "link set %s mtu %d txqueuelen 20000 up".formatted(Relay.DEVICE, MTU),
                     "route add default dev %s table 1".formatted(Relay.DEVICE),
                     "rule add priority 10 fwmark 1 table 1",
@@ -161,8 +171,9 @@ public final class Switchboard implements Hosts {
 
     private static boolean hasAddresses() {
         try {
-            return NetworkInterface.networkInterfaces().anyMatch(device -> device.inetAddresses().findAny().isPresent());
-        } catch (java.net.SocketException noneConfigured) {
+            return NetworkInterface.networkInterfaces()
+                    .anyMatch(device -> device.inetAddresses().findAny().isPresent());
+        } catch (SocketException noneConfigured) {
             return false;
         }
     }

@@ -3,6 +3,7 @@ package io.cleave.lab.os;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** Starts other programs. */
 public final class Programs {
@@ -26,11 +28,21 @@ public final class Programs {
         return Path.of(System.getProperty("java.home"), "bin", "java").toString();
     }
 
-    public static List<String> classPath() {
+    private static String classPath() {
         return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
                 .filter(entry -> !entry.isEmpty())
                 .map(entry -> Path.of(entry).toAbsolutePath().normalize().toString())
-                .toList();
+                .collect(Collectors.joining(File.pathSeparator));
+    }
+
+    /** The command that runs {@code cleave} again, with this JVM's options and some more. */
+    public static List<String> cleave(List<String> options, List<String> arguments) {
+        List<String> command = new ArrayList<>(List.of(java()));
+        command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+        command.addAll(options);
+        command.add("io.cleave.cli.Cleave");
+        command.addAll(arguments);
+        return command;
     }
 
     /** Also looks in the sbin folders, which an ordinary account's PATH leaves out. */
@@ -83,6 +95,8 @@ public final class Programs {
             command.addAll(options);
         });
         command.addAll(builder.command());
+        // Not an argument: it is so long that it would hide the others from ps, and from PidFile.
+        builder.environment().put("CLASSPATH", classPath());
         return CompletableFuture.supplyAsync(() -> start(builder.command(command)), PARENT)
                 .join();
     }

@@ -3,6 +3,7 @@ package io.cleave.lab.os;
 import java.time.Duration;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** The lab's helper threads are daemons, so that none of them can keep a finished run alive. */
 public final class Threads {
@@ -23,7 +24,7 @@ public final class Threads {
     }
 
     /** Polls until the condition holds or time runs out, and says which. */
-    public static boolean await(Duration patience, Duration interval, java.util.function.BooleanSupplier condition) {
+    public static boolean await(Duration patience, Duration interval, BooleanSupplier condition) {
         long deadline = System.nanoTime() + patience.toNanos();
         while (!condition.getAsBoolean()) {
             if (System.nanoTime() - deadline > 0 || Thread.currentThread().isInterrupted()) {

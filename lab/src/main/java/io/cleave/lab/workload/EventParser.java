@@ -39,7 +39,8 @@ final class EventParser {
             case "add_node" -> new Action.AddNode();
             case "pause" -> new Action.Pause(target(in), in.duration("for"));
             case "kill" ->
-                new Action.Kill(mortal(in),
+                new Action.Kill(
+                        mortal(in),
                         in.has("for") ? in.duration("for") : null,
                         in.has("disk") ? in.choice("disk", List.of(Action.Disk.values())) : Action.Disk.KEPT);
             case "cut" ->

@@ -1,0 +1,165 @@
+package io.cleave.lab.cluster;
+
+import io.cleave.core.ring.Address;
+import io.cleave.lab.os.Folders;
+import io.cleave.lab.os.LabException;
+import io.cleave.lab.os.Programs;
+import io.cleave.lab.os.Threads;
+import io.cleave.server.config.Config;
+import io.cleave.server.config.Role;
+import io.cleave.server.config.Setting;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** The cluster that {@code cleave up} leaves running. All that is known about it is in its folder. */
+public final class StandingCluster implements AutoCloseable {
+    public static final int KAFKA_PORT = 9092;
+    public static final int ADMIN_PORT = 9640;
+
+    private static final Duration STOP_PATIENCE = Duration.ofSeconds(15);
+    private static final Duration POLL = Duration.ofMillis(20);
+
+    private final Path folder;
+    private final FileChannel lock;
+
+    /** Keeps other {@code up} and {@code down} commands out of the folder until it is closed. */
+    public StandingCluster(Path folder) throws IOException {
+        this.folder = Folders.create(folder).toRealPath();
+        lock = FileChannel.open(this.folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (lock.tryLock() == null) {
+            throw new LabException("another cleave command is starting or stopping " + folder);
+        }
+    }
+
+    /** Whether a cluster has ever been founded in the folder. */
+    public static boolean exists(Path folder) {
+        return Files.isDirectory(folder) && !servers(folder).isEmpty();
+    }
+
+    public int nodes() {
+        return with(Role.NODE).size();
+    }
+
+    public int partitions() {
+        return with(Role.NODE).get(0).config().number(Setting.PARTITIONS);
+    }
+
+    /** Returns once the new cluster serves. */
+    public void found(ClusterSpec spec) throws IOException {
+        try (Hosts hosts = LoopbackHosts.withFrontDoor(KAFKA_PORT, ADMIN_PORT)) {
+            List<Layout.Place> places = new Layout(spec, Sizing.ofThisMachine(spec.nodes()), hosts).founders();
+            places.forEach(place -> requireFreePorts(
+                    place.name(),
+                    new Config(place.settings().entrySet().stream()
+                            .collect(Collectors.toMap(entry -> entry.getKey().key(), Map.Entry::getValue)))));
+            places.forEach(place -> ServerFolder.create(folder, place.name(), place.settings()));
+            start(true);
+        }
+    }
+
+    /** Starts whichever processes aren't running, and returns once the cluster serves. */
+    public void resume() throws IOException {
+        start(false);
+    }
+
+    /** Coordinators first, so that nobody is evicted for leaving, and the store last. Says how many were running. */
+    public int stop() {
+        // A demo that was kept is one process that owns all the others.
+        int stopped = stop(List.of(new PidFile(folder)));
+        for (Role role : List.of(Role.COORDINATOR, Role.NODE, Role.STORE)) {
+            stopped += stop(with(role).stream()
+                    .map(server -> new PidFile(server.path()))
+                    .toList());
+        }
+        return stopped;
+    }
+
+    private void start(boolean founding) throws IOException {
+        Sizing sizing = Sizing.ofThisMachine(nodes());
+        List<ServerFolder> down = servers(folder).stream()
+                .filter(server -> new PidFile(server.path()).process().isEmpty())
+                .toList();
+        down.forEach(server -> requireFreePorts(server.name(), server.config()));
+        Map<ServerFolder, Process> started = new LinkedHashMap<>();
+        try {
+            for (ServerFolder server : down) {
+                Process process = Programs.startDetached(server.command(List.of(), sizing, founding));
+                started.put(server, process);
+                new PidFile(server.path()).write(process.pid());
+            }
+            List<Address> admin = with(Role.COORDINATOR).stream()
+                    .map(server -> server.config().address(Setting.ADMIN_PORT))
+                    .toList();
+            Readiness.await(
+                    admin,
+                    nodes(),
+                    sizing.startPatience(),
+                    () -> down.stream()
+                            .filter(server ->
+                                    !Objects.requireNonNull(started.get(server)).isAlive()));
+        } catch (IOException | RuntimeException e) {
+            started.values().forEach(Process::destroyForcibly);
+            throw e;
+        }
+    }
+
+    private static int stop(List<PidFile> files) {
+        Supplier<List<ProcessHandle>> running =
+                () -> files.stream().flatMap(file -> file.process().stream()).toList();
+        List<ProcessHandle> before = running.get();
+        before.forEach(ProcessHandle::destroy);
+        if (!Threads.await(STOP_PATIENCE, POLL, () -> running.get().isEmpty())) {
+            running.get().forEach(ProcessHandle::destroyForcibly);
+            Threads.await(STOP_PATIENCE, POLL, () -> running.get().isEmpty());
+        }
+        return before.size();
+    }
+
+    private static void requireFreePorts(String name, Config config) {
+        List<Setting> ports = config.roles().contains(Role.NODE)
+                ? List.of(Setting.KAFKA_PORT, Setting.PEER_PORT, Setting.BOOKIE_PORT)
+                : config.roles().contains(Role.COORDINATOR)
+                        ? List.of(Setting.ADMIN_PORT, Setting.PEER_PORT)
+                        : List.of();
+        for (Setting port : ports) {
+            if (!LoopbackHosts.isFree(config.number(port))) {
+                throw new LabException(
+                        "%s needs port %d, which is in use. If another cluster has it, stop that with `cleave down`"
+                                .formatted(name, config.number(port)));
+            }
+        }
+    }
+
+    private List<ServerFolder> with(Role role) {
+        return servers(folder).stream()
+                .filter(server -> server.config().roles().contains(role))
+                .toList();
+    }
+
+    private static List<ServerFolder> servers(Path folder) {
+        try (Stream<Path> children = Files.list(folder)) {
+            return children.sorted()
+                    .map(ServerFolder::new)
+                    .filter(server -> Files.exists(server.configFile()))
+                    .toList();
+        } catch (IOException e) {
+            throw new LabException("can't list " + folder, e);
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        lock.close();
+    }
+}

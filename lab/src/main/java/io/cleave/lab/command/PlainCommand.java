@@ -1,0 +1,34 @@
+package io.cleave.lab.command;
+
+import io.cleave.cli.ExtraCommand;
+import io.cleave.lab.os.LabException;
+import io.cleave.lab.workload.WorkloadException;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Option;
+
+/** A command whose own troubles are told in a sentence, not a stack trace. */
+abstract class PlainCommand implements ExtraCommand, Callable<Integer> {
+    /** Distinct from 1 and 3, which are verdicts on the cluster. */
+    static final int COULD_NOT_RUN = 2;
+
+    @Option(
+            names = {"-h", "--help"},
+            usageHelp = true,
+            description = "Show this help.")
+    boolean help;
+
+    abstract int run() throws IOException, InterruptedException;
+
+    @Override
+    public final Integer call() throws InterruptedException {
+        try {
+            return run();
+        } catch (LabException | WorkloadException e) {
+            System.err.println("cleave: " + e.getMessage());
+        } catch (IOException e) {
+            System.err.println("cleave: " + e);
+        }
+        return COULD_NOT_RUN;
+    }
+}

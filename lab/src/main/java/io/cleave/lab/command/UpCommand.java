@@ -1,0 +1,76 @@
+package io.cleave.lab.command;
+
+import io.cleave.lab.cluster.ClusterSpec;
+import io.cleave.lab.cluster.StandingCluster;
+import io.cleave.lab.os.LabException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** Starts a cluster that outlives the command. */
+@Command(
+        name = "up",
+        description =
+                "Start a cluster on this machine, with Kafka on localhost:9092 and the admin API on localhost:9640. The same folder brings the same data back.",
+        footer = {"%nExample:", "  cleave up --dir /tmp/cleave --nodes 6"})
+public final class UpCommand extends PlainCommand {
+    private static final int DEFAULT_NODES = 4;
+    private static final int DEFAULT_PARTITIONS = 16;
+
+    @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Where it keeps everything.")
+    Path folder;
+
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description = "For a new cluster; at least 3. Default: " + DEFAULT_NODES + ".")
+    @Nullable
+    Integer nodes;
+
+    @Option(
+            names = "--partitions",
+            paramLabel = "N",
+            description = "For a new cluster. Default: " + DEFAULT_PARTITIONS + ".")
+    @Nullable
+    Integer partitions;
+
+    @Override
+    int run() throws IOException {
+        int nodeCount = Objects.requireNonNullElse(nodes, DEFAULT_NODES);
+        int partitionCount = Objects.requireNonNullElse(partitions, DEFAULT_PARTITIONS);
+        if (nodeCount < 3 || partitionCount < 1) {
+            throw new LabException(
+                    "--nodes must be at least 3, for three copies of each append, and --partitions at least 1");
+        }
+        try (StandingCluster cluster = new StandingCluster(folder)) {
+            if (StandingCluster.exists(folder)) {
+                warnIfIgnored("--nodes", nodes, cluster.nodes());
+                warnIfIgnored("--partitions", partitions, cluster.partitions());
+                cluster.resume();
+            } else {
+                cluster.found(ClusterSpec.ofNodes(nodeCount)
+                        .withMachines(nodeCount)
+                        .withCoordinators(2)
+                        .withPartitions(partitionCount));
+            }
+            System.out.printf("""
+                    Cleave is serving, with %d nodes.
+                      Kafka               localhost:%d
+                      admin API, console  http://localhost:%d
+                      to stop it          cleave down --dir %s
+                    """, cluster.nodes(), StandingCluster.KAFKA_PORT, StandingCluster.ADMIN_PORT, folder);
+        }
+        return 0;
+    }
+
+    private void warnIfIgnored(String option, @Nullable Integer asked, int founded) {
+        if (asked != null && asked != founded) {
+            System.err.printf(
+                    "cleave: %s %d is ignored: the cluster in %s was founded with %d%n",
+                    option, asked, folder, founded);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.cleave.lab.run;
+
+import io.cleave.core.table.Table;
+import io.cleave.lab.check.Checker;
+import io.cleave.lab.history.LabClock;
+import io.cleave.lab.history.RunRecord;
+import io.cleave.lab.os.Folders;
+import io.cleave.lab.os.Threads;
+import io.cleave.lab.report.Report;
+import io.cleave.lab.traffic.Load;
+import io.cleave.lab.traffic.Share;
+import io.cleave.lab.workload.Event;
+import io.cleave.lab.workload.Workload;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** One workload on a cluster that serves: its traffic, its events, and the check of all that was recorded. */
+public final class LabRun {
+    private static final String STALE_WRITE = "rejected by the store: lower fence";
+    /** Copying a disk stops its process, so that is done as the warm-up ends, before waits are timed. */
+    private static final long DISK_COPY_LEAD = 1500 * LabClock.MILLISECOND;
+
+    private final Workload workload;
+    private final Stage stage;
+    private final Narrator narrator;
+    private final Path history;
+
+    /** @param history a folder for what the clients sent and got back */
+    public LabRun(Workload workload, Stage stage, Narrator narrator, Path history) {
+        this.workload = workload;
+        this.stage = stage;
+        this.narrator = narrator;
+        this.history = history;
+    }
+
+    /** Runs the workload and reads everything back. The cluster isn't needed after that. */
+    public RunRecord record() throws InterruptedException {
+        Table table = stage.dealtTable();
+        Operator operator = new Operator(stage.cluster().admin(), stage.history(), Load.hotPartitions(workload, table));
+        try (Load load =
+                Load.connect(workload, Share.WHOLE, table, stage.cluster().kafkaAddresses(), Folders.create(history))) {
+            narrator.say("writing the history of %,d topics"
+                    .formatted(workload.topics().count()));
+            load.preload();
+            return run(load, operator);
+        }
+    }
+
+    public Report check(RunRecord run) {
+        narrator.say("checking every append");
+        return Report.of(workload, run, Checker.check(history, run));
+    }
+
+    private RunRecord run(Load load, Operator operator) throws InterruptedException {
+        Workload.Traffic traffic = workload.traffic();
+        narrator.say("sending %,.0f appends a second: %d s of warm-up, then %d s on the clock"
+                .formatted(
+                        traffic.rate(),
+                        traffic.warmup().toSeconds(),
+                        traffic.duration().toSeconds()));
+        long clockStart = LabClock.now() + LabClock.micros(traffic.warmup()) + 200 * LabClock.MILLISECOND;
+        long trafficEnd = clockStart + LabClock.micros(traffic.duration());
+        ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(Threads.named("progress"));
+        try (Gauges gauges = new Gauges(stage.cluster(), narrator, clockStart, trafficEnd);
+                Director director = new Director(workload, stage, operator, narrator, clockStart)) {
+            ticker.scheduleWithFixedDelay(() -> showProgress(operator), 0, 100, TimeUnit.MILLISECONDS);
+            load.start(clockStart);
+            LabClock.sleepUntil(clockStart - DISK_COPY_LEAD);
+            stage.faults()
+                    .saveDisks(workload.events().stream().map(Event::action).toList());
+            LabClock.sleepUntil(clockStart);
+            director.play();
+            director.finish();
+            load.drain();
+            narrator.say("reading every topic back");
+            load.readBack();
+            return new RunRecord(
+                    clockStart,
+                    trafficEnd,
+                    director.happenings(),
+                    operator.commands(),
+                    stage.history().commits(),
+                    stage.history().readAfresh(),
+                    gauges.rings(),
+                    gauges.use(),
+                    FirstCopies.repeated(logged(FirstCopies.MARK)),
+                    logged(STALE_WRITE).size());
+        } finally {
+            ticker.shutdownNow();
+        }
+    }
+
+    private void showProgress(Operator operator) {
+        operator.newest()
+                .flatMap(order -> order.in(stage.history().view()))
+                .ifPresent(split -> narrator.progress(split, Triggers.progress(split)));
+    }
+
+    private List<String> logged(String text) {
+        return stage.cluster().processes().stream()
+                .flatMap(process -> process.folder().logged(text).stream())
+                .toList();
+    }
+}

@@ -1,0 +1,11 @@
+package io.cleave.lab.run;
+
+import io.cleave.core.table.Split;
+
+/** Tells a person how a run is going. Any thread may call it. */
+public interface Narrator {
+    void say(String line);
+
+    /** A few times a second, with the newest split's last record and the share of its topics that are copied. */
+    default void progress(Split split, double share) {}
+}

@@ -1,0 +1,78 @@
+package io.cleave.lab.run;
+
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Table;
+import io.cleave.lab.cluster.ClusterSpec;
+import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.cluster.LoopbackHosts;
+import io.cleave.lab.fault.Faults;
+import io.cleave.lab.history.LabClock;
+import io.cleave.lab.net.Switchboard;
+import io.cleave.lab.os.LabException;
+import io.cleave.lab.workload.Event;
+import io.cleave.lab.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A workload's cluster while it runs, with the means to watch it and to break it. */
+public final class Stage implements AutoCloseable {
+    private final LocalCluster cluster;
+    private final Faults faults;
+    private final TableHistory history;
+
+    private Stage(LocalCluster cluster, @Nullable Switchboard network) {
+        this.cluster = cluster;
+        this.faults = new Faults(cluster, network);
+        this.history = new TableHistory(cluster.storeConfig());
+    }
+
+    /** Whether it has to be run inside a {@link Sandbox}. */
+    public static boolean needsSandbox(Workload workload) {
+        return workload.events().stream().map(Event::action).anyMatch(Faults::needsSandbox);
+    }
+
+    /** Returns once the cluster serves. */
+    public static Stage start(Workload workload, Path folder) throws IOException {
+        if (!needsSandbox(workload)) {
+            return start(workload, folder, new LoopbackHosts());
+        }
+        Switchboard network = new Switchboard(workload.seed());
+        return new Stage(LocalCluster.start(folder, ClusterSpec.of(workload.cluster()), network), network);
+    }
+
+    public static Stage start(Workload workload, Path folder, LoopbackHosts hosts) {
+        return new Stage(LocalCluster.start(folder, ClusterSpec.of(workload.cluster()), hosts), null);
+    }
+
+    public LocalCluster cluster() {
+        return cluster;
+    }
+
+    /** The newest table, once every partition in it has an owner. */
+    public Table dealtTable() throws InterruptedException {
+        Predicate<TableHistory.View> dealt = view -> view.table().version() > 0
+                && view.table().partitions().stream()
+                        .noneMatch(partition -> partition.owner().equals(Incarnation.NONE));
+        TableHistory.View view = history.await(dealt, LabClock.now() + 60 * LabClock.SECOND);
+        if (!dealt.test(view)) {
+            throw new LabException("the cluster serves, but the lab can't read its table from the store");
+        }
+        return view.table();
+    }
+
+    Faults faults() {
+        return faults;
+    }
+
+    TableHistory history() {
+        return history;
+    }
+
+    @Override
+    public void close() {
+        history.close();
+        cluster.close();
+    }
+}
