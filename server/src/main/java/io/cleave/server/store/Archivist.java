@@ -82,7 +82,7 @@ public final class Archivist {
     private void write(List<Op> edits) {
         TableWriter.Verdict verdict = writer.fenced(fence, edits);
         if (verdict != TableWriter.Verdict.COMMITTED) {
-            throw new StoreException("the store refused a snapshot: " + verdict);
+            throw new StoreException("rejected by the store: " + verdict);
         }
     }
 }

@@ -5,6 +5,7 @@ import io.cleave.core.bytes.Codec;
 import io.cleave.core.table.Commit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
@@ -24,7 +25,12 @@ public final class TableWriter {
     public enum Verdict {
         COMMITTED,
         LOWER_FENCE,
-        OUTDATED_VERSION
+        OUTDATED_VERSION;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+        }
     }
 
     private final StoreSession session;
@@ -64,7 +70,7 @@ public final class TableWriter {
                 commit.version(),
                 commit.why(),
                 commit.fence(),
-                verdict == Verdict.LOWER_FENCE ? "lower fence" : "outdated version");
+                verdict);
         return verdict;
     }
 

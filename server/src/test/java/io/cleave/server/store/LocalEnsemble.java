@@ -97,6 +97,10 @@ public final class LocalEnsemble implements AutoCloseable {
         stop(running.keySet().stream().mapToInt(id -> id).toArray());
     }
 
+    public List<Integer> running() {
+        return List.copyOf(running.keySet());
+    }
+
     public int leader() {
         return running.entrySet().stream()
                 .filter(each -> each.getValue().isLeader())

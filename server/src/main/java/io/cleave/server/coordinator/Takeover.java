@@ -1,0 +1,151 @@
+package io.cleave.server.coordinator;
+
+import io.cleave.core.ring.Address;
+import io.cleave.core.table.Change;
+import io.cleave.core.table.Commit;
+import io.cleave.core.table.Leader;
+import io.cleave.core.table.Table;
+import io.cleave.server.ProcessContext;
+import io.cleave.server.config.ConfigException;
+import io.cleave.server.config.Setting;
+import io.cleave.server.store.TableReader;
+import io.cleave.server.store.TableWriter;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** From a new fence to a table that names this process as its leader. That first write seeds the table, if it may. */
+final class Takeover {
+    private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
+    private static final Duration WAIT_FOR_PEERS = Duration.ofSeconds(5);
+    private static final Duration ASK_PEERS_EVERY = Duration.ofMillis(100);
+
+    /** Leading would risk data. The message says what an operator can do about it. */
+    static final class Unfit extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Unfit(String message) {
+            super(message);
+        }
+    }
+
+    private final ProcessContext process;
+    private final TableReader reader;
+
+    Takeover(ProcessContext process) {
+        this.process = process;
+        reader = new TableReader(process.store());
+    }
+
+    /** Keeps a process that could only refuse from raising the fence over and over. */
+    void checkFitToLead() {
+        String own = process.identity().clusterId();
+        if (!own.isEmpty() && reader.version() == 0) {
+            throw wiped("this process", own);
+        }
+    }
+
+    /** Nothing if the write was rejected or has to wait. One that got no answer is barred by the next fence. */
+    Optional<Table> lead(long fence) throws InterruptedException {
+        long heard = process.tables().current().version();
+        // Taking the lease was a write, so this read isn't stale.
+        Table before = reader.load().orElse(Table.UNSEEDED);
+        Leader self = new Leader(
+                fence,
+                process.peers().self().toString(),
+                process.peers().self(),
+                process.config().address(Setting.ADMIN_PORT));
+        Commit commit;
+        if (before.version() > 0) {
+            checkIsOurs(before, heard);
+            commit = naming(self, before, "took the lease");
+        } else if (nobodyHoldsData()) {
+            commit = seeding(self);
+        } else {
+            return Optional.empty();
+        }
+        if (new TableWriter(process.store()).write(commit) != TableWriter.Verdict.COMMITTED) {
+            return Optional.empty();
+        }
+        Table after = before.apply(commit);
+        process.identity().adopt(after.clusterId());
+        process.tables().publish(after, commit);
+        return Optional.of(after);
+    }
+
+    static Commit naming(Leader leader, Table before, String why) {
+        return commit(leader, before.version() + 1, before.ringVersion(), why, List.of(new Change.Lead(leader)));
+    }
+
+    private Commit seeding(Leader self) {
+        Change seed =
+                new Change.Seed(UUID.randomUUID().toString(), process.config().number(Setting.PARTITIONS));
+        return commit(self, 1, 1, "seeded the ring", List.of(seed, new Change.Lead(self)));
+    }
+
+    private static Commit commit(Leader by, long version, long ringVersion, String why, List<Change> changes) {
+        long id = ThreadLocalRandom.current().nextLong();
+        return new Commit(version, ringVersion, by.fence(), id, System.currentTimeMillis(), by.name(), why, changes);
+    }
+
+    private void checkIsOurs(Table stored, long heard) {
+        try {
+            process.identity().adopt(stored.clusterId());
+        } catch (ConfigException stranger) {
+            throw new Unfit("refusing to lead: " + stranger.getMessage());
+        }
+        if (stored.version() < heard) {
+            throw new Unfit(("refusing to lead: the store has table version %d, but version %d was committed. Put back"
+                            + " the store members' newest data. If it is gone, stop every node and coordinator, then"
+                            + " start them, to go on from the older table.")
+                    .formatted(stored.version(), heard));
+        }
+    }
+
+    /** An empty store proves only that it is empty now. Whether a ring ever existed is on the nodes' disks. */
+    private boolean nobodyHoldsData() throws InterruptedException {
+        if (!process.identity().clusterId().isEmpty()) {
+            throw wiped("this process", process.identity().clusterId());
+        }
+        List<Address> silent = new ArrayList<>(process.config().addresses(Setting.PEERS));
+        long deadline = System.nanoTime() + WAIT_FOR_PEERS.toNanos();
+        while (true) {
+            silent.removeIf(this::saysItIsEmpty);
+            if (silent.isEmpty()) {
+                return true;
+            }
+            if (System.nanoTime() - deadline > 0) {
+                LOG.warn(
+                        "the store has no table; waiting to seed one until {} in cluster.peers say that they hold no data",
+                        silent);
+                return false;
+            }
+            Thread.sleep(ASK_PEERS_EVERY.toMillis());
+        }
+    }
+
+    private boolean saysItIsEmpty(Address peer) {
+        try {
+            String theirs = process.peers().clusterIdAt(peer);
+            if (!theirs.isEmpty()) {
+                throw wiped(peer.toString(), theirs);
+            }
+            return true;
+        } catch (IOException silent) {
+            return false;
+        }
+    }
+
+    private Unfit wiped(String holder, String clusterId) {
+        return new Unfit(("refusing to seed: the store has no table under %s, but %s holds data of cluster %s. Either"
+                        + " store.members or store.root is wrong, or the store was wiped: put its members' data folders"
+                        + " back. To give up all the data and begin a new cluster, empty every process's data.dir.")
+                .formatted(process.store().root(), holder, clusterId));
+    }
+}

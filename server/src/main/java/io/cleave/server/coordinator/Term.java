@@ -1,0 +1,187 @@
+package io.cleave.server.coordinator;
+
+import io.cleave.core.coordinator.Coordinator;
+import io.cleave.core.coordinator.Decision;
+import io.cleave.core.coordinator.Settings;
+import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Message;
+import io.cleave.core.ring.Address;
+import io.cleave.core.table.Commit;
+import io.cleave.core.table.Table;
+import io.cleave.server.ProcessContext;
+import io.cleave.server.SystemClock;
+import io.cleave.server.config.Config;
+import io.cleave.server.config.Setting;
+import io.cleave.server.log.BookieLogs;
+import io.cleave.server.store.Lease;
+import io.cleave.server.store.TableWriter;
+import java.time.Duration;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One holding of the lease: drives a {@link Coordinator} under one fence, on the caller's thread.
+ *
+ * <p>No check made here could stop a stale write, since a pause may come right after it. So a holder with reason to
+ * think itself deposed does what one without any would: it sends its next write and its next message, and lets the
+ * store and the nodes refuse them. The fence is thereby put to work at every change of holder, not only in rare races.
+ */
+final class Term implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Term.class);
+    private static final Duration TICK = Duration.ofMillis(20);
+    /** Heartbeats come by the thousand each second, and deciding once for each would fill a core. */
+    private static final Duration LEAST_ROUND = Duration.ofMillis(1);
+
+    private static final Duration WAIT_FOR_STORE = Duration.ofSeconds(10);
+    private static final Duration WAIT_FOR_NODES = Duration.ofSeconds(1);
+
+    private final ProcessContext process;
+    private final Lease lease;
+    private final long fence;
+    private final Inbox inbox = new Inbox();
+    private final Scribe scribe;
+    private final BookieLogs logs;
+    private final Coordinator coordinator;
+    private volatile Table table;
+    private volatile boolean inDoubt;
+    private boolean writing;
+    private boolean rejected;
+    private boolean refusedByNode;
+
+    Term(ProcessContext process, Lease lease, Table first) {
+        this.process = process;
+        this.lease = lease;
+        table = first;
+        fence = first.leader().fence();
+        scribe = new Scribe(process.store(), fence);
+        logs = new BookieLogs(process.config(), process.store(), this::table);
+        coordinator = new Coordinator(
+                settings(process.config()), first, SystemClock.INSTANCE, new Random(), this::send, logs, inbox);
+    }
+
+    Table table() {
+        return table;
+    }
+
+    /** Called on any thread. */
+    boolean submit(Consumer<Coordinator> task) {
+        return !inDoubt && inbox.offer(() -> task.accept(coordinator));
+    }
+
+    /** Called on any thread. */
+    void receive(Address from, Control message) {
+        inbox.offer(() -> {
+            if (message instanceof Control.StaleFence refusal) {
+                refused(from, refusal);
+            } else {
+                coordinator.receive(from, message);
+            }
+        });
+    }
+
+    /** Returns when the lease is lost. */
+    void serve() throws InterruptedException {
+        scribe.committed(table);
+        tellEveryNode();
+        while (!rejected
+                && !refusedByNode
+                && !lease.hasLapsed()
+                && process.tables().current().leader().fence() <= fence) {
+            inbox.runArrived(TICK);
+            // Time without a store doesn't count against nodes or splits.
+            if (process.store().isConnected()) {
+                coordinator.tick();
+                if (!writing) {
+                    coordinator.decide().ifPresent(this::write);
+                }
+            }
+            LockSupport.parkNanos(LEAST_ROUND.toNanos());
+        }
+        inDoubt = true;
+        putFenceToTheTest();
+    }
+
+    private void putFenceToTheTest() throws InterruptedException {
+        LOG.warn("may have lost the lease with fence {}; the store will say", fence);
+        if (!writing && !rejected) {
+            Commit renewal = Takeover.naming(table.leader(), table, "checked its fence");
+            write(renewal, table.apply(renewal), () -> {});
+        }
+        runUntil(() -> !writing, WAIT_FOR_STORE);
+        if (rejected && !refusedByNode) {
+            tellEveryNode();
+            runUntil(() -> refusedByNode, WAIT_FOR_NODES);
+        }
+    }
+
+    private void write(Decision decision) {
+        write(decision.commit(), decision.after(), () -> coordinator.landed(decision));
+    }
+
+    private void write(Commit commit, Table after, Runnable onLanding) {
+        writing = true;
+        CompletableFuture<TableWriter.Verdict> verdict = scribe.write(commit);
+        verdict.whenComplete((result, failure) -> inbox.execute(() -> {
+            writing = false;
+            rejected = verdict.join() != TableWriter.Verdict.COMMITTED;
+            if (!rejected) {
+                LOG.info("committed version {}, ring {}: {}", commit.version(), commit.ringVersion(), commit.why());
+                table = after;
+                process.tables().publish(after, commit);
+                onLanding.run();
+                scribe.committed(after);
+            }
+        }));
+    }
+
+    /** A holder that can't reach the store falls silent, which sends the nodes looking for its successor. */
+    private void send(Address to, Message message) {
+        if (process.store().isConnected()) {
+            process.peers().send(to, message);
+        }
+    }
+
+    private void tellEveryNode() {
+        table.members().forEach(member -> send(member.info().peer(), new Control.LookAt(fence, table.version())));
+    }
+
+    private void refused(Address node, Control.StaleFence refusal) {
+        if (refusal.refused() == fence && !refusedByNode) {
+            refusedByNode = true;
+            LOG.warn(
+                    "a message with fence {} was refused by node {}, which has seen fence {}",
+                    fence,
+                    node,
+                    refusal.seen());
+        }
+    }
+
+    private void runUntil(BooleanSupplier done, Duration limit) throws InterruptedException {
+        long deadline = System.nanoTime() + limit.toNanos();
+        while (!done.getAsBoolean() && System.nanoTime() - deadline < 0) {
+            inbox.runArrived(TICK);
+        }
+    }
+
+    private static Settings settings(Config config) {
+        return new Settings(
+                config.duration(Setting.NODE_TIMEOUT),
+                config.duration(Setting.GRACE),
+                config.duration(Setting.SPLIT_DEADLINE),
+                config.number(Setting.FOUNDING_NODES));
+    }
+
+    @Override
+    public void close() {
+        try (logs;
+                scribe) {
+            inbox.close();
+            coordinator.resign();
+        }
+    }
+}

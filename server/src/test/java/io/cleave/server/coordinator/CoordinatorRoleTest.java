@@ -1,0 +1,175 @@
+package io.cleave.server.coordinator;
+
+import static io.cleave.server.store.LocalEnsemble.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.protocol.Control;
+import io.cleave.core.ring.Address;
+import io.cleave.core.table.Incarnation;
+import io.cleave.server.ProcessContext;
+import io.cleave.server.config.Config;
+import io.cleave.server.peer.ClusterIdentity;
+import io.cleave.server.peer.Peers;
+import io.cleave.server.peer.TableFeed;
+import io.cleave.server.store.LocalEnsemble;
+import io.cleave.server.store.StoreSession;
+import io.cleave.server.store.TableReader;
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Candidates with real sockets, against a real store. */
+class CoordinatorRoleTest {
+    private final Deque<AutoCloseable> started = new ArrayDeque<>();
+    private final ByteArrayOutputStream logged = new ByteArrayOutputStream();
+    private final PrintStream standardError = System.err;
+    private Path folder;
+    private LocalEnsemble store;
+
+    @BeforeEach
+    void found(@TempDir Path temporary) {
+        System.setErr(new PrintStream(logged, true, StandardCharsets.UTF_8));
+        folder = temporary;
+        store = keep(LocalEnsemble.found(folder, 1));
+    }
+
+    @AfterEach
+    void close() throws Exception {
+        for (AutoCloseable part : started) {
+            part.close();
+        }
+        System.setErr(standardError);
+        standardError.print(log());
+    }
+
+    @Test
+    void aWokenHolderIsRefusedByTheStoreAndByANodeBeforeItStepsDown() throws Exception {
+        ProcessContext sleeper = process(0, Map.of());
+        CoordinatorRole first = keep(CoordinatorRole.start(sleeper));
+        await().until(() -> leads(first));
+        ProcessContext node = joinNode(first);
+        CompletableFuture<Void> wake = new CompletableFuture<Void>().orTimeout(60, TimeUnit.SECONDS);
+        CompletableFuture<Void> asleep = new CompletableFuture<>();
+        first.whileLeading(coordinator -> {
+            asleep.complete(null);
+            wake.join();
+        });
+        asleep.join();
+        sleeper.store().current().close();
+
+        CoordinatorRole second = keep(CoordinatorRole.start(process(1, Map.of())));
+        await().until(() -> leads(second) && node.tables().current().leader().fence() == 2);
+        wake.complete(null);
+
+        await().until(() -> log().contains("stepped down from fence 1"));
+        assertThat(log())
+                .containsSubsequence("with fence 1 was rejected by the store: lower fence", "stepped down from fence 1")
+                .containsSubsequence("with fence 1 was refused by node", "stepped down from fence 1");
+        assertThat(leads(first)).isFalse();
+
+        second.close();
+        await().until(() -> leads(first));
+        assertThat(first.table().leader().fence()).isEqualTo(3);
+    }
+
+    @Test
+    void aHolderCarriesOnAfterTheStoreWasAway() {
+        CoordinatorRole only = keep(CoordinatorRole.start(process(0, Map.of("coordinator.lease", "500ms"))));
+        await().until(() -> leads(only));
+        String clusterId = only.table().clusterId();
+
+        store.stopAll();
+        await().until(() -> !leads(only));
+        store.start(1);
+
+        await().until(() -> leads(only));
+        assertThat(only.table().clusterId()).isEqualTo(clusterId);
+    }
+
+    @Test
+    void nobodySeedsUntilEveryListedPeerHasAnswered() {
+        CoordinatorRole candidate =
+                keep(CoordinatorRole.start(process(0, Map.of("cluster.peers", peer(1).toString()))));
+        await().during(Duration.ofMillis(500)).until(() -> candidate.table().version() == 0);
+
+        process(1, Map.of());
+        await().until(() -> leads(candidate));
+    }
+
+    @Test
+    void clickHouse91464_aWipedStoreIsNotSeededWhileAnybodyHoldsData() {
+        ProcessContext veteran = process(0, Map.of());
+        veteran.identity().adopt("the-old-cluster");
+        keep(CoordinatorRole.start(veteran));
+        keep(CoordinatorRole.start(process(1, Map.of("cluster.peers", peer(0).toString()))));
+
+        await().until(() -> log().contains("this process holds data of cluster the-old-cluster")
+                && log().contains(peer(0) + " holds data of cluster the-old-cluster"));
+        assertThat(log()).contains("put its members' data folders back");
+        assertThat(new TableReader(veteran.store()).version()).isZero();
+    }
+
+    /** As much of a node as a coordinator can tell: it asks to join, and refuses a fence below its table's. */
+    private ProcessContext joinNode(CoordinatorRole holder) {
+        ProcessContext node = process(9, Map.of("node.id", "9"));
+        node.peers().on(Control.LookAt.class, (from, look) -> {
+            long seen = node.tables().current().leader().fence();
+            if (look.fence() < seen) {
+                node.peers().send(from, new Control.StaleFence(look.fence(), seen));
+            }
+            node.tables().refresh();
+        });
+        await().until(() -> {
+            node.peers()
+                    .send(
+                            holder.table().leader().peer(),
+                            new Control.Join(node.config().nodeInfo(), 1, Incarnation.NONE));
+            return holder.table().member(9) != null;
+        });
+        return node;
+    }
+
+    private ProcessContext process(int index, Map<String, String> more) {
+        Map<String, String> settings = new HashMap<>(more);
+        settings.put("store.members", store.members());
+        settings.put("host", store.host());
+        settings.put("peer.port", "" + peer(index).port());
+        settings.put("admin.port", "" + (peer(index).port() + 100));
+        settings.put("node.timeout", "1h");
+        Config config = new Config(settings);
+        ClusterIdentity identity = keep(ClusterIdentity.open(folder.resolve("process" + index)));
+        Peers peers = keep(new Peers(peer(index), identity));
+        StoreSession session = keep(new StoreSession(config));
+        TableFeed tables = keep(TableFeed.start(config, peers, version -> new TableReader(session).load(), identity));
+        return new ProcessContext(config, peers, session, tables, identity);
+    }
+
+    private Address peer(int index) {
+        return new Address(store.host(), 12_200 + index);
+    }
+
+    private static boolean leads(CoordinatorRole role) {
+        return role.whileLeading(coordinator -> {});
+    }
+
+    private String log() {
+        return logged.toString(StandardCharsets.UTF_8);
+    }
+
+    private <T extends AutoCloseable> T keep(T part) {
+        started.push(part);
+        return part;
+    }
+}

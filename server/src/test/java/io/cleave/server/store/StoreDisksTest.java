@@ -1,0 +1,210 @@
+package io.cleave.server.store;
+
+import static io.cleave.server.store.LocalEnsemble.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Real members that come back with old, empty and damaged disks. */
+class StoreDisksTest {
+    /** Several times what stock members take to elect a leader. */
+    private static final Duration LONG_ENOUGH_TO_ELECT = Duration.ofMillis(1500);
+
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3, 5})
+    void aFullRestartRecoversByItself(int members) {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, members)) {
+            commit(store, 1);
+            store.stopAll();
+            store.start(IntStream.rangeClosed(1, members).toArray());
+            assertHolds(store, 1);
+        }
+    }
+
+    @Test
+    void aRolledBackAndALaggingMemberWaitForTheOnlyCompleteOne() throws IOException {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 3)) {
+            leaveOnlyMemberOneComplete(store);
+            store.start(2, 3);
+            assertNoQuorum(store);
+            store.start(1);
+            assertHolds(store, 2);
+        }
+    }
+
+    @Test
+    void anOperatorMayAcceptLessAndThatIsRecorded() throws IOException {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 3)) {
+            leaveOnlyMemberOneComplete(store);
+            store.start(2, 3);
+            Files.createFile(store.folderOf(2).resolve("store/accept-loss"));
+            Files.createFile(store.folderOf(3).resolve("store/accept-loss"));
+            assertHolds(store, 1);
+            assertThat(store.folderOf(2).resolve("store/accept-loss")).doesNotExist();
+            assertThat(store.folderOf(2).resolve("store/accepted-losses.txt"))
+                    .content()
+                    .contains("without members [1]");
+        }
+    }
+
+    @Test
+    void fiveMembersSurviveOneRolledBackAndAnotherAway() throws IOException {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 5)) {
+            commit(store, 1);
+            copy(store.folderOf(3), folder.resolve("old"));
+            store.stop(4, 5);
+            commit(store, 2);
+            store.stopAll();
+            replace(store.folderOf(3), folder.resolve("old"));
+
+            store.start(3, 4, 5);
+            assertNoQuorum(store);
+            store.start(1);
+            assertHolds(store, 2);
+        }
+    }
+
+    @Test
+    void clickHouse91464_anEmptyMemberDoesNotVoteForALaggingOne() throws IOException {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 3)) {
+            leaveOnlyMemberOneComplete(store);
+            wipe(store.folderOf(2));
+            store.start(2, 3);
+            assertNoQuorum(store);
+            store.start(1);
+            assertHolds(store, 2);
+        }
+    }
+
+    @Test
+    void elasticsearch37580_aLeftoverFoundingFlagFoundsNothing() throws IOException {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 3)) {
+            commit(store, 1);
+            store.stopAll();
+            wipe(store.folderOf(3));
+            IntStream.of(3, 2, 1).forEach(id -> store.start(id, true));
+            assertHolds(store, 1);
+        }
+    }
+
+    @Test
+    void aStoreWipedWholeDoesNotFoundItselfAgain() throws IOException {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 3)) {
+            store.stopAll();
+            for (int id = 1; id <= 3; id++) {
+                wipe(store.folderOf(id));
+            }
+            store.start(1, 2, 3);
+            assertNoQuorum(store);
+        }
+    }
+
+    @Test
+    void aRolledBackLeaderCatchesUpFromTheOthers() throws IOException {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 3)) {
+            commit(store, 1);
+            int leader = store.leader();
+            copy(store.folderOf(leader), folder.resolve("old"));
+            commit(store, 2);
+            store.stop(leader);
+            replace(store.folderOf(leader), folder.resolve("old"));
+            store.start(leader);
+            assertHolds(store, 2);
+        }
+    }
+
+    @Test
+    void aDamagedCopyIsSetAsideAndFetchedAgain() throws IOException {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 3)) {
+            commit(store, 1);
+            store.stop(1);
+            for (Path file : contents(store.folderOf(1))) {
+                if (file.getFileName().toString().startsWith("log.")) {
+                    byte[] bytes = Files.readAllBytes(file);
+                    bytes[40] ^= 1;
+                    Files.write(file, bytes);
+                }
+            }
+            store.start(1);
+            assertHolds(store, 1);
+            assertThat(store.folderOf(1).resolve("store")).isDirectoryContaining("glob:**/damaged-*");
+        }
+    }
+
+    /** Members 1 and 2 commit version 2 without member 3. Then all stop, and member 2's disk goes back to version 1. */
+    private void leaveOnlyMemberOneComplete(LocalEnsemble store) throws IOException {
+        commit(store, 1);
+        copy(store.folderOf(2), folder.resolve("old"));
+        store.stop(3);
+        commit(store, 2);
+        store.stopAll();
+        replace(store.folderOf(2), folder.resolve("old"));
+    }
+
+    private static void commit(LocalEnsemble store, long version) {
+        try (StoreSession session = store.connect()) {
+            await().ignoreExceptionsInstanceOf(StoreException.class).until(() -> {
+                long fence = new Lease(session, "test").take().orElseThrow();
+                new TableWriter(session)
+                        .write(version == 1 ? Commits.seed(fence, "cluster", 4) : Commits.lead(version, fence));
+                return new TableReader(session).version() == version;
+            });
+        }
+    }
+
+    /** Asks each running member for itself. */
+    private static void assertHolds(LocalEnsemble store, long version) {
+        store.awaitServing();
+        for (int id : store.running()) {
+            try (StoreSession session =
+                    store.connect(Map.of("store.members", store.address(id).toString()))) {
+                assertThat(new TableReader(session).load().orElseThrow().version())
+                        .isEqualTo(version);
+            }
+        }
+    }
+
+    private static void assertNoQuorum(LocalEnsemble store) {
+        await().during(LONG_ENOUGH_TO_ELECT)
+                .atMost(LONG_ENOUGH_TO_ELECT.multipliedBy(10))
+                .until(() -> !store.anyServes());
+    }
+
+    private static void copy(Path from, Path to) throws IOException {
+        for (Path file : contents(from)) {
+            Files.copy(file, to.resolve(from.relativize(file)));
+        }
+    }
+
+    private static void replace(Path disk, Path with) throws IOException {
+        wipe(disk);
+        Files.move(with, disk);
+    }
+
+    private static void wipe(Path disk) throws IOException {
+        List<Path> files = contents(disk);
+        for (int i = files.size() - 1; i >= 0; i--) {
+            Files.delete(files.get(i));
+        }
+    }
+
+    private static List<Path> contents(Path disk) throws IOException {
+        try (Stream<Path> files = Files.walk(disk)) {
+            return files.toList();
+        }
+    }
+}
