@@ -145,8 +145,23 @@ final class WaryPeer extends QuorumPeer {
     public void setZabState(ZabState state) {
         super.setZabState(state);
         if (state == ZabState.BROADCAST) {
+            if (!caughtUp) {
+                leaveOlderLogsBehind();
+            }
             caughtUp = true;
             LOG.info("store member {} is {}", getMyId(), getServerState());
+        }
+    }
+
+    /**
+     * Every start begins a new log file, and ZooKeeper takes a damaged file's first zeros for its end and reads on in
+     * the next. After a snapshot only the newest file matters, where such damage is a rollback and not a hole.
+     */
+    private void leaveOlderLogsBehind() {
+        try {
+            getActiveServer().takeSnapshot(true);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -142,6 +143,23 @@ class StoreDisksTest {
             store.start(1);
             assertHolds(store, 1);
             assertThat(store.folderOf(1).resolve("store")).isDirectoryContaining("glob:**/damaged-*");
+        }
+    }
+
+    @Test
+    void anOlderLogFileThatWasCutShortLeavesNoHole() throws IOException {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 3)) {
+            commit(store, 1);
+            int follower = store.leader() % 3 + 1;
+            store.stop(follower);
+            store.start(follower);
+            store.awaitServing();
+            commit(store, 2);
+            store.stop(follower);
+            Path firstLog = store.folderOf(follower).resolve("store/data/version-2/log.100000001");
+            Files.write(firstLog, Arrays.copyOf(Files.readAllBytes(firstLog), 40));
+            store.start(follower);
+            assertHolds(store, 2);
         }
     }
 
