@@ -4,6 +4,7 @@ import io.cleave.server.config.Config;
 import io.cleave.server.config.ConfigException;
 import io.cleave.server.config.Role;
 import io.cleave.server.config.Setting;
+import io.cleave.server.coordinator.CoordinatorRole;
 import io.cleave.server.peer.ClusterIdentity;
 import io.cleave.server.peer.Peers;
 import io.cleave.server.peer.TableFeed;
@@ -60,7 +61,10 @@ public final class ServerMain {
             keep(EmbeddedStore.start(config, founding));
         }
         if (roles.contains(Role.NODE) || roles.contains(Role.COORDINATOR)) {
-            keep(connect(config, identity).tables());
+            ProcessContext process = connect(config, identity);
+            if (roles.contains(Role.COORDINATOR)) {
+                keep(CoordinatorRole.start(process));
+            }
         }
         LOG.info("started as {} in {}", new TreeSet<>(roles), config.dataDir());
     }
