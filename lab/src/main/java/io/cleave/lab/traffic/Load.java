@@ -1,43 +1,143 @@
 package io.cleave.lab.traffic;
 
 import io.cleave.core.ring.Address;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
+import io.cleave.lab.history.HistoryWriter;
+import io.cleave.lab.history.LabClock;
 import io.cleave.lab.workload.Workload;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A workload's topics and traffic, with everything sent and got back written to a history. Call in the order given. */
 public final class Load implements AutoCloseable {
-    private Load() {}
+    /** Well below what one thread can send, which leaves a lane room to catch up after a hiccup. */
+    private static final int APPENDS_PER_LANE_SECOND = 50_000;
+
+    private static final int MAX_LANES = 16;
+
+    private final Workload.Traffic traffic;
+    private final List<Address> nodes;
+    private final TopicPlan plan;
+    private final HistoryWriter history;
+    private final Witness witness;
+    private final Writers writers;
+    private final Readers readers;
+    private final List<Lane> lanes;
+    private final List<Thread> threads = new CopyOnWriteArrayList<>();
+    private volatile @Nullable Throwable laneFailure;
+    private long trafficEnd;
+
+    private Load(Workload workload, Share share, TopicPlan plan, List<Address> nodes, Path folder) {
+        this.traffic = workload.traffic();
+        this.nodes = nodes;
+        this.plan = plan;
+        history = new HistoryWriter(folder, expectedAppends(traffic, plan) / share.count());
+        plan.own(0, plan.total()).mapToObj(plan::entryOf).forEach(history::add);
+        witness = new Witness(history, plan, new Payloads(workload.seed()));
+        writers = new Writers(traffic, share, nodes, history, witness);
+        readers = new Readers(workload, plan, nodes, history, witness);
+        int here = (int) Math.max(1, Math.min(MAX_LANES, Math.ceil(traffic.rate() / share.count() / APPENDS_PER_LANE_SECOND)));
+        lanes = IntStream.range(0, here)
+                .parallel()
+                .mapToObj(i -> new Lane(workload, plan, writers, share.index() + i * share.count(), here * share.count(), history.life()))
+                .toList();
+    }
 
     /**
      * Chooses the topics' names and connects the clients.
      *
      * @param table the first table in which every partition has an owner
-     * @param history a folder for the history's files
+     * @param history a folder for the history's files. If it has some, this load carries on where that one died.
      */
     public static Load connect(Workload workload, Share share, Table table, List<Address> nodes, Path history) {
-        return new Load();
+        List<HashRange> hot = TopicPlan.hotPartitions(workload, table).stream().map(Partition::range).toList();
+        return new Load(workload, share, new TopicPlan(workload, share, hot), nodes, history);
     }
 
     /** The ids of the partitions called hot0, hot1, and so on, given the same table as {@link #connect}. */
     public static List<Long> hotPartitions(Workload workload, Table table) {
-        throw new UnsupportedOperationException();
+        return TopicPlan.hotPartitions(workload, table).stream().map(Partition::id).toList();
+    }
+
+    private static long expectedAppends(Workload.Traffic traffic, TopicPlan plan) {
+        long preloaded = plan.groups().stream().mapToLong(group -> (long) group.count() * group.history()).sum();
+        return preloaded + (long) (traffic.rate() * traffic.warmup().plus(traffic.duration()).toSeconds());
     }
 
     /** Writes every topic's history, and returns once that is answered. */
-    public void preload() throws InterruptedException {}
+    public void preload() throws InterruptedException {
+        if (history.life() == 0) {
+            inEachLane(Lane::preload);
+            if (!awaitAnswers()) {
+                throw new IllegalStateException("the cluster stopped answering while the topics were preloaded, after %d appends"
+                        .formatted(writers.answered()));
+            }
+        }
+        readers.follow();
+    }
 
     /** Returns at once. The warm-up begins its own length before {@code clockStart}, a {@link LabClock} time. */
-    public void start(long clockStart) {}
+    public void start(long clockStart) {
+        long skipUntil = history.life() == 0 ? Long.MIN_VALUE : LabClock.now();
+        trafficEnd = clockStart + LabClock.micros(traffic.duration());
+        inEachLane(lane -> lane.run(clockStart, skipUntil));
+        SplittableRandom random = new SplittableRandom(clockStart);
+        readers.start(clockStart - LabClock.micros(traffic.warmup()), () -> lanes.get(random.nextInt(lanes.size())).latestTopic());
+    }
 
     /** Waits until the traffic is over and answered, or until no answer has come for a long time. */
-    public void drain() throws InterruptedException {}
+    public void drain() throws InterruptedException {
+        LabClock.sleepUntil(trafficEnd);
+        boolean answered = awaitAnswers();
+        writers.close();
+        for (Thread thread : threads) {
+            thread.join();
+        }
+        if (answered) {
+            readers.drain();
+        }
+        readers.close();
+    }
 
     /** Reads every topic back. Call it when all faults are over. */
-    public void readBack() throws InterruptedException {}
+    public void readBack() throws InterruptedException {
+        ReadBack.run(plan, nodes, witness);
+    }
+
+    private void inEachLane(Consumer<Lane> work) {
+        for (Lane lane : lanes) {
+            Thread thread = new Thread(() -> work.accept(lane), "lane-" + lanes.indexOf(lane));
+            thread.setDaemon(true);
+            thread.setUncaughtExceptionHandler((ended, failure) -> laneFailure = failure);
+            threads.add(thread);
+            thread.start();
+        }
+    }
+
+    private boolean awaitAnswers() throws InterruptedException {
+        boolean answered = Patience.await(
+                () -> threads.stream().noneMatch(Thread::isAlive) && writers.outstanding() == 0,
+                writers::answered,
+                Patience.FOR_ANSWERS);
+        if (laneFailure != null) {
+            throw new IllegalStateException("the load generator failed", laneFailure);
+        }
+        return answered;
+    }
 
     /** Stops the clients and completes the history's files. Call it before checking. */
     @Override
-    public void close() {}
+    public void close() {
+        lanes.forEach(Lane::abandon);
+        writers.close();
+        readers.close();
+        history.close();
+    }
 }

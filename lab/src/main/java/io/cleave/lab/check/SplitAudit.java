@@ -1,0 +1,61 @@
+package io.cleave.lab.check;
+
+import io.cleave.core.table.Child;
+import io.cleave.core.table.Phase;
+import io.cleave.core.table.Split;
+import io.cleave.lab.history.LabClock;
+import io.cleave.lab.history.RunRecord;
+import java.util.List;
+import io.cleave.lab.history.RunRecord.Happening;
+
+/**
+ * Holds splits to their bound. A paced split may take any time, so the bound is on standing still: the time between two
+ * steps forward, less any during which a fault may have kept a lease holder or the store's quorum away.
+ */
+final class SplitAudit {
+    /** The default deadline of a split, 30 s, and half as much again to act on it. */
+    static final long BOUND = 45 * LabClock.SECOND;
+
+    /** After a fault, for an election, a lease to run out, and a restart's grace period. */
+    private static final long AFTERMATH = 20 * LabClock.SECOND;
+
+    private SplitAudit() {}
+
+    static void run(RunRecord run, Moments moments, Violations violations) {
+        for (SplitStory story : SplitStory.allOf(run)) {
+            SplitStory.Step moved = story.steps().get(0);
+            for (SplitStory.Step step : story.steps()) {
+                if (!progressOf(step.split()).equals(progressOf(moved.split()))) {
+                    check(moved, step.seenAt(), run, moments, violations);
+                    moved = step;
+                }
+            }
+            if (story.phase() == Phase.INTENT || story.phase() == Phase.CUTOVER) {
+                check(moved, Math.max(run.trafficEnd(), story.last().seenAt()), run, moments, violations);
+            }
+        }
+    }
+
+    private static List<Object> progressOf(Split split) {
+        return List.of(split.phase(), split.terms().held(), split.children().stream().map(Child::copied).toList());
+    }
+
+    private static void check(SplitStory.Step since, long until, RunRecord run, Moments moments, Violations violations) {
+        if (!since.split().terms().held() && undisturbed(since.seenAt(), until, run.events()) > BOUND) {
+            violations.add(Violation.SPLIT_OVERDUE, () -> "split %d stood still in %s from %s until %s"
+                    .formatted(since.split().id(), since.split().phase(), moments.format(since.seenAt()), moments.format(until)));
+        }
+    }
+
+    private static long undisturbed(long from, long until, List<Happening> events) {
+        long total = 0;
+        long calmFrom = from;
+        for (Happening event : events) {
+            if (event.fault() && event.fired()) {
+                total += Math.max(0, Math.min(event.firedAt(), until) - calmFrom);
+                calmFrom = Math.max(calmFrom, Math.max(event.firedAt(), event.endedAt()) + AFTERMATH);
+            }
+        }
+        return total + Math.max(0, until - calmFrom);
+    }
+}

@@ -1,0 +1,56 @@
+package io.cleave.lab.check;
+
+import io.cleave.lab.history.Entry;
+import io.cleave.lab.history.RunRecord;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import io.cleave.lab.check.Findings.Count;
+
+/** Where one thread gathers what it finds. */
+final class Tally {
+    final Moments moments;
+    final Violations violations = new Violations();
+    final Acknowledgements acknowledgements;
+    final Waits waits;
+    final Map<SplitStory.Offspring, Long> childAppends = new HashMap<>();
+    final List<Entry.RingTaken> clientRings = new ArrayList<>();
+    private final long[] counts = new long[Count.values().length];
+
+    Tally(RunRecord run) {
+        moments = new Moments(run.clockStart());
+        acknowledgements = new Acknowledgements(violations, moments);
+        waits = new Waits(run);
+    }
+
+    void count(Count what) {
+        counts[what.ordinal()]++;
+    }
+
+    void recordWait(Waits.Of kind, long dueAt, long until) {
+        waits.record(kind, dueAt - moments.clockStart(), until - dueAt);
+    }
+
+    void add(Tally other) {
+        violations.addAll(other.violations.byKind());
+        acknowledgements.add(other.acknowledgements);
+        waits.add(other.waits);
+        other.childAppends.forEach((child, appends) -> childAppends.merge(child, appends, Long::sum));
+        clientRings.addAll(other.clientRings);
+        Arrays.setAll(counts, i -> counts[i] + other.counts[i]);
+    }
+
+    Findings findings() {
+        return new Findings(
+                violations.byKind(),
+                Arrays.stream(Count.values()).map(what -> new Findings.Total(what, counts[what.ordinal()])).toList(),
+                waits.packed(),
+                acknowledgements.spans(),
+                childAppends.entrySet().stream()
+                        .map(each -> new Findings.ChildTraffic(each.getKey().split(), each.getKey().partition(), each.getValue()))
+                        .toList(),
+                List.copyOf(clientRings));
+    }
+}

@@ -1,0 +1,170 @@
+package io.cleave.lab.check;
+
+import io.cleave.core.ring.HashRange;
+import io.cleave.lab.history.Entry;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import static io.cleave.lab.check.AppendStory.NEVER;
+import static io.cleave.lab.check.AppendStory.NOWHERE;
+
+import io.cleave.lab.check.Findings.Count;
+import io.cleave.lab.history.Entry.Fate;
+import io.cleave.lab.history.Entry.Reader;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.function.IntPredicate;
+
+/**
+ * Gathers one topic's entries in the order in which they happened, and reports what is wrong with any one of them.
+ * {@link TopicAudit} then judges the whole.
+ */
+final class TopicStory {
+    final Entry.Named topic;
+    final Long2ObjectMap<AppendStory> appends = new Long2ObjectLinkedOpenHashMap<>(2);
+
+    /** What the read-back found, in order. */
+    final List<AppendStory> stored = new ArrayList<>();
+
+    final List<Entry.EndReported> ends = new ArrayList<>();
+    long readBackEnd;
+    boolean unreadable;
+    long lastHeardAt;
+
+    /** The offset that the live reader should get next, if there is one. */
+    long tailNext = NOWHERE;
+
+    private final List<Ownership.Grant> grants;
+    private final IntPredicate wasCutShort;
+    private final Tally tally;
+
+    /** @param wasCutShort whether the history lacks the end of a life of the load */
+    TopicStory(Entry.Named topic, Ownership ownership, IntPredicate wasCutShort, Tally tally) {
+        this.topic = topic;
+        this.grants = ownership.grantsOf(topic.hash());
+        this.wasCutShort = wasCutShort;
+        this.tally = tally;
+    }
+
+    void add(Entry entry) {
+        if (entry instanceof Entry.Sent sent) {
+            appends.put(sent.number(), new AppendStory(sent.number(), sent.writer(), sent.dueAt(), sent.at()));
+            tally.recordWait(Waits.Of.LATENESS, sent.dueAt(), sent.at());
+        } else if (entry instanceof Entry.Attempted attempt) {
+            attempted(attempt);
+        } else if (entry instanceof Entry.Answered answer) {
+            AppendStory append = appends.get(answer.number());
+            append.fate = answer.fate();
+            append.answeredAt = answer.at();
+            append.acknowledgedOffset = answer.offset();
+        } else if (entry instanceof Entry.Read read) {
+            read(read);
+        } else if (entry instanceof Entry.EndReported end) {
+            ends.add(end);
+        } else if (entry instanceof Entry.Followed followed) {
+            tailNext = followed.offset();
+        } else if (entry instanceof Entry.Unreadable failure) {
+            unreadable |= failure.reader() == Reader.READ_BACK;
+            report(Violation.UNREADABLE, () -> "the %s failed: %s".formatted(nameOf(failure.reader()), failure.reason()));
+        } else if (entry instanceof Entry.Named) {
+            // A new life of the load begins, and it will read everything back afresh.
+            stored.forEach(append -> append.readBackOffset = NOWHERE);
+            stored.clear();
+            readBackEnd = 0;
+        }
+    }
+
+    private void attempted(Entry.Attempted attempt) {
+        lastHeardAt = attempt.at();
+        if (attempt.fate() == Fate.NOT_STORED) {
+            tally.count(Count.ATTEMPTS_REFUSED);
+            return;
+        }
+        AppendStory append = appends.get(attempt.number());
+        append.storableAt = Math.min(append.storableAt, attempt.sentAt());
+        if (attempt.fate() == Fate.STORED) {
+            tally.acknowledgements.check(topic.name(), grants, attempt);
+        } else {
+            tally.count(Count.ATTEMPTS_UNKNOWN);
+        }
+    }
+
+    private void read(Entry.Read read) {
+        lastHeardAt = read.at();
+        if (read.reader() == Reader.READ_BACK) {
+            checkFollows(readBackEnd, read);
+            readBackEnd = read.offset() + 1;
+        } else if (read.reader() == Reader.TAIL) {
+            checkFollows(tailNext, read);
+            tailNext = read.offset() + 1;
+        }
+        AppendStory append = appendOf(read);
+        if (append == null) {
+            report(Violation.INVENTED, () -> "the %s got a record at offset %d that nobody sent to this topic".formatted(nameOf(read.reader()), read.offset()));
+            return;
+        }
+        if (!read.intact()) {
+            report(Violation.ALTERED, () -> "the %s got append %d at offset %d with other bytes than were sent".formatted(nameOf(read.reader()), read.number(), read.offset()));
+        }
+        if (read.reader() == Reader.READ_BACK) {
+            readBack(append, read);
+        } else {
+            seenLive(append, read);
+        }
+    }
+
+    private void checkFollows(long expected, Entry.Read read) {
+        if (read.offset() != expected) {
+            report(read.offset() > expected ? Violation.LOST : Violation.DUPLICATED,
+                    () -> "the %s got offset %d when %d was next".formatted(nameOf(read.reader()), read.offset(), expected));
+        }
+    }
+
+    private @Nullable AppendStory appendOf(Entry.Read read) {
+        AppendStory append = appends.get(read.number());
+        if (append == null && read.intact() && wasCutShort.test((int) (read.number() / Entry.NUMBERS_PER_LIFE))) {
+            // It was sent, as its payload proves, but the note of that died with the load machine.
+            append = new AppendStory(read.number(), AppendStory.UNKNOWN_WRITER, Long.MIN_VALUE / 2, Long.MIN_VALUE / 2);
+            appends.put(read.number(), append);
+        }
+        return append;
+    }
+
+    private void readBack(AppendStory append, Entry.Read read) {
+        if (append.readBackOffset != NOWHERE) {
+            report(Violation.DUPLICATED, () -> "append %d is stored at offsets %d and %d".formatted(append.number, append.readBackOffset, read.offset()));
+            return;
+        }
+        append.readBackOffset = read.offset();
+        stored.add(append);
+    }
+
+    private void seenLive(AppendStory append, Entry.Read read) {
+        if (append.seenAt == NEVER) {
+            append.seenOffset = read.offset();
+            append.seenAt = read.at();
+        } else if (append.seenOffset != read.offset()) {
+            report(Violation.DUPLICATED, () -> "readers saw append %d at offsets %d and %d".formatted(append.number, append.seenOffset, read.offset()));
+        }
+        if (read.reader() == Reader.TAIL) {
+            tally.count(Count.RECORDS_TAILED);
+            tally.recordWait(Waits.Of.TAIL, append.dueAt, read.at());
+        } else {
+            tally.count(Count.RECORDS_REPLAYED);
+        }
+    }
+
+    boolean isOrphaned(AppendStory append) {
+        return append.fate == null && wasCutShort.test(append.life());
+    }
+
+    void report(Violation kind, Supplier<String> evidence) {
+        tally.violations.add(kind, () -> "%s (hash %s): %s".formatted(topic.name(), HashRange.format(topic.hash()), evidence.get()));
+    }
+
+    private static String nameOf(Reader reader) {
+        return reader.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

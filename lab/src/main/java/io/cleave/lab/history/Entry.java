@@ -1,0 +1,63 @@
+package io.cleave.lab.history;
+
+
+
+/**
+ * One thing that a client did or was told. Times are by the {@link LabClock}. An append is known by its topic and its
+ * {@code number}, which counts the appends to that topic and is also written in the payload.
+ */
+public sealed interface Entry {
+    /** Numbers start at this times the load's life, so that a load that was restarted repeats none. */
+    long NUMBERS_PER_LIFE = 1L << 32;
+
+    /** Decides the file, so that all of a topic's entries are in one place, in the order in which they happened. */
+    int topic();
+
+    /** Comes before anything else about the topic. */
+    record Named(int topic, String name, long hash, boolean hot) implements Entry {}
+
+    /** @param at when the generator handed it to the client */
+    record Sent(int topic, long number, int writer, long dueAt, long at) implements Entry {}
+
+    /** One try by the client, and what that node answered. */
+    record Attempted(int topic, long number, int node, Fate fate, long sentAt, long at) implements Entry {}
+
+    /** The client's last word to the writer. */
+    record Answered(int topic, long number, Fate fate, long offset, long at) implements Entry {}
+
+    /** A live reader began to follow the topic. */
+    record Followed(int topic, long offset) implements Entry {}
+
+    /**
+     * @param number from the payload, or {@link #FOREIGN} if that belongs to no append to this topic
+     * @param intact whether the rest of the payload is what that append carried
+     */
+    record Read(int topic, Reader reader, long offset, long number, boolean intact, long at) implements Entry {
+        public static final long FOREIGN = -1;
+    }
+
+    record Unreadable(int topic, Reader reader, String reason) implements Entry {}
+
+    /** A node said where the topic ends. */
+    record EndReported(int topic, long end, int node, long askedAt) implements Entry {}
+
+    /** A client began to route by another ring. */
+    record RingTaken(int client, long version, long at) implements Entry {
+        @Override
+        public int topic() {
+            return 0;
+        }
+    }
+
+    enum Fate {
+        STORED,
+        NOT_STORED,
+        UNKNOWN
+    }
+
+    enum Reader {
+        TAIL,
+        REPLAY,
+        READ_BACK
+    }
+}

@@ -1,0 +1,95 @@
+package io.cleave.lab.traffic;
+
+import io.cleave.lab.history.Entry;
+import io.cleave.lab.history.LabClock;
+import io.cleave.lab.workload.Workload;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import it.unimi.dsi.fastutil.HashCommon;
+
+/** Sends the appends to every {@code lanes}th topic, from one thread, so that a topic's numbers are in sending order. */
+final class Lane {
+    /** Enough to keep a cluster busy, and few enough that preloading is no test of overload. */
+    private static final int MAX_PRELOADING = 50_000;
+
+    private final Workload.Traffic traffic;
+    private final TopicPlan plan;
+    private final Payloads payloads;
+    private final Writers writers;
+    private final int lane;
+    private final int lanes;
+    private final long firstNumber;
+    private final int[] sentTo;
+    private final SplittableRandom random;
+    private final Schedule schedule;
+    private final Weights sizes;
+    private volatile int latestTopic = -1;
+    private volatile boolean abandoned;
+
+    Lane(Workload workload, TopicPlan plan, Writers writers, int lane, int lanes, int life) {
+        this.traffic = workload.traffic();
+        this.plan = plan;
+        this.payloads = new Payloads(workload.seed());
+        this.writers = writers;
+        this.lane = lane;
+        this.lanes = lanes;
+        firstNumber = life * Entry.NUMBERS_PER_LIFE;
+        sentTo = new int[plan.total() / lanes + 1];
+        random = new SplittableRandom(HashCommon.murmurHash3(workload.seed()) + lane);
+        schedule = new Schedule(workload, plan, lane, lanes, random.split());
+        sizes = new Weights(traffic.sizes().stream().mapToDouble(Workload.Size::share).toArray());
+    }
+
+    /** Goes round the topics, because a topic's history sent in one go would be stored as one batch, unlike a real one. */
+    void preload() {
+        int rounds = plan.groups().stream().mapToInt(TopicPlan.Group::history).max().orElse(0);
+        for (int round = 0; round < rounds && !writers.isClosed(); round++) {
+            for (TopicPlan.Group group : plan.groups()) {
+                if (round < group.history()) {
+                    preloadOnce(group);
+                }
+            }
+        }
+    }
+
+    private void preloadOnce(TopicPlan.Group group) {
+        int first = group.first() + Math.floorMod(lane - group.first(), lanes);
+        for (int topic = first; topic < group.first() + group.count(); topic += lanes) {
+            while (writers.outstanding() >= MAX_PRELOADING && !writers.isClosed()) {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+            }
+            send(topic, LabClock.now());
+        }
+    }
+
+    /** @param skipUntil appends due before this fell into the time when this load was dead */
+    void run(long clockStart, long skipUntil) {
+        while (!abandoned && schedule.next()) {
+            long dueAt = clockStart + schedule.dueAt();
+            if (dueAt >= skipUntil) {
+                for (long early = dueAt - LabClock.now(); early > 0 && !abandoned; early = dueAt - LabClock.now()) {
+                    LockSupport.parkNanos(Math.min(early, LabClock.SECOND) * 1000);
+                }
+                send(schedule.topic(), dueAt);
+                latestTopic = schedule.topic();
+            }
+        }
+    }
+
+    private void send(int topic, long dueAt) {
+        long number = firstNumber + sentTo[topic / lanes]++;
+        int size = traffic.sizes().get(sizes.draw(random)).bytes();
+        int writer = (topic / lanes + lane + random.nextInt(traffic.writersPerTopic())) % writers.count();
+        writers.send(writer, topic, plan.nameOf(topic), number, payloads.make(topic, number, size), dueAt);
+    }
+
+    /** The topic that was written last, or -1. */
+    int latestTopic() {
+        return latestTopic;
+    }
+
+    void abandon() {
+        abandoned = true;
+    }
+}

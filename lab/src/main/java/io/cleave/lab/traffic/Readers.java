@@ -1,0 +1,161 @@
+package io.cleave.lab.traffic;
+
+import io.cleave.client.CleaveClient;
+import io.cleave.client.ClientListener;
+import io.cleave.client.ClientOptions;
+import io.cleave.client.ClientThreads;
+import io.cleave.client.Tail;
+import io.cleave.core.ring.Address;
+import io.cleave.lab.history.Entry;
+import io.cleave.lab.history.HistoryWriter;
+import io.cleave.lab.history.LabClock;
+import io.cleave.lab.workload.Workload;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import io.cleave.lab.history.Entry.Reader;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntSupplier;
+
+/** Everybody who reads while traffic runs: live tails, replays from the first offset, and probes of topics' ends. */
+final class Readers implements AutoCloseable {
+    private static final int TOPICS_PER_TAIL = 500;
+    private static final int MAX_REPLAYS = 1000;
+    private static final int TOPICS_PER_PROBE = 8;
+
+    /**
+     * Each prober is a client of its own, and learns of a new ring only by being refused. So the rarer ones ask with a
+     * ring that is seconds old, and reach owners that have been deposed.
+     */
+    private static final List<Integer> PROBE_PERIODS_MS = List.of(100, 700, 1900, 4300, 9100, 19_300);
+
+    private static final Duration TAIL_QUIET = Duration.ofSeconds(15);
+
+    private final Workload workload;
+    private final TopicPlan plan;
+    private final HistoryWriter history;
+    private final Witness witness;
+    private final List<Address> nodes;
+    private final List<CleaveClient> clients = new ArrayList<>();
+    private final ClientThreads tailThreads = new ClientThreads(2);
+    private final ClientThreads otherThreads = new ClientThreads(1);
+    private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+    private final LongAdder tailedUpTo = new LongAdder();
+    private final List<String> tailed;
+    private final CleaveClient replayer;
+
+    Readers(Workload workload, TopicPlan plan, List<Address> nodes, HistoryWriter history, Witness witness) {
+        this.workload = workload;
+        this.plan = plan;
+        this.nodes = nodes;
+        this.history = history;
+        this.witness = witness;
+        tailed = plan.sample(workload.traffic().tailedTopics()).mapToObj(plan::nameOf).toList();
+        replayer = connect(otherThreads, witness.newListener());
+    }
+
+    private CleaveClient connect(ClientThreads threads, ClientListener listener) {
+        CleaveClient client = CleaveClient.connect(
+                nodes, ClientOptions.DEFAULTS.withThreads(threads).withTimeout(Writers.TIMEOUT).withListener(listener));
+        clients.add(client);
+        return client;
+    }
+
+    /** Follows the tailed topics from where they end now. */
+    void follow() throws InterruptedException {
+        Map<String, Long> ends = endsOfTailed().orElseThrow(() -> new IllegalStateException("the cluster doesn't answer readers"));
+        for (int first = 0; first < tailed.size(); first += TOPICS_PER_TAIL) {
+            Tail tail = connect(tailThreads, witness.newTailListener()).tail(witness.handler(Reader.TAIL, tailedUpTo::increment));
+            for (String topic : tailed.subList(first, Math.min(tailed.size(), first + TOPICS_PER_TAIL))) {
+                long end = Objects.requireNonNull(ends.get(topic));
+                history.add(new Entry.Followed(plan.numberOf(topic), end));
+                tailedUpTo.add(end);
+                tail.follow(topic, end);
+            }
+        }
+    }
+
+    private Optional<Map<String, Long>> endsOfTailed() throws InterruptedException {
+        try {
+            return Optional.of(replayer.endOffsets(tailed).get(Patience.FOR_ANSWERS.toSeconds(), TimeUnit.SECONDS));
+        } catch (ExecutionException | TimeoutException e) {
+            return Optional.empty();
+        }
+    }
+
+    /** @param busyTopic gives a topic that was just written, or -1 */
+    void start(long at, IntSupplier busyTopic) {
+        long delay = Math.max(0, at - LabClock.now());
+        int[] topics = plan.own(0, plan.initial()).toArray();
+        double replaysPerSecond = workload.traffic().replayedTopicsPerSecond() * topics.length / plan.initial();
+        if (replaysPerSecond > 0) {
+            SplittableRandom random = new SplittableRandom(workload.seed() + topics[0]);
+            Semaphore room = new Semaphore(MAX_REPLAYS);
+            timer.scheduleAtFixedRate(
+                    () -> replay(topics[random.nextInt(topics.length)], room),
+                    delay,
+                    Math.max(1, (long) (LabClock.SECOND / replaysPerSecond)),
+                    TimeUnit.MICROSECONDS);
+        }
+        Deque<String> busy = new ArrayDeque<>();
+        timer.scheduleWithFixedDelay(() -> remember(busyTopic.getAsInt(), busy), 0, 10, TimeUnit.MILLISECONDS);
+        for (int period : PROBE_PERIODS_MS) {
+            CleaveClient prober = connect(otherThreads, witness.newListener());
+            Semaphore room = new Semaphore(1);
+            timer.scheduleWithFixedDelay(() -> probe(prober, busy, room), delay / 1000, period, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void replay(int topic, Semaphore room) {
+        if (room.tryAcquire()) {
+            replayer.readAll(List.of(plan.nameOf(topic)), witness.handler(Reader.REPLAY, () -> {}))
+                    .whenComplete((done, failure) -> room.release());
+        }
+    }
+
+    private void remember(int topic, Deque<String> busy) {
+        if (topic >= 0) {
+            busy.addFirst(plan.nameOf(topic));
+        }
+        if (busy.size() > TOPICS_PER_PROBE) {
+            busy.removeLast();
+        }
+    }
+
+    /** The answers reach the history through the client's listener. */
+    private static void probe(CleaveClient prober, Deque<String> busy, Semaphore room) {
+        if (room.tryAcquire()) {
+            prober.endOffsets(new LinkedHashSet<>(busy)).whenComplete((ends, failure) -> room.release());
+        }
+    }
+
+    /** Starts no more reads, and lets the tails catch up with writers that have finished. */
+    void drain() throws InterruptedException {
+        timer.shutdownNow();
+        long owed = endsOfTailed().orElse(Map.of()).values().stream().mapToLong(end -> end).sum();
+        Patience.await(() -> tailedUpTo.sum() >= owed, tailedUpTo::sum, TAIL_QUIET);
+    }
+
+    @Override
+    public void close() {
+        timer.shutdownNow();
+        witness.ignoreLiveReadersFailures();
+        clients.forEach(CleaveClient::close);
+        clients.clear();
+        tailThreads.close();
+        otherThreads.close();
+    }
+}
