@@ -1,14 +1,14 @@
 package io.cleave.lab.check;
 
 import io.cleave.core.ring.HashRange;
+import io.cleave.lab.check.Findings.AckSpan;
+import io.cleave.lab.check.Ownership.Grant;
 import io.cleave.lab.history.Entry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import io.cleave.lab.check.Findings.AckSpan;
-import io.cleave.lab.check.Ownership.Grant;
 
 /** Checks who acknowledged: against the table one by one, and old owner against new at the end. */
 final class Acknowledgements {
@@ -30,14 +30,24 @@ final class Acknowledgements {
         Grant oldest = null;
         Grant newest = null;
         for (Grant grant : grants) {
-            if (grant.holder.node() == attempt.node() && grant.from <= attempt.at() && attempt.sentAt() <= grant.until) {
+            if (grant.holder.node() == attempt.node()
+                    && grant.from <= attempt.at()
+                    && attempt.sentAt() <= grant.until) {
                 oldest = oldest == null ? grant : oldest;
                 newest = grant;
             }
         }
         if (oldest == null || newest == null) {
-            violations.add(Violation.WRONG_OWNER, () -> "%s: node %d acknowledged append %d, sent at %s and answered at %s, but %s"
-                    .formatted(topic, attempt.node(), attempt.number(), moments.format(attempt.sentAt()), moments.format(attempt.at()), whyNot(grants, attempt)));
+            violations.add(
+                    Violation.WRONG_OWNER,
+                    () -> "%s: node %d acknowledged append %d, sent at %s and answered at %s, but %s"
+                            .formatted(
+                                    topic,
+                                    attempt.node(),
+                                    attempt.number(),
+                                    moments.format(attempt.sentAt()),
+                                    moments.format(attempt.at()),
+                                    whyNot(grants, attempt)));
             return;
         }
         // A client knows the node but not its incarnation. If several fit, take the reading that accuses least.
@@ -51,7 +61,8 @@ final class Acknowledgements {
         return grants.stream()
                 .filter(grant -> grant.holder.node() == attempt.node() && grant.until < attempt.sentAt())
                 .reduce((earlier, later) -> later)
-                .map(grant -> "table version %d, seen at %s, had taken the topic from it".formatted(grant.endedBy, moments.format(grant.until)))
+                .map(grant -> "table version %d, seen at %s, had taken the topic from it"
+                        .formatted(grant.endedBy, moments.format(grant.until)))
                 .orElse("no table until then had given it the topic");
     }
 
@@ -69,8 +80,12 @@ final class Acknowledgements {
 
     List<AckSpan> spans() {
         return spans.entrySet().stream()
-                .map(each -> new AckSpan(each.getKey().range, each.getKey().epoch, each.getKey().holder.node(),
-                        each.getValue().firstAnsweredAt, each.getValue().lastSentAt))
+                .map(each -> new AckSpan(
+                        each.getKey().range,
+                        each.getKey().epoch,
+                        each.getKey().holder.node(),
+                        each.getValue().firstAnsweredAt,
+                        each.getValue().lastSentAt))
                 .toList();
     }
 
@@ -90,10 +105,18 @@ final class Acknowledgements {
                     if (old.epoch() < heir.epoch()
                             && old.lastSentAt() > heir.firstAnsweredAt()
                             && old.lastSentAt() - heir.firstAnsweredAt() > allowance) {
-                        violations.add(Violation.TWO_OWNERS, () ->
-                                "in %s, node %d (epoch %d) had acknowledged by %s, yet node %d (epoch %d) acknowledged an attempt sent at %s"
-                                        .formatted(old.range(), heir.node(), heir.epoch(), moments.format(heir.firstAnsweredAt()),
-                                                old.node(), old.epoch(), moments.format(old.lastSentAt())));
+                        violations.add(
+                                Violation.TWO_OWNERS,
+                                () ->
+                                        "in %s, node %d (epoch %d) had acknowledged by %s, yet node %d (epoch %d) acknowledged an attempt sent at %s"
+                                                .formatted(
+                                                        old.range(),
+                                                        heir.node(),
+                                                        heir.epoch(),
+                                                        moments.format(heir.firstAnsweredAt()),
+                                                        old.node(),
+                                                        old.epoch(),
+                                                        moments.format(old.lastSentAt())));
                     }
                 }
             }

@@ -1,8 +1,8 @@
 package io.cleave.lab.check;
 
 import io.cleave.lab.history.Entry;
-import org.jspecify.annotations.Nullable;
 import io.cleave.lab.history.Entry.Fate;
+import org.jspecify.annotations.Nullable;
 
 /** Everything known about one append. There are millions at a time, so it is plain fields. */
 final class AppendStory {
@@ -18,7 +18,9 @@ final class AppendStory {
     /** When the first attempt that wasn't refused was sent. Nothing can have been stored before that. */
     long storableAt = NEVER;
 
-    @Nullable Fate fate;
+    @Nullable
+    Fate fate;
+
     long answeredAt = NEVER;
     long acknowledgedOffset = NOWHERE;
 

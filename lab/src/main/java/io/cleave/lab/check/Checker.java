@@ -4,6 +4,8 @@ import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.History;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.history.RunRecord;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -15,8 +17,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 /**
  * Checks a run against the promises, from what clients sent and got back and from the table's history. First each load
@@ -36,8 +36,13 @@ public final class Checker {
         this.history = history;
         this.run = run;
         ownership = new Ownership(run.commits(), skew);
-        children = SplitStory.allOf(run).stream().flatMap(split -> split.offspring(run.trafficEnd()).stream()).toList();
-        livesCutShort = IntStream.range(0, history.lives()).filter(life -> !history.isComplete(life)).boxed().collect(Collectors.toSet());
+        children = SplitStory.allOf(run).stream()
+                .flatMap(split -> split.offspring(run.trafficEnd()).stream())
+                .toList();
+        livesCutShort = IntStream.range(0, history.lives())
+                .filter(life -> !history.isComplete(life))
+                .boxed()
+                .collect(Collectors.toSet());
     }
 
     /** For a run on one machine. */
@@ -59,7 +64,8 @@ public final class Checker {
 
     private Findings checkShards() {
         Runtime runtime = Runtime.getRuntime();
-        long threads = Math.min(Math.min(MAX_THREADS, runtime.availableProcessors()), runtime.maxMemory() / HEAP_PER_THREAD);
+        long threads =
+                Math.min(Math.min(MAX_THREADS, runtime.availableProcessors()), runtime.maxMemory() / HEAP_PER_THREAD);
         ExecutorService pool = Executors.newFixedThreadPool((int) Math.max(1, threads));
         Tally total = new Tally(run);
         try {
@@ -85,7 +91,8 @@ public final class Checker {
                 stories.get(entry.topic()).add(entry);
             }
         });
-        long gaveUpAt = stories.values().stream().mapToLong(story -> story.lastHeardAt).reduce(run.trafficEnd(), Math::max);
+        long gaveUpAt =
+                stories.values().stream().mapToLong(story -> story.lastHeardAt).reduce(run.trafficEnd(), Math::max);
         for (TopicStory story : stories.values()) {
             new TopicAudit(story, tally).run(gaveUpAt);
             countChildTraffic(story, tally);
@@ -98,7 +105,9 @@ public final class Checker {
     private void countChildTraffic(TopicStory story, Tally tally) {
         for (SplitStory.Offspring child : children) {
             if (child.range().contains(story.topic.hash())) {
-                long appends = story.appends.values().stream().filter(append -> append.dueAt >= child.since()).count();
+                long appends = story.appends.values().stream()
+                        .filter(append -> append.dueAt >= child.since())
+                        .count();
                 tally.childAppends.merge(child, appends, Long::sum);
             }
         }
@@ -118,17 +127,28 @@ public final class Checker {
         for (Findings part : parts) {
             violations.addAll(part.violations());
             Map<String, Long> newest = new HashMap<>();
-            part.clientRings().forEach(ring -> checkRing("client " + ring.client(), ring.version(), moments.format(ring.at()), newest, violations));
+            part.clientRings()
+                    .forEach(ring -> checkRing(
+                            "client " + ring.client(), ring.version(), moments.format(ring.at()), newest, violations));
         }
         Map<String, Long> newest = new HashMap<>();
-        run.nodeRings().forEach(ring -> checkRing("node %d (life %d)".formatted(ring.node(), ring.life()), ring.ringVersion(), moments.format(ring.at()), newest, violations));
+        run.nodeRings()
+                .forEach(ring -> checkRing(
+                        "node %d (life %d)".formatted(ring.node(), ring.life()),
+                        ring.ringVersion(),
+                        moments.format(ring.at()),
+                        newest,
+                        violations));
         return violations.byKind();
     }
 
-    private static void checkRing(String who, long version, String when, Map<String, Long> newest, Violations violations) {
+    private static void checkRing(
+            String who, long version, String when, Map<String, Long> newest, Violations violations) {
         Long before = newest.put(who, version);
         if (before != null && before > version) {
-            violations.add(Violation.VERSION_WENT_BACK, () -> "%s went from ring %d to %d at %s".formatted(who, before, version, when));
+            violations.add(
+                    Violation.VERSION_WENT_BACK,
+                    () -> "%s went from ring %d to %d at %s".formatted(who, before, version, when));
         }
     }
 }

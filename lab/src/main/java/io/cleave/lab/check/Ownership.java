@@ -5,17 +5,17 @@ import io.cleave.core.table.Change;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.lab.history.LabClock;
+import io.cleave.lab.history.RunRecord.SeenCommit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
-import io.cleave.lab.history.RunRecord.SeenCommit;
-import java.util.NavigableSet;
 
 /**
  * Who was allowed to acknowledge appends to each hash, and when, worked out from the commits' plain data.
@@ -60,13 +60,17 @@ final class Ownership {
     Ownership(List<SeenCommit> commits, long skew) {
         this.skew = skew;
         NavigableSet<Long> edges = new TreeSet<>(List.of(Long.MIN_VALUE));
-        commits.stream().flatMap(seen -> changesOf(seen, Change.PutPartition.class)).forEach(put -> {
-            edges.add(put.partition().range().first());
-            edges.add(put.partition().range().last() + 1);
-        });
+        commits.stream()
+                .flatMap(seen -> changesOf(seen, Change.PutPartition.class))
+                .forEach(put -> {
+                    edges.add(put.partition().range().first());
+                    edges.add(put.partition().range().last() + 1);
+                });
         for (long first : edges) {
             Long next = edges.higher(first);
-            stretches.put(first, new Stretch(new HashRange(first, next == null ? Long.MAX_VALUE : next - 1), new ArrayList<>()));
+            stretches.put(
+                    first,
+                    new Stretch(new HashRange(first, next == null ? Long.MAX_VALUE : next - 1), new ArrayList<>()));
         }
         commits.forEach(this::follow);
     }
@@ -81,16 +85,25 @@ final class Ownership {
     }
 
     private void follow(SeenCommit seen) {
-        changesOf(seen, Change.PutMember.class).map(Change.PutMember::member).forEach(member ->
-                live.put(member.info().id(), member.live() ? member.incarnation() : Incarnation.NONE));
-        changesOf(seen, Change.PutPartition.class).map(Change.PutPartition::partition).forEach(partition ->
-                stretches.subMap(partition.range().first(), true, partition.range().last(), true)
+        changesOf(seen, Change.PutMember.class)
+                .map(Change.PutMember::member)
+                .forEach(member ->
+                        live.put(member.info().id(), member.live() ? member.incarnation() : Incarnation.NONE));
+        changesOf(seen, Change.PutPartition.class)
+                .map(Change.PutPartition::partition)
+                .forEach(partition -> stretches
+                        .subMap(
+                                partition.range().first(),
+                                true,
+                                partition.range().last(),
+                                true)
                         .values()
                         .forEach(stretch -> route(stretch, partition, seen)));
-        changesOf(seen, Change.Bury.class).forEach(bury -> stretches.values().stream()
-                .flatMap(stretch -> stretch.grants().stream())
-                .filter(grant -> grant.isOpen() && grant.holder.equals(bury.incarnation()))
-                .forEach(grant -> grant.end(seen)));
+        changesOf(seen, Change.Bury.class)
+                .forEach(bury -> stretches.values().stream()
+                        .flatMap(stretch -> stretch.grants().stream())
+                        .filter(grant -> grant.isOpen() && grant.holder.equals(bury.incarnation()))
+                        .forEach(grant -> grant.end(seen)));
     }
 
     private void route(Stretch stretch, Partition partition, SeenCommit seen) {
@@ -98,7 +111,8 @@ final class Ownership {
         Grant owner = grants.isEmpty() ? null : grants.get(grants.size() - 1);
         boolean passed = owner == null || !owner.holder.equals(partition.owner());
         for (Grant grant : grants) {
-            boolean named = !partition.lineage().isEmpty() && partition.lineage().get(0).holder().equals(grant.holder);
+            boolean named = !partition.lineage().isEmpty()
+                    && partition.lineage().get(0).holder().equals(grant.holder);
             // A failed owner heads its heir's lineage too, but its log was closed before the route changed.
             boolean giving = named && (grant != owner || grant.holder.equals(live.get(grant.holder.node())));
             if (grant.isOpen() && !giving && (passed || grant != owner)) {

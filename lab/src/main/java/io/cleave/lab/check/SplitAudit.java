@@ -5,8 +5,8 @@ import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.history.RunRecord;
-import java.util.List;
 import io.cleave.lab.history.RunRecord.Happening;
+import java.util.List;
 
 /**
  * Holds splits to their bound. A paced split may take any time, so the bound is on standing still: the time between two
@@ -37,13 +37,23 @@ final class SplitAudit {
     }
 
     private static List<Object> progressOf(Split split) {
-        return List.of(split.phase(), split.terms().held(), split.children().stream().map(Child::copied).toList());
+        return List.of(
+                split.phase(),
+                split.terms().held(),
+                split.children().stream().map(Child::copied).toList());
     }
 
-    private static void check(SplitStory.Step since, long until, RunRecord run, Moments moments, Violations violations) {
+    private static void check(
+            SplitStory.Step since, long until, RunRecord run, Moments moments, Violations violations) {
         if (!since.split().terms().held() && undisturbed(since.seenAt(), until, run.events()) > BOUND) {
-            violations.add(Violation.SPLIT_OVERDUE, () -> "split %d stood still in %s from %s until %s"
-                    .formatted(since.split().id(), since.split().phase(), moments.format(since.seenAt()), moments.format(until)));
+            violations.add(
+                    Violation.SPLIT_OVERDUE,
+                    () -> "split %d stood still in %s from %s until %s"
+                            .formatted(
+                                    since.split().id(),
+                                    since.split().phase(),
+                                    moments.format(since.seenAt()),
+                                    moments.format(until)));
         }
     }
 

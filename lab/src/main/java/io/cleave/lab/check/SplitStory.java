@@ -6,12 +6,12 @@ import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.history.RunRecord;
+import io.cleave.lab.history.RunRecord.SeenCommit;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import io.cleave.lab.history.RunRecord.SeenCommit;
 
 /** One split as the table's history tells it: each write of its record, oldest first. */
 public record SplitStory(long id, List<Step> steps) {
@@ -26,10 +26,13 @@ public record SplitStory(long id, List<Step> steps) {
     public static List<SplitStory> allOf(RunRecord run) {
         Map<Long, List<Step>> steps = new LinkedHashMap<>();
         for (SeenCommit seen : run.commits()) {
-            Ownership.changesOf(seen, Change.PutSplit.class).forEach(put ->
-                    steps.computeIfAbsent(put.split().id(), id -> new ArrayList<>()).add(new Step(seen.seenAt(), put.split())));
+            Ownership.changesOf(seen, Change.PutSplit.class)
+                    .forEach(put -> steps.computeIfAbsent(put.split().id(), id -> new ArrayList<>())
+                            .add(new Step(seen.seenAt(), put.split())));
         }
-        return steps.entrySet().stream().map(each -> new SplitStory(each.getKey(), each.getValue())).toList();
+        return steps.entrySet().stream()
+                .map(each -> new SplitStory(each.getKey(), each.getValue()))
+                .toList();
     }
 
     public Step last() {
@@ -41,7 +44,10 @@ public record SplitStory(long id, List<Step> steps) {
     }
 
     public OptionalLong firstSeenIn(Phase phase) {
-        return steps.stream().filter(step -> step.split().phase() == phase).mapToLong(Step::seenAt).findFirst();
+        return steps.stream()
+                .filter(step -> step.split().phase() == phase)
+                .mapToLong(Step::seenAt)
+                .findFirst();
     }
 
     List<Offspring> offspring(long trafficEnd) {

@@ -4,11 +4,11 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
 import io.cleave.lab.history.RunRecord;
+import io.cleave.lab.history.RunRecord.SeenCommit;
+import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import io.cleave.lab.history.RunRecord.SeenCommit;
-import java.math.BigInteger;
 
 /** Checks the table's history on a model of its own, so that a mistake in the server's rules isn't repeated here. */
 final class TableAudit {
@@ -34,10 +34,16 @@ final class TableAudit {
 
     private void follow(Commit commit) {
         if (commit.version() != version + 1) {
-            report(commit.version() <= version ? Violation.VERSION_WENT_BACK : Violation.TABLE_REWRITTEN, commit, "follows version " + version);
+            report(
+                    commit.version() <= version ? Violation.VERSION_WENT_BACK : Violation.TABLE_REWRITTEN,
+                    commit,
+                    "follows version " + version);
         }
         if (commit.ringVersion() < ringVersion) {
-            report(Violation.VERSION_WENT_BACK, commit, "takes the ring from version %d to %d".formatted(ringVersion, commit.ringVersion()));
+            report(
+                    Violation.VERSION_WENT_BACK,
+                    commit,
+                    "takes the ring from version %d to %d".formatted(ringVersion, commit.ringVersion()));
         }
         if (commit.fence() < fence) {
             report(Violation.FENCE_WENT_BACK, commit, "has fence %d after %d".formatted(commit.fence(), fence));
@@ -76,7 +82,10 @@ final class TableAudit {
 
     private void lead(Commit commit, long newFence) {
         if (newFence <= leaderFence) {
-            report(Violation.FENCE_WENT_BACK, commit, "names a leader with fence %d after one with %d".formatted(newFence, leaderFence));
+            report(
+                    Violation.FENCE_WENT_BACK,
+                    commit,
+                    "names a leader with fence %d after one with %d".formatted(newFence, leaderFence));
         }
         leaderFence = newFence;
     }
@@ -106,18 +115,27 @@ final class TableAudit {
     }
 
     private void reportGap(Commit commit, long hash) {
-        report(Violation.RING_GAP_OR_OVERLAP, commit, "leaves hash " + HashRange.format(hash) + " without exactly one partition");
+        report(
+                Violation.RING_GAP_OR_OVERLAP,
+                commit,
+                "leaves hash " + HashRange.format(hash) + " without exactly one partition");
     }
 
     private void compare(List<Commit> followed, List<Commit> atEnd) {
         for (int i = 0; i < followed.size() && !atEnd.isEmpty(); i++) {
             Commit commit = followed.get(i);
             if (i >= atEnd.size()) {
-                report(Violation.VERSION_WENT_BACK, commit, "was gone at the end, when the table had " + atEnd.size() + " versions");
+                report(
+                        Violation.VERSION_WENT_BACK,
+                        commit,
+                        "was gone at the end, when the table had " + atEnd.size() + " versions");
                 return;
             }
             if (!atEnd.get(i).equals(commit)) {
-                report(i == 0 ? Violation.SEEDED_TWICE : Violation.TABLE_REWRITTEN, commit, "had been replaced at the end by " + describe(atEnd.get(i)));
+                report(
+                        i == 0 ? Violation.SEEDED_TWICE : Violation.TABLE_REWRITTEN,
+                        commit,
+                        "had been replaced at the end by " + describe(atEnd.get(i)));
                 return;
             }
         }

@@ -1,5 +1,6 @@
 package io.cleave.lab.check;
 
+import io.cleave.lab.check.Findings.Count;
 import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.RunRecord;
 import java.util.ArrayList;
@@ -7,7 +8,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.cleave.lab.check.Findings.Count;
 
 /** Where one thread gathers what it finds. */
 final class Tally {
@@ -45,11 +45,14 @@ final class Tally {
     Findings findings() {
         return new Findings(
                 violations.byKind(),
-                Arrays.stream(Count.values()).map(what -> new Findings.Total(what, counts[what.ordinal()])).toList(),
+                Arrays.stream(Count.values())
+                        .map(what -> new Findings.Total(what, counts[what.ordinal()]))
+                        .toList(),
                 waits.packed(),
                 acknowledgements.spans(),
                 childAppends.entrySet().stream()
-                        .map(each -> new Findings.ChildTraffic(each.getKey().split(), each.getKey().partition(), each.getValue()))
+                        .map(each -> new Findings.ChildTraffic(
+                                each.getKey().split(), each.getKey().partition(), each.getValue()))
                         .toList(),
                 List.copyOf(clientRings));
     }

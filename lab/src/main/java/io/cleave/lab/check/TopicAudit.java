@@ -1,17 +1,17 @@
 package io.cleave.lab.check;
 
+import static io.cleave.lab.check.AppendStory.NEVER;
+import static io.cleave.lab.check.AppendStory.NOWHERE;
+
+import io.cleave.lab.check.Findings.Count;
 import io.cleave.lab.history.Entry;
+import io.cleave.lab.history.Entry.Fate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import static io.cleave.lab.check.AppendStory.NEVER;
-import static io.cleave.lab.check.AppendStory.NOWHERE;
-
-import io.cleave.lab.check.Findings.Count;
-import io.cleave.lab.history.Entry.Fate;
 
 /** Judges a topic's whole story: what was read back at the end, against all that clients had been told before. */
 final class TopicAudit {
@@ -41,7 +41,10 @@ final class TopicAudit {
             tally.count(Count.ORPHANED);
             return;
         }
-        tally.recordWait(story.topic.hot() ? Waits.Of.HOT : Waits.Of.OTHER, append.dueAt, append.fate == null ? gaveUpAt : append.answeredAt);
+        tally.recordWait(
+                story.topic.hot() ? Waits.Of.HOT : Waits.Of.OTHER,
+                append.dueAt,
+                append.fate == null ? gaveUpAt : append.answeredAt);
         if (!append.isAcknowledged()) {
             tally.count(append.fate == Fate.NOT_STORED ? Count.REFUSED : Count.UNANSWERED);
             return;
@@ -63,25 +66,43 @@ final class TopicAudit {
             return;
         }
         if (append.fate == Fate.NOT_STORED || append.storableAt == NEVER) {
-            story.report(Violation.STORED_THOUGH_REFUSED, () -> "append %d was refused as not stored by %s, but is at offset %d"
-                    .formatted(append.number, at(append.answeredAt), offset));
+            story.report(
+                    Violation.STORED_THOUGH_REFUSED,
+                    () -> "append %d was refused as not stored by %s, but is at offset %d"
+                            .formatted(append.number, at(append.answeredAt), offset));
         } else if (append.seenAt < append.storableAt) {
-            story.report(Violation.STORED_THOUGH_REFUSED, () -> "append %d was read at %s, but every attempt before %s was refused"
-                    .formatted(append.number, at(append.seenAt), at(append.storableAt)));
+            story.report(
+                    Violation.STORED_THOUGH_REFUSED,
+                    () -> "append %d was read at %s, but every attempt before %s was refused"
+                            .formatted(append.number, at(append.seenAt), at(append.storableAt)));
         }
     }
 
     private void checkKept(AppendStory append) {
         if (append.isAcknowledged() && append.readBackOffset == NOWHERE) {
-            story.report(Violation.LOST, () -> "append %d was acknowledged at %s with offset %d, but isn't among the %d records read back"
-                    .formatted(append.number, at(append.answeredAt), append.acknowledgedOffset, story.readBackEnd));
+            story.report(
+                    Violation.LOST,
+                    () -> "append %d was acknowledged at %s with offset %d, but isn't among the %d records read back"
+                            .formatted(
+                                    append.number,
+                                    at(append.answeredAt),
+                                    append.acknowledgedOffset,
+                                    story.readBackEnd));
         } else if (append.acknowledgedOffset != NOWHERE && append.acknowledgedOffset != append.readBackOffset) {
-            story.report(Violation.REORDERED, () -> "append %d was acknowledged at %s with offset %d, but was read back at %d"
-                    .formatted(append.number, at(append.answeredAt), append.acknowledgedOffset, append.readBackOffset));
+            story.report(
+                    Violation.REORDERED,
+                    () -> "append %d was acknowledged at %s with offset %d, but was read back at %d"
+                            .formatted(
+                                    append.number,
+                                    at(append.answeredAt),
+                                    append.acknowledgedOffset,
+                                    append.readBackOffset));
         }
         if (append.seenOffset != NOWHERE && append.seenOffset != append.readBackOffset) {
-            story.report(Violation.VANISHED, () -> "a reader saw append %d at offset %d at %s, but it wasn't there in the end"
-                    .formatted(append.number, append.seenOffset, at(append.seenAt)));
+            story.report(
+                    Violation.VANISHED,
+                    () -> "a reader saw append %d at offset %d at %s, but it wasn't there in the end"
+                            .formatted(append.number, append.seenOffset, at(append.seenAt)));
         }
     }
 
@@ -103,8 +124,16 @@ final class TopicAudit {
     }
 
     private void reportOvertaking(AppendStory first, AppendStory second, String why) {
-        story.report(Violation.REORDERED, () -> "append %d, sent at %s, is at offset %d, before append %d at offset %d, though %s"
-                .formatted(first.number, at(first.sentAt), first.readBackOffset, second.number, second.readBackOffset, why));
+        story.report(
+                Violation.REORDERED,
+                () -> "append %d, sent at %s, is at offset %d, before append %d at offset %d, though %s"
+                        .formatted(
+                                first.number,
+                                at(first.sentAt),
+                                first.readBackOffset,
+                                second.number,
+                                second.readBackOffset,
+                                why));
     }
 
     /** Goes through the reported ends in order of time, along with the records as they became known. */
@@ -116,7 +145,9 @@ final class TopicAudit {
         known.sort(Comparator.comparingLong(AppendStory::knownAt));
         story.ends.sort(Comparator.comparingLong(Entry.EndReported::askedAt));
         // An append that the lab gave up on may yet land, even while the topic is read back.
-        long mayLand = known.stream().filter(append -> append.fate == null || append.fate == Fate.UNKNOWN).count();
+        long mayLand = known.stream()
+                .filter(append -> append.fate == null || append.fate == Fate.UNKNOWN)
+                .count();
         AppendStory highest = null;
         int next = 0;
         for (Entry.EndReported end : story.ends) {
@@ -132,12 +163,21 @@ final class TopicAudit {
     private void checkEnd(Entry.EndReported end, @Nullable AppendStory highest, long furthest) {
         tally.count(Count.ENDS_CHECKED);
         if (highest != null && highest.knownOffset() >= end.end()) {
-            story.report(Violation.STALE_END, () -> "node %d, asked at %s, said that it ends at %d, but offset %d was known to be stored at %s"
-                    .formatted(end.node(), at(end.askedAt()), end.end(), highest.knownOffset(), at(highest.knownAt())));
+            story.report(
+                    Violation.STALE_END,
+                    () -> "node %d, asked at %s, said that it ends at %d, but offset %d was known to be stored at %s"
+                            .formatted(
+                                    end.node(),
+                                    at(end.askedAt()),
+                                    end.end(),
+                                    highest.knownOffset(),
+                                    at(highest.knownAt())));
         }
         if (end.end() > furthest && !story.unreadable) {
-            story.report(Violation.VANISHED, () -> "node %d, asked at %s, said that it ends at %d, but only %d records were read back"
-                    .formatted(end.node(), at(end.askedAt()), end.end(), story.readBackEnd));
+            story.report(
+                    Violation.VANISHED,
+                    () -> "node %d, asked at %s, said that it ends at %d, but only %d records were read back"
+                            .formatted(end.node(), at(end.askedAt()), end.end(), story.readBackEnd));
         }
     }
 

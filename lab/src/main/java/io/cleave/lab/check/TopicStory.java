@@ -1,21 +1,21 @@
 package io.cleave.lab.check;
 
-import io.cleave.core.ring.HashRange;
-import io.cleave.lab.history.Entry;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Locale;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import static io.cleave.lab.check.AppendStory.NEVER;
 import static io.cleave.lab.check.AppendStory.NOWHERE;
 
+import io.cleave.core.ring.HashRange;
 import io.cleave.lab.check.Findings.Count;
+import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.Entry.Fate;
 import io.cleave.lab.history.Entry.Reader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers one topic's entries in the order in which they happened, and reports what is wrong with any one of them.
@@ -67,7 +67,9 @@ final class TopicStory {
             tailNext = followed.offset();
         } else if (entry instanceof Entry.Unreadable failure) {
             unreadable |= failure.reader() == Reader.READ_BACK;
-            report(Violation.UNREADABLE, () -> "the %s failed: %s".formatted(nameOf(failure.reader()), failure.reason()));
+            report(
+                    Violation.UNREADABLE,
+                    () -> "the %s failed: %s".formatted(nameOf(failure.reader()), failure.reason()));
         } else if (entry instanceof Entry.Named) {
             // A new life of the load begins, and it will read everything back afresh.
             stored.forEach(append -> append.readBackOffset = NOWHERE);
@@ -102,11 +104,17 @@ final class TopicStory {
         }
         AppendStory append = appendOf(read);
         if (append == null) {
-            report(Violation.INVENTED, () -> "the %s got a record at offset %d that nobody sent to this topic".formatted(nameOf(read.reader()), read.offset()));
+            report(
+                    Violation.INVENTED,
+                    () -> "the %s got a record at offset %d that nobody sent to this topic"
+                            .formatted(nameOf(read.reader()), read.offset()));
             return;
         }
         if (!read.intact()) {
-            report(Violation.ALTERED, () -> "the %s got append %d at offset %d with other bytes than were sent".formatted(nameOf(read.reader()), read.number(), read.offset()));
+            report(
+                    Violation.ALTERED,
+                    () -> "the %s got append %d at offset %d with other bytes than were sent"
+                            .formatted(nameOf(read.reader()), read.number(), read.offset()));
         }
         if (read.reader() == Reader.READ_BACK) {
             readBack(append, read);
@@ -117,8 +125,10 @@ final class TopicStory {
 
     private void checkFollows(long expected, Entry.Read read) {
         if (read.offset() != expected) {
-            report(read.offset() > expected ? Violation.LOST : Violation.DUPLICATED,
-                    () -> "the %s got offset %d when %d was next".formatted(nameOf(read.reader()), read.offset(), expected));
+            report(
+                    read.offset() > expected ? Violation.LOST : Violation.DUPLICATED,
+                    () -> "the %s got offset %d when %d was next"
+                            .formatted(nameOf(read.reader()), read.offset(), expected));
         }
     }
 
@@ -134,7 +144,10 @@ final class TopicStory {
 
     private void readBack(AppendStory append, Entry.Read read) {
         if (append.readBackOffset != NOWHERE) {
-            report(Violation.DUPLICATED, () -> "append %d is stored at offsets %d and %d".formatted(append.number, append.readBackOffset, read.offset()));
+            report(
+                    Violation.DUPLICATED,
+                    () -> "append %d is stored at offsets %d and %d"
+                            .formatted(append.number, append.readBackOffset, read.offset()));
             return;
         }
         append.readBackOffset = read.offset();
@@ -146,7 +159,10 @@ final class TopicStory {
             append.seenOffset = read.offset();
             append.seenAt = read.at();
         } else if (append.seenOffset != read.offset()) {
-            report(Violation.DUPLICATED, () -> "readers saw append %d at offsets %d and %d".formatted(append.number, append.seenOffset, read.offset()));
+            report(
+                    Violation.DUPLICATED,
+                    () -> "readers saw append %d at offsets %d and %d"
+                            .formatted(append.number, append.seenOffset, read.offset()));
         }
         if (read.reader() == Reader.TAIL) {
             tally.count(Count.RECORDS_TAILED);
@@ -161,7 +177,8 @@ final class TopicStory {
     }
 
     void report(Violation kind, Supplier<String> evidence) {
-        tally.violations.add(kind, () -> "%s (hash %s): %s".formatted(topic.name(), HashRange.format(topic.hash()), evidence.get()));
+        tally.violations.add(
+                kind, () -> "%s (hash %s): %s".formatted(topic.name(), HashRange.format(topic.hash()), evidence.get()));
     }
 
     private static String nameOf(Reader reader) {

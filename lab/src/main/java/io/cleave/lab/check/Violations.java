@@ -1,10 +1,10 @@
 package io.cleave.lab.check;
 
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import java.util.EnumMap;
 
 /** Counts every violation, and keeps the evidence for the first few of each kind: one bug can cause millions. */
 public final class Violations {

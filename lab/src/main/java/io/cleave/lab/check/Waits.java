@@ -7,9 +7,9 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Histograms of waits in microseconds, for each second of timed traffic. They err upwards, by less than 1%. */
 public final class Waits {
@@ -102,7 +102,11 @@ public final class Waits {
     List<Findings.Second> packed() {
         return IntStream.range(0, seconds())
                 .mapToObj(second -> new Findings.Second(
-                        second, KINDS.stream().map(kind -> pack(histogram(kind, second))).toList(), acknowledged[second]))
+                        second,
+                        KINDS.stream()
+                                .map(kind -> pack(histogram(kind, second)))
+                                .toList(),
+                        acknowledged[second]))
                 .toList();
     }
 

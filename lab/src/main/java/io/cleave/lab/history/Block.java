@@ -51,19 +51,24 @@ final class Block {
                 begin(SENT, 0, sent).varint(sent.number()).varint(sent.writer());
                 time(sent.at()).signedVarint(sent.at() - sent.dueAt());
             } else if (entry instanceof Entry.Attempted tried) {
-                begin(ATTEMPTED, tried.fate().ordinal(), tried).varint(tried.number()).signedVarint(tried.node());
+                begin(ATTEMPTED, tried.fate().ordinal(), tried)
+                        .varint(tried.number())
+                        .signedVarint(tried.node());
                 time(tried.at()).signedVarint(tried.at() - tried.sentAt());
             } else if (entry instanceof Entry.Answered answer) {
                 begin(ANSWERED, answer.fate().ordinal(), answer).varint(answer.number());
                 time(answer.at()).signedVarint(answer.offset() - answer.number());
             } else if (entry instanceof Entry.Read read) {
-                begin(READ | (read.intact() ? FLAG : 0), read.reader().ordinal(), read).varint(read.number());
+                begin(READ | (read.intact() ? FLAG : 0), read.reader().ordinal(), read)
+                        .varint(read.number());
                 time(read.at()).signedVarint(read.offset() - read.number());
             } else if (entry instanceof Entry.EndReported end) {
                 begin(END_REPORTED, 0, end).varint(end.end()).signedVarint(end.node());
                 time(end.askedAt());
             } else if (entry instanceof Entry.Named named) {
-                begin(NAMED | (named.hot() ? FLAG : 0), 0, named).string(named.name()).int64(named.hash());
+                begin(NAMED | (named.hot() ? FLAG : 0), 0, named)
+                        .string(named.name())
+                        .int64(named.hash());
             } else if (entry instanceof Entry.Followed followed) {
                 begin(FOLLOWED, 0, followed).varint(followed.offset());
             } else if (entry instanceof Entry.Unreadable failure) {
@@ -109,7 +114,8 @@ final class Block {
                 case NAMED -> new Entry.Named(topic, in.string(), in.int64(), flag);
                 case SENT -> new Entry.Sent(topic, in.varint(), (int) in.varint(), earlierTime(), time);
                 case ATTEMPTED ->
-                    new Entry.Attempted(topic, in.varint(), (int) in.signedVarint(), FATES.get(choice), earlierTime(), time);
+                    new Entry.Attempted(
+                            topic, in.varint(), (int) in.signedVarint(), FATES.get(choice), earlierTime(), time);
                 case ANSWERED -> {
                     long number = in.varint();
                     yield new Entry.Answered(topic, number, FATES.get(choice), offsetNear(number), time);

@@ -1,7 +1,5 @@
 package io.cleave.lab.history;
 
-
-
 /**
  * One thing that a client did or was told. Times are by the {@link LabClock}. An append is known by its topic and its
  * {@code number}, which counts the appends to that topic and is also written in the payload.

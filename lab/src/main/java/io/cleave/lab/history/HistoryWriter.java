@@ -1,18 +1,18 @@
 package io.cleave.lab.history;
 
+import it.unimi.dsi.fastutil.HashCommon;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import it.unimi.dsi.fastutil.HashCommon;
-import java.io.FileOutputStream;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 
 /**
  * Writes one life of a {@link History}. Any thread may add to it, which costs a few bytes copied under one shard's
@@ -46,7 +46,8 @@ public final class HistoryWriter implements AutoCloseable {
         try {
             Files.createDirectories(history.folderOf(life));
             for (int shard = 0; shard < count; shard++) {
-                shards.add(new Shard(new FileOutputStream(history.fileOf(life, shard).toFile()), new Block.Encoder()));
+                shards.add(new Shard(
+                        new FileOutputStream(history.fileOf(life, shard).toFile()), new Block.Encoder()));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -3,10 +3,10 @@ package io.cleave.lab.traffic;
 import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.workload.Workload;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import it.unimi.dsi.fastutil.HashCommon;
 
 /** Sends the appends to every {@code lanes}th topic, from one thread, so that a topic's numbers are in sending order. */
 final class Lane {
@@ -38,12 +38,14 @@ final class Lane {
         sentTo = new int[plan.total() / lanes + 1];
         random = new SplittableRandom(HashCommon.murmurHash3(workload.seed()) + lane);
         schedule = new Schedule(workload, plan, lane, lanes, random.split());
-        sizes = new Weights(traffic.sizes().stream().mapToDouble(Workload.Size::share).toArray());
+        sizes = new Weights(
+                traffic.sizes().stream().mapToDouble(Workload.Size::share).toArray());
     }
 
     /** Goes round the topics, because a topic's history sent in one go would be stored as one batch, unlike a real one. */
     void preload() {
-        int rounds = plan.groups().stream().mapToInt(TopicPlan.Group::history).max().orElse(0);
+        int rounds =
+                plan.groups().stream().mapToInt(TopicPlan.Group::history).max().orElse(0);
         for (int round = 0; round < rounds && !writers.isClosed(); round++) {
             for (TopicPlan.Group group : plan.groups()) {
                 if (round < group.history()) {

@@ -43,10 +43,17 @@ public final class Load implements AutoCloseable {
         witness = new Witness(history, plan, new Payloads(workload.seed()));
         writers = new Writers(traffic, share, nodes, history, witness);
         readers = new Readers(workload, plan, nodes, history, witness);
-        int here = (int) Math.max(1, Math.min(MAX_LANES, Math.ceil(traffic.rate() / share.count() / APPENDS_PER_LANE_SECOND)));
+        int here = (int)
+                Math.max(1, Math.min(MAX_LANES, Math.ceil(traffic.rate() / share.count() / APPENDS_PER_LANE_SECOND)));
         lanes = IntStream.range(0, here)
                 .parallel()
-                .mapToObj(i -> new Lane(workload, plan, writers, share.index() + i * share.count(), here * share.count(), history.life()))
+                .mapToObj(i -> new Lane(
+                        workload,
+                        plan,
+                        writers,
+                        share.index() + i * share.count(),
+                        here * share.count(),
+                        history.life()))
                 .toList();
     }
 
@@ -57,18 +64,26 @@ public final class Load implements AutoCloseable {
      * @param history a folder for the history's files. If it has some, this load carries on where that one died.
      */
     public static Load connect(Workload workload, Share share, Table table, List<Address> nodes, Path history) {
-        List<HashRange> hot = TopicPlan.hotPartitions(workload, table).stream().map(Partition::range).toList();
+        List<HashRange> hot = TopicPlan.hotPartitions(workload, table).stream()
+                .map(Partition::range)
+                .toList();
         return new Load(workload, share, new TopicPlan(workload, share, hot), nodes, history);
     }
 
     /** The ids of the partitions called hot0, hot1, and so on, given the same table as {@link #connect}. */
     public static List<Long> hotPartitions(Workload workload, Table table) {
-        return TopicPlan.hotPartitions(workload, table).stream().map(Partition::id).toList();
+        return TopicPlan.hotPartitions(workload, table).stream()
+                .map(Partition::id)
+                .toList();
     }
 
     private static long expectedAppends(Workload.Traffic traffic, TopicPlan plan) {
-        long preloaded = plan.groups().stream().mapToLong(group -> (long) group.count() * group.history()).sum();
-        return preloaded + (long) (traffic.rate() * traffic.warmup().plus(traffic.duration()).toSeconds());
+        long preloaded = plan.groups().stream()
+                .mapToLong(group -> (long) group.count() * group.history())
+                .sum();
+        return preloaded
+                + (long) (traffic.rate()
+                        * traffic.warmup().plus(traffic.duration()).toSeconds());
     }
 
     /** Writes every topic's history, and returns once that is answered. */
@@ -76,8 +91,9 @@ public final class Load implements AutoCloseable {
         if (history.life() == 0) {
             inEachLane(Lane::preload);
             if (!awaitAnswers()) {
-                throw new IllegalStateException("the cluster stopped answering while the topics were preloaded, after %d appends"
-                        .formatted(writers.answered()));
+                throw new IllegalStateException(
+                        "the cluster stopped answering while the topics were preloaded, after %d appends"
+                                .formatted(writers.answered()));
             }
         }
         readers.follow();
@@ -89,7 +105,9 @@ public final class Load implements AutoCloseable {
         trafficEnd = clockStart + LabClock.micros(traffic.duration());
         inEachLane(lane -> lane.run(clockStart, skipUntil));
         SplittableRandom random = new SplittableRandom(clockStart);
-        readers.start(clockStart - LabClock.micros(traffic.warmup()), () -> lanes.get(random.nextInt(lanes.size())).latestTopic());
+        readers.start(
+                clockStart - LabClock.micros(traffic.warmup()),
+                () -> lanes.get(random.nextInt(lanes.size())).latestTopic());
     }
 
     /** Waits until the traffic is over and answered, or until no answer has come for a long time. */

@@ -1,10 +1,10 @@
 package io.cleave.lab.traffic;
 
 import io.cleave.core.ring.TopicNames;
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
-import it.unimi.dsi.fastutil.HashCommon;
 
 /** Turns a workload's {@code topics.name} and a number into a name, and finds numbers whose names hash into a range. */
 final class NamePattern {

@@ -1,10 +1,10 @@
 package io.cleave.lab.traffic;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * Payloads that look random and yet can be checked without being remembered. The first eight bytes are the topic and

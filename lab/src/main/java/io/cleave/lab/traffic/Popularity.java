@@ -26,7 +26,9 @@ final class Popularity {
         for (int i = 0; i < all.size(); i++) {
             TopicPlan.Group group = all.get(i);
             int firstRank = Math.floorMod(lane - group.first(), lanes);
-            double sum = IntStream.rangeClosed(1, group.count()).mapToDouble(rank -> Math.pow(rank, -zipf)).sum();
+            double sum = IntStream.rangeClosed(1, group.count())
+                    .mapToDouble(rank -> Math.pow(rank, -zipf))
+                    .sum();
             double[] weights = IntStream.iterate(firstRank, rank -> rank < group.count(), rank -> rank + lanes)
                     .mapToDouble(rank -> group.share() * Math.pow(rank + 1, -zipf) / sum)
                     .toArray();

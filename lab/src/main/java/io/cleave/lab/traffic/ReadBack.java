@@ -7,8 +7,8 @@ import io.cleave.lab.history.Entry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 
 /** The last word on what is stored: fresh clients read every topic from its start. */
 final class ReadBack {
@@ -27,11 +27,13 @@ final class ReadBack {
                         .peek(at -> progress.increment())
                         .mapToObj(at -> plan.nameOf(topics[at]))
                         .iterator();
-                CleaveClient client = CleaveClient.connect(nodes, ClientOptions.DEFAULTS.withListener(witness.newListener()));
+                CleaveClient client =
+                        CleaveClient.connect(nodes, ClientOptions.DEFAULTS.withListener(witness.newListener()));
                 clients.add(client);
                 reads.add(client.readAll(names, witness.handler(Entry.Reader.READ_BACK, progress::increment)));
             }
-            Patience.await(() -> reads.stream().allMatch(CompletableFuture::isDone), progress::sum, Patience.FOR_ANSWERS);
+            Patience.await(
+                    () -> reads.stream().allMatch(CompletableFuture::isDone), progress::sum, Patience.FOR_ANSWERS);
         } finally {
             clients.forEach(CleaveClient::close);
         }

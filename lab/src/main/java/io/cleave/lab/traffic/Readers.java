@@ -7,6 +7,7 @@ import io.cleave.client.ClientThreads;
 import io.cleave.client.Tail;
 import io.cleave.core.ring.Address;
 import io.cleave.lab.history.Entry;
+import io.cleave.lab.history.Entry.Reader;
 import io.cleave.lab.history.HistoryWriter;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.workload.Workload;
@@ -20,12 +21,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import io.cleave.lab.history.Entry.Reader;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
@@ -63,22 +63,30 @@ final class Readers implements AutoCloseable {
         this.nodes = nodes;
         this.history = history;
         this.witness = witness;
-        tailed = plan.sample(workload.traffic().tailedTopics()).mapToObj(plan::nameOf).toList();
+        tailed = plan.sample(workload.traffic().tailedTopics())
+                .mapToObj(plan::nameOf)
+                .toList();
         replayer = connect(otherThreads, witness.newListener());
     }
 
     private CleaveClient connect(ClientThreads threads, ClientListener listener) {
         CleaveClient client = CleaveClient.connect(
-                nodes, ClientOptions.DEFAULTS.withThreads(threads).withTimeout(Writers.TIMEOUT).withListener(listener));
+                nodes,
+                ClientOptions.DEFAULTS
+                        .withThreads(threads)
+                        .withTimeout(Writers.TIMEOUT)
+                        .withListener(listener));
         clients.add(client);
         return client;
     }
 
     /** Follows the tailed topics from where they end now. */
     void follow() throws InterruptedException {
-        Map<String, Long> ends = endsOfTailed().orElseThrow(() -> new IllegalStateException("the cluster doesn't answer readers"));
+        Map<String, Long> ends =
+                endsOfTailed().orElseThrow(() -> new IllegalStateException("the cluster doesn't answer readers"));
         for (int first = 0; first < tailed.size(); first += TOPICS_PER_TAIL) {
-            Tail tail = connect(tailThreads, witness.newTailListener()).tail(witness.handler(Reader.TAIL, tailedUpTo::increment));
+            Tail tail = connect(tailThreads, witness.newTailListener())
+                    .tail(witness.handler(Reader.TAIL, tailedUpTo::increment));
             for (String topic : tailed.subList(first, Math.min(tailed.size(), first + TOPICS_PER_TAIL))) {
                 long end = Objects.requireNonNull(ends.get(topic));
                 history.add(new Entry.Followed(plan.numberOf(topic), end));
@@ -145,7 +153,9 @@ final class Readers implements AutoCloseable {
     /** Starts no more reads, and lets the tails catch up with writers that have finished. */
     void drain() throws InterruptedException {
         timer.shutdownNow();
-        long owed = endsOfTailed().orElse(Map.of()).values().stream().mapToLong(end -> end).sum();
+        long owed = endsOfTailed().orElse(Map.of()).values().stream()
+                .mapToLong(end -> end)
+                .sum();
         Patience.await(() -> tailedUpTo.sum() >= owed, tailedUpTo::sum, TAIL_QUIET);
     }
 

@@ -30,7 +30,8 @@ final class Schedule {
         this.random = random;
         start = -LabClock.micros(traffic.warmup());
         popularity = new Popularity(plan.groups(), traffic.zipf(), lane, lanes);
-        pace = new Pace(traffic.rate() * popularity.share(), traffic.bursts(), start, LabClock.micros(traffic.duration()));
+        pace = new Pace(
+                traffic.rate() * popularity.share(), traffic.bursts(), start, LabClock.micros(traffic.duration()));
         reshuffleEvery = LabClock.micros(traffic.reshuffleEvery());
         newTopicEvery = LabClock.SECOND / traffic.newTopicsPerSecond();
         nextAppendAt = pace.advance((lane + 0.5) / lanes);
@@ -40,7 +41,9 @@ final class Schedule {
 
     /** Moves on to the next append, if there is one. A new topic's first append comes on top of the rate. */
     boolean next() {
-        long birthAt = nextNewTopic < plan.total() ? start + (long) ((nextNewTopic - plan.initial()) * newTopicEvery) : Pace.OVER;
+        long birthAt = nextNewTopic < plan.total()
+                ? start + (long) ((nextNewTopic - plan.initial()) * newTopicEvery)
+                : Pace.OVER;
         dueAt = Math.min(birthAt, nextAppendAt);
         if (dueAt == Pace.OVER) {
             return false;

@@ -7,6 +7,8 @@ import io.cleave.core.table.Table;
 import io.cleave.lab.history.Entry;
 import io.cleave.lab.workload.Workload;
 import io.cleave.lab.workload.WorkloadException;
+import it.unimi.dsi.fastutil.objects.Object2IntMap;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,8 +19,7 @@ import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
-import it.unimi.dsi.fastutil.objects.Object2IntMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.stream.LongStream;
 
 /**
  * A run's topics, numbered from 0: each hot partition's, then the rest, then those made while traffic runs. Every load
@@ -54,13 +55,19 @@ final class TopicPlan {
         // New topics follow the traffic, so that some are born in a range that is being split.
         Weights byShare = new Weights(groups.stream().mapToDouble(Group::share).toArray());
         SplittableRandom random = new SplittableRandom(workload.seed());
-        int[] groupOfNew = IntStream.range(initial, total).map(topic -> byShare.draw(random)).toArray();
+        int[] groupOfNew = IntStream.range(initial, total)
+                .map(topic -> byShare.draw(random))
+                .toArray();
         NamePattern pattern = new NamePattern(workload.topics().name(), workload.seed());
         for (int i = 0; i < groups.size(); i++) {
             int index = i;
             Group group = groups.get(index);
             IntStream born = IntStream.range(initial, total).filter(topic -> groupOfNew[topic - initial] == index);
-            name(group, IntStream.concat(IntStream.range(group.first(), group.first() + group.count()), born).toArray(), pattern);
+            name(
+                    group,
+                    IntStream.concat(IntStream.range(group.first(), group.first() + group.count()), born)
+                            .toArray(),
+                    pattern);
         }
     }
 
@@ -72,7 +79,9 @@ final class TopicPlan {
         List<Partition> chosen = new ArrayList<>();
         while (chosen.size() < workload.topics().hot().size()) {
             Partition next = Collections.min(
-                    candidates, Comparator.comparingInt(each -> taken.getOrDefault(each.owner().node(), 0)));
+                    candidates,
+                    Comparator.comparingInt(
+                            each -> taken.getOrDefault(each.owner().node(), 0)));
             candidates.remove(next);
             taken.merge(next.owner().node(), 1, Integer::sum);
             chosen.add(next);
@@ -83,7 +92,8 @@ final class TopicPlan {
     private static List<Group> groupsOf(Workload workload, List<HashRange> hotRanges) {
         Workload.Topics topics = workload.topics();
         double hotShare = topics.hot().stream().mapToDouble(Workload.Hot::share).sum();
-        int rest = topics.count() - topics.hot().stream().mapToInt(Workload.Hot::topics).sum();
+        int rest = topics.count()
+                - topics.hot().stream().mapToInt(Workload.Hot::topics).sum();
         if (rest > 0 && hotRanges.size() == workload.cluster().partitions()) {
             throw new WorkloadException("topics.count leaves " + rest + " topics over, but every partition is hot");
         }

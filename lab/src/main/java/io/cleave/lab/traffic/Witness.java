@@ -7,11 +7,11 @@ import io.cleave.client.RecordHandler;
 import io.cleave.client.TopicRecord;
 import io.cleave.core.ring.Ring;
 import io.cleave.lab.history.Entry;
+import io.cleave.lab.history.Entry.Fate;
 import io.cleave.lab.history.HistoryWriter;
 import io.cleave.lab.history.LabClock;
 import java.util.HashMap;
 import java.util.Map;
-import io.cleave.lab.history.Entry.Fate;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Turns what clients are told into entries of the history. It judges nothing. Any thread may use it. */
@@ -62,14 +62,16 @@ final class Witness {
                 int topic = plan.numberOf(record.topic());
                 boolean belongs = payloads.topicOf(record.value()) == topic;
                 long number = belongs ? payloads.numberOf(record.value()) : Entry.Read.FOREIGN;
-                history.add(new Entry.Read(topic, reader, record.offset(), number, belongs && payloads.isIntact(record.value()), at));
+                history.add(new Entry.Read(
+                        topic, reader, record.offset(), number, belongs && payloads.isIntact(record.value()), at));
                 afterEach.run();
             }
 
             @Override
             public void onFailure(String topic, CleaveException failure) {
                 if (reader == Entry.Reader.READ_BACK || !liveReadersStopped) {
-                history.add(new Entry.Unreadable(plan.numberOf(topic), reader, String.valueOf(failure.getMessage())));
+                    history.add(
+                            new Entry.Unreadable(plan.numberOf(topic), reader, String.valueOf(failure.getMessage())));
                 }
             }
         };
@@ -91,7 +93,8 @@ final class Witness {
                 case UNKNOWN -> Fate.UNKNOWN;
             };
             long sentAt = LabClock.fromNanoTime(attempt.sentAtNanos());
-            history.add(new Entry.Attempted(payloads.topicOf(value), payloads.numberOf(value), attempt.node(), fate, sentAt, LabClock.now()));
+            history.add(new Entry.Attempted(
+                    payloads.topicOf(value), payloads.numberOf(value), attempt.node(), fate, sentAt, LabClock.now()));
         }
 
         @Override

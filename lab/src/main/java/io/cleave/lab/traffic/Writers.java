@@ -6,6 +6,7 @@ import io.cleave.client.ClientOptions;
 import io.cleave.client.ClientThreads;
 import io.cleave.core.ring.Address;
 import io.cleave.lab.history.Entry;
+import io.cleave.lab.history.Entry.Fate;
 import io.cleave.lab.history.HistoryWriter;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.workload.Workload;
@@ -16,15 +17,15 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import io.cleave.lab.history.Entry.Fate;
-import java.util.concurrent.atomic.LongAdder;
 
 /** This machine's producers: independent clients that share only their threads. Any thread may send through them. */
 final class Writers implements AutoCloseable {
     /** What all unanswered appends may hold. Beyond it the lanes wait, and their appends go on ageing. */
-    private static final long BUFFER_BYTES = Math.min(2L << 30, Runtime.getRuntime().maxMemory() / 8);
+    private static final long BUFFER_BYTES =
+            Math.min(2L << 30, Runtime.getRuntime().maxMemory() / 8);
 
     private static final int MIN_CLIENT_BUFFER_BYTES = 2 * CleaveClient.MAX_VALUE_BYTES;
     private static final int APPENDS_PER_THREAD_SECOND = 8_000;
@@ -44,7 +45,8 @@ final class Writers implements AutoCloseable {
         int fairShare = (traffic.producers() + share.count() - 1 - share.index()) / share.count();
         int count = Math.max(fairShare, Math.min(traffic.writersPerTopic(), traffic.producers()));
         int wanted = 1 + (int) (traffic.rate() / share.count() / APPENDS_PER_THREAD_SECOND);
-        threads = new ClientThreads(Math.min(wanted, Math.max(1, Runtime.getRuntime().availableProcessors() / 2)));
+        threads = new ClientThreads(
+                Math.min(wanted, Math.max(1, Runtime.getRuntime().availableProcessors() / 2)));
         ClientOptions options = ClientOptions.DEFAULTS
                 .withThreads(threads)
                 .withTimeout(TIMEOUT)
@@ -77,7 +79,9 @@ final class Writers implements AutoCloseable {
         while (!closed) {
             Optional<CompletableFuture<Long>> taken = clients.get(writer).tryAppend(name, payload);
             if (taken.isPresent()) {
-                taken.get().whenComplete((offset, failure) -> note(topic, number, fateOf(failure), failure == null ? offset : -1));
+                taken.get()
+                        .whenComplete((offset, failure) ->
+                                note(topic, number, fateOf(failure), failure == null ? offset : -1));
                 return;
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));

@@ -1,0 +1,96 @@
+package io.cleave.lab.report;
+
+import static io.cleave.lab.report.Numbers.text;
+
+import io.cleave.lab.report.Timeline.Row;
+import io.cleave.lab.report.Timeline.Span;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The report for a terminal. */
+final class TextReport {
+    private static final int WORST_SECONDS = 5;
+    private static final int WIDTH = 110;
+
+    private TextReport() {}
+
+    static String summary(Report report) {
+        Timeline timeline = report.timeline;
+        List<String> lines = new ArrayList<>();
+        lines.add("%s: %s".formatted(report.name, verdict(report)));
+        report.failures().forEach(failure -> lines.add("  FAILED  " + failure));
+        report.limits.forEach(limit -> lines.add((limit.isMet() ? "  met     " : "  MISSED  ") + limit));
+        lines.add("");
+        lines.add(waitsAroundSplit(timeline));
+        lines.add("%-14s %10s %10s %10s %10s %16s"
+                .formatted("worst seconds", "p50 ms", "p99 ms", "worst ms", "others' p99", "generator late"));
+        timeline.rows.stream()
+                .filter(row -> !Double.isNaN(row.p99()))
+                .sorted(Comparator.comparingDouble(Row::p99).reversed())
+                .limit(WORST_SECONDS)
+                .sorted(Comparator.comparingInt(Row::second))
+                .forEach(row -> lines.add("  %-12s %10s %10s %10s %11s %16s"
+                        .formatted(
+                                row.second() + " s",
+                                text(row.p50()),
+                                text(row.p99()),
+                                text(row.worst()),
+                                text(row.otherP99()),
+                                text(row.lateWorst()))));
+        lines.add("");
+        lines.add(pairs(report, figure -> !figure.isMain()));
+        lines.add("ok=" + report.isOk());
+        lines.add(pairs(report, Figure::isMain));
+        return String.join("\n", lines) + "\n";
+    }
+
+    static String verdict(Report report) {
+        if (!report.isOk()) {
+            return "a promise broke";
+        }
+        String kept = "every promise kept, with %,d acknowledged appends read back"
+                .formatted((long) report.figure(Figure.READ_BACK));
+        return switch (report.exitCode()) {
+            case 0 -> kept;
+            case 1 -> kept + ", but the run wasn't completed";
+            default -> kept + ", but a limit was missed";
+        };
+    }
+
+    static String waitsAroundSplit(Timeline timeline) {
+        Span splitting = timeline.splitting();
+        String heading = "%-14s %10s %10s %10s %22s\n"
+                .formatted("waits", "p50 ms", "p99 ms", "worst ms", "worst second's p99 ms");
+        if (timeline.run.splits().isEmpty()) {
+            return heading + waits("whole run", timeline.whole(), timeline);
+        }
+        return heading
+                + waits("before split", new Span(0, splitting.first()), timeline)
+                + waits("during", splitting, timeline)
+                + waits("after", new Span(splitting.end(), timeline.whole().end()), timeline);
+    }
+
+    private static String waits(String label, Span span, Timeline timeline) {
+        return "  %-12s %10s %10s %10s %22s\n"
+                .formatted(
+                        label,
+                        text(timeline.millis(timeline.watched, span, 50)),
+                        text(timeline.millis(timeline.watched, span, 99)),
+                        text(timeline.millis(timeline.watched, span, 100)),
+                        text(timeline.worstSecondP99(span)));
+    }
+
+    private static String pairs(Report report, Predicate<Figure> wanted) {
+        StringBuilder lines = new StringBuilder();
+        for (Figure figure : Figure.values()) {
+            if (wanted.test(figure)) {
+                String pair = figure.key() + "=" + text(report.figure(figure));
+                boolean fits = lines.length() - lines.lastIndexOf("\n") + pair.length() <= WIDTH;
+                lines.append(lines.isEmpty() ? "" : fits ? " " : "\n").append(pair);
+            }
+        }
+        return lines.toString();
+    }
+}
