@@ -1,5 +1,6 @@
 package io.cleave.lab.command;
 
+import io.cleave.cli.Cleave;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.LoopbackHosts;
 import io.cleave.lab.cluster.PidFile;
@@ -112,7 +113,7 @@ public final class DemoCommand extends PlainCommand {
 
     private static int leaveRunning(Path folder) throws IOException, InterruptedException {
         Process demo = Programs.startDetached(
-                new ProcessBuilder(Programs.cleave(List.of(), List.of("demo", "--kept-in", folder.toString())))
+                new ProcessBuilder(Programs.likeThisJvm(List.of(), Cleave.class, List.of("demo", "--kept-in", folder.toString())))
                         .redirectError(folder.resolve("demo.log").toFile()));
         new PidFile(folder).write(demo.pid());
         Thread ifInterrupted = new Thread(demo::destroy);

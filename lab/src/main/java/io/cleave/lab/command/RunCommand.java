@@ -1,5 +1,6 @@
 package io.cleave.lab.command;
 
+import io.cleave.cli.Cleave;
 import io.cleave.lab.history.RunRecord;
 import io.cleave.lab.net.Sandbox;
 import io.cleave.lab.os.Folders;
@@ -43,7 +44,7 @@ final class RunCommand extends PlainCommand {
         Workload workload = Workload.read(file);
         Path json = (report != null ? report : Path.of("lab-runs", workload.name() + ".json")).toAbsolutePath();
         if (Stage.needsSandbox(workload) && !Sandbox.isInside()) {
-            return Sandbox.run(List.of("lab", "run", file.toString(), "--report", json.toString()));
+            return Sandbox.run(Cleave.class, List.of("lab", "run", file.toString(), "--report", json.toString()));
         }
         Path folder = json.resolveSibling(json.getFileName().toString().replaceFirst("\\.json$", "") + ".run");
         Folders.delete(folder.resolve("cluster"));

@@ -22,16 +22,27 @@ public final class Sandbox {
         return Boolean.getBoolean(INSIDE);
     }
 
-    /** Runs {@code cleave} with these arguments in a new sandbox, and returns its exit code. */
-    public static int run(List<String> arguments) throws InterruptedException {
+    /** Runs a main class in a new sandbox, and returns its exit code. */
+    public static int run(Class<?> main, List<String> arguments) throws InterruptedException {
         List<String> command = new ArrayList<>(unshare());
-        command.addAll(Programs.cleave(List.of("-D" + INSIDE + "=true", "-Djava.net.preferIPv4Stack=true"), arguments));
+        command.addAll(Programs.likeThisJvm(List.of("-D" + INSIDE + "=true", "-Djava.net.preferIPv4Stack=true"), main, arguments));
         Process inner = Programs.startTied(new ProcessBuilder(command).inheritIO());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             inner.destroy();
             inner.onExit().completeOnTimeout(inner, 2, TimeUnit.MINUTES).join();
         }));
         return inner.waitFor();
+    }
+
+    /** Whether this machine has what it takes to make one. */
+    public static boolean isPossible() {
+        try {
+            List.of("ip", "nft", "nsenter").forEach(Sandbox::tool);
+            unshare();
+            return true;
+        } catch (LabException e) {
+            return false;
+        }
     }
 
     static String tool(String name) {

@@ -35,12 +35,12 @@ public final class Programs {
                 .collect(Collectors.joining(File.pathSeparator));
     }
 
-    /** The command that runs {@code cleave} again, with this JVM's options and some more. */
-    public static List<String> cleave(List<String> options, List<String> arguments) {
+    /** The command that runs a main class, with this JVM's options and some more. */
+    public static List<String> likeThisJvm(List<String> options, Class<?> main, List<String> arguments) {
         List<String> command = new ArrayList<>(List.of(java()));
         command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
         command.addAll(options);
-        command.add("io.cleave.cli.Cleave");
+        command.add(main.getName());
         command.addAll(arguments);
         return command;
     }

@@ -1,0 +1,60 @@
+package io.cleave.lab.command;
+
+import io.cleave.lab.net.Sandbox;
+import io.cleave.lab.os.Programs;
+import io.cleave.lab.run.Stage;
+import io.cleave.lab.workload.Workload;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The public workloads at a small size, with real processes and faults. Reports and logs stay in target/lab-runs. */
+class WorkloadsIT {
+    @TempDir
+    Path folder;
+
+    @ParameterizedTest(name = "{0}")
+    @ValueSource(strings = {"hot-split", "stalled-coordinator", "slow-gossip", "full-restart", "node-loss", "bad-disks", "bad-network"})
+    void keepsEveryPromise(String name) throws Exception {
+        Path file = Path.of("../workloads/ci", name + ".yaml");
+        if (Stage.needsSandbox(Workload.read(file))) {
+            assumeTrue(System.getenv("CI") != null || Sandbox.isPossible(), "needs network namespaces");
+        }
+        Path report = Path.of("target/lab-runs", name + ".json").toAbsolutePath();
+
+        Invocation.of("lab", "run", file.toString(), "--report", report.toString()).succeeded();
+
+        assertThat(report).content().containsPattern("\"ok\" ?: ?true");
+        assertThat(report.resolveSibling(name + ".html")).exists();
+        assertThat(Invocation.runningIn(report.resolveSibling(name + ".run").toString())).isEmpty();
+    }
+
+    @Test
+    void namesAnUnknownKey() throws Exception {
+        Path file = Files.writeString(folder.resolve("typo.yaml"), "traffic: {rat: 5}");
+        Invocation run = Invocation.of("lab", "run", file.toString(), "--report", folder.resolve("out.json").toString());
+        assertThat(run.exitCode()).isEqualTo(PlainCommand.COULD_NOT_RUN);
+        assertThat(run.output()).contains("traffic.rat");
+    }
+
+    @Test
+    void leavesNothingRunningEvenIfItIsKilled() {
+        assumeTrue(Programs.find("setpriv").isPresent(), "needs Linux");
+        String cluster = folder.resolve("out.run/cluster").toString();
+        Process lab = Invocation.start(folder.resolve("output"), "lab", "run", "../workloads/ci/hot-split.yaml", "--report", folder.resolve("out.json").toString());
+        try {
+            await().atMost(Duration.ofMinutes(1)).until(() -> Invocation.runningIn(cluster).size() == 8);
+        } finally {
+            lab.destroyForcibly();
+        }
+        await().atMost(Duration.ofMinutes(1)).until(() -> Invocation.runningIn(cluster).isEmpty());
+    }
+}
