@@ -87,7 +87,7 @@ public record ServerFolder(Path path) {
         List<String> command = new ArrayList<>(enter);
         command.add(Programs.java());
         command.add("-Djava.io.tmpdir=" + Folders.create(scratch()));
-        command.addAll(sizing.jvmOptions(roles.contains(Role.NODE), path));
+        command.addAll(sizing.jvmOptions(roles.contains(Role.NODE)));
         command.addAll(List.of("io.cleave.server.ServerMain", configFile().toString()));
         if (founding && roles.contains(Role.STORE)) {
             command.add("--found");

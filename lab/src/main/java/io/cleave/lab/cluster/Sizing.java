@@ -1,16 +1,14 @@
 package io.cleave.lab.cluster;
 
 import io.cleave.server.config.Setting;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 
 /**
  * How much of this machine each process may take. With a core for each node, nodes are tuned for short pauses. With
  * fewer, they are tuned to be small and to write less often. CLEAVE_SERVER_OPTS adds JVM options to every process, and
- * CLEAVE_NODE_OPTS to nodes only; in both, {dir} stands for the process's folder.
+ * CLEAVE_NODE_OPTS to nodes only.
  */
 record Sizing(int nodes, int cores) {
     private static final String COMMON = "-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -Djava.net.preferIPv4Stack=true";
@@ -55,15 +53,13 @@ record Sizing(int nodes, int cores) {
         return Map.of("MALLOC_ARENA_MAX", isCrowded() ? "1" : "4");
     }
 
-    List<String> jvmOptions(boolean node, Path folder) {
+    List<String> jvmOptions(boolean node) {
         String own = node ? (isCrowded() ? SMALL : ROOMY_NODE) : CONTROL;
         String extra = variable("CLEAVE_SERVER_OPTS") + " " + (node ? variable("CLEAVE_NODE_OPTS") : "");
         if (extra.matches(".*-XX:\\+Use\\w+GC.*")) {
             own = own.replaceAll("-XX:\\+Use\\w+GC", "");
         }
-        return Arrays.stream(String.join(" ", COMMON, own, extra).strip().split("\\s+"))
-                .map(option -> option.replace("{dir}", folder.toString()))
-                .toList();
+        return List.of(String.join(" ", COMMON, own, extra).strip().split("\\s+"));
     }
 
     private static String variable(String name) {

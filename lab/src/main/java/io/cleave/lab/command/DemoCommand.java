@@ -112,9 +112,9 @@ public final class DemoCommand extends PlainCommand {
     }
 
     private static int leaveRunning(Path folder) throws IOException, InterruptedException {
-        Process demo = Programs.startDetached(
-                new ProcessBuilder(Programs.likeThisJvm(List.of(), Cleave.class, List.of("demo", "--kept-in", folder.toString())))
-                        .redirectError(folder.resolve("demo.log").toFile()));
+        Process demo = Programs.startDetached(new ProcessBuilder(
+                        Programs.likeThisJvm(List.of(), Cleave.class, List.of("demo", "--kept-in", folder.toString())))
+                .redirectError(folder.resolve("demo.log").toFile()));
         new PidFile(folder).write(demo.pid());
         Thread ifInterrupted = new Thread(demo::destroy);
         Runtime.getRuntime().addShutdownHook(ifInterrupted);

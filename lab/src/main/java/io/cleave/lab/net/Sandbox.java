@@ -25,7 +25,8 @@ public final class Sandbox {
     /** Runs a main class in a new sandbox, and returns its exit code. */
     public static int run(Class<?> main, List<String> arguments) throws InterruptedException {
         List<String> command = new ArrayList<>(unshare());
-        command.addAll(Programs.likeThisJvm(List.of("-D" + INSIDE + "=true", "-Djava.net.preferIPv4Stack=true"), main, arguments));
+        command.addAll(Programs.likeThisJvm(
+                List.of("-D" + INSIDE + "=true", "-Djava.net.preferIPv4Stack=true"), main, arguments));
         Process inner = Programs.startTied(new ProcessBuilder(command).inheritIO());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             inner.destroy();

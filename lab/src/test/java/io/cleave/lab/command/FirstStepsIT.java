@@ -1,5 +1,8 @@
 package io.cleave.lab.command;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import io.cleave.lab.cluster.LoopbackHosts;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -7,16 +10,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a newcomer types first. */
@@ -38,7 +38,8 @@ class FirstStepsIT {
         assumeTrue(System.getenv("CI") != null || LoopbackHosts.isFree(9092), "needs Kafka's usual port");
         String dir = folder.toString();
         try {
-            Invocation.of("up", "--dir", dir, "--nodes", "3", "--partitions", "4").succeeded();
+            Invocation.of("up", "--dir", dir, "--nodes", "3", "--partitions", "4")
+                    .succeeded();
             assertThat(append("first")).isZero();
             Invocation.of("down", "--dir", dir).succeeded();
             assertThat(Invocation.runningIn(dir)).isEmpty();
@@ -54,7 +55,9 @@ class FirstStepsIT {
 
     private static long append(String value) throws Exception {
         try (var producer = new KafkaProducer<>(LOCALHOST, new StringSerializer(), new StringSerializer())) {
-            return producer.send(new ProducerRecord<>("diary", value)).get(1, TimeUnit.MINUTES).offset();
+            return producer.send(new ProducerRecord<>("diary", value))
+                    .get(1, TimeUnit.MINUTES)
+                    .offset();
         }
     }
 

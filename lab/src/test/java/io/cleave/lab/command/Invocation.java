@@ -1,27 +1,31 @@
 package io.cleave.lab.command;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.cli.Cleave;
 import io.cleave.lab.os.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.cleave.cli.Cleave;
 
 /** One run of the {@code cleave} command, in a JVM of its own as a person would run it. */
 record Invocation(int exitCode, String output) {
     static Process start(Path output, String... arguments) {
-        return Programs.startTied(new ProcessBuilder(Programs.likeThisJvm(List.of("-XX:+UseZGC"), Cleave.class, List.of(arguments)))
-                .redirectErrorStream(true)
-                .redirectOutput(output.toFile()));
+        return Programs.startTied(
+                new ProcessBuilder(Programs.likeThisJvm(List.of("-XX:+UseZGC"), Cleave.class, List.of(arguments)))
+                        .redirectErrorStream(true)
+                        .redirectOutput(output.toFile()));
     }
 
     static Invocation of(String... arguments) throws IOException, InterruptedException {
         Path output = Files.createTempFile("cleave-", ".out");
         Process process = start(output, arguments);
         try {
-            assertThat(process.waitFor(10, TimeUnit.MINUTES)).as("ended, after:%n%s", Files.readString(output)).isTrue();
+            assertThat(process.waitFor(10, TimeUnit.MINUTES))
+                    .as("ended, after:%n%s", Files.readString(output))
+                    .isTrue();
             return new Invocation(process.exitValue(), Files.readString(output));
         } finally {
             process.destroy();

@@ -1,5 +1,9 @@
 package io.cleave.lab.command;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import io.cleave.lab.net.Sandbox;
 import io.cleave.lab.os.Programs;
 import io.cleave.lab.run.Stage;
@@ -8,10 +12,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,7 +22,16 @@ class WorkloadsIT {
     Path folder;
 
     @ParameterizedTest(name = "{0}")
-    @ValueSource(strings = {"hot-split", "stalled-coordinator", "slow-gossip", "full-restart", "node-loss", "bad-disks", "bad-network"})
+    @ValueSource(
+            strings = {
+                "hot-split",
+                "stalled-coordinator",
+                "slow-gossip",
+                "full-restart",
+                "node-loss",
+                "bad-disks",
+                "bad-network"
+            })
     void keepsEveryPromise(String name) throws Exception {
         Path file = Path.of("../workloads/ci", name + ".yaml");
         if (Stage.needsSandbox(Workload.read(file))) {
@@ -30,17 +39,24 @@ class WorkloadsIT {
         }
         Path report = Path.of("target/lab-runs", name + ".json").toAbsolutePath();
 
-        Invocation.of("lab", "run", file.toString(), "--report", report.toString()).succeeded();
+        Invocation.of("lab", "run", file.toString(), "--report", report.toString())
+                .succeeded();
 
         assertThat(report).content().containsPattern("\"ok\" ?: ?true");
         assertThat(report.resolveSibling(name + ".html")).exists();
-        assertThat(Invocation.runningIn(report.resolveSibling(name + ".run").toString())).isEmpty();
+        assertThat(Invocation.runningIn(report.resolveSibling(name + ".run").toString()))
+                .isEmpty();
     }
 
     @Test
     void namesAnUnknownKey() throws Exception {
         Path file = Files.writeString(folder.resolve("typo.yaml"), "traffic: {rat: 5}");
-        Invocation run = Invocation.of("lab", "run", file.toString(), "--report", folder.resolve("out.json").toString());
+        Invocation run = Invocation.of(
+                "lab",
+                "run",
+                file.toString(),
+                "--report",
+                folder.resolve("out.json").toString());
         assertThat(run.exitCode()).isEqualTo(PlainCommand.COULD_NOT_RUN);
         assertThat(run.output()).contains("traffic.rat");
     }
@@ -49,12 +65,20 @@ class WorkloadsIT {
     void leavesNothingRunningEvenIfItIsKilled() {
         assumeTrue(Programs.find("setpriv").isPresent(), "needs Linux");
         String cluster = folder.resolve("out.run/cluster").toString();
-        Process lab = Invocation.start(folder.resolve("output"), "lab", "run", "../workloads/ci/hot-split.yaml", "--report", folder.resolve("out.json").toString());
+        Process lab = Invocation.start(
+                folder.resolve("output"),
+                "lab",
+                "run",
+                "../workloads/ci/hot-split.yaml",
+                "--report",
+                folder.resolve("out.json").toString());
         try {
-            await().atMost(Duration.ofMinutes(1)).until(() -> Invocation.runningIn(cluster).size() == 8);
+            await().atMost(Duration.ofMinutes(1))
+                    .until(() -> Invocation.runningIn(cluster).size() == 8);
         } finally {
             lab.destroyForcibly();
         }
-        await().atMost(Duration.ofMinutes(1)).until(() -> Invocation.runningIn(cluster).isEmpty());
+        await().atMost(Duration.ofMinutes(1))
+                .until(() -> Invocation.runningIn(cluster).isEmpty());
     }
 }

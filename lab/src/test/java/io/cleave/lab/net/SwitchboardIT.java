@@ -1,5 +1,8 @@
 package io.cleave.lab.net;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.Host;
 import io.cleave.lab.cluster.LocalCluster;
@@ -10,9 +13,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-
 import org.junit.jupiter.api.io.TempDir;
 
 /** Shows that network faults bite. Without this, a workload could pass because its cut did nothing. */
@@ -33,7 +33,8 @@ class SwitchboardIT {
 
         public static void main(String[] args) throws IOException {
             Switchboard network = new Switchboard(1);
-            try (LocalCluster cluster = LocalCluster.start(Path.of(args[0]), ClusterSpec.ofNodes(3).withStoreMembers(1), network)) {
+            try (LocalCluster cluster =
+                    LocalCluster.start(Path.of(args[0]), ClusterSpec.ofNodes(3).withStoreMembers(1), network)) {
                 Host one = cluster.node(0).host();
                 Host two = cluster.node(1).host();
                 Party first = Party.of(List.of(cluster.node(0)));
@@ -46,9 +47,15 @@ class SwitchboardIT {
                 });
                 assertThat(connects(one.enter(), two)).isTrue();
 
-                during(network.cut(CLIENTS, first, true), () -> assertThat(connects(CLIENTS_HOST, one)).isFalse());
-                during(network.cut(first, CLIENTS, true), () -> assertThat(connects(CLIENTS_HOST, one)).isFalse());
-                during(network.slow(first, second, Duration.ZERO, 1), () -> assertThat(connects(one.enter(), two)).isFalse());
+                during(
+                        network.cut(CLIENTS, first, true),
+                        () -> assertThat(connects(CLIENTS_HOST, one)).isFalse());
+                during(
+                        network.cut(first, CLIENTS, true),
+                        () -> assertThat(connects(CLIENTS_HOST, one)).isFalse());
+                during(
+                        network.slow(first, second, Duration.ZERO, 1),
+                        () -> assertThat(connects(one.enter(), two)).isFalse());
                 during(network.slow(first, second, DELAY, 0), () -> assertDelayed(one.enter(), two));
                 during(network.slow(first, CLIENTS, DELAY, 0), () -> assertDelayed(CLIENTS_HOST, one));
                 during(network.slow(CLIENTS, first, DELAY, 0), () -> assertDelayed(CLIENTS_HOST, one));
@@ -69,8 +76,13 @@ class SwitchboardIT {
 
         private static boolean connects(List<String> from, Host to) {
             List<String> command = new ArrayList<>(from);
-            command.addAll(List.of("timeout", "2", "bash", "-c", ": <>/dev/tcp/" + to.address() + "/" + to.kafkaPort()));
-            return Programs.startTied(new ProcessBuilder(command)).onExit().join().exitValue() == 0;
+            command.addAll(
+                    List.of("timeout", "2", "bash", "-c", ": <>/dev/tcp/" + to.address() + "/" + to.kafkaPort()));
+            return Programs.startTied(new ProcessBuilder(command))
+                            .onExit()
+                            .join()
+                            .exitValue()
+                    == 0;
         }
     }
 }

@@ -1,5 +1,7 @@
 package io.cleave.lab.run;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Child;
@@ -7,6 +9,7 @@ import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
+import io.cleave.lab.history.RunRecord.SeenCommit;
 import io.cleave.lab.workload.Action;
 import io.cleave.lab.workload.Event;
 import io.cleave.lab.workload.Target;
@@ -15,15 +18,21 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.cleave.lab.history.RunRecord.SeenCommit;
 
 class TriggersTest {
     private static final Trigger CUTOVER = new Trigger.AtPhase(Phase.CUTOVER);
 
     private static Split split(Phase phase, long copied) {
         Child moving = new Child(2, HashRange.ALL, new Incarnation(1, 1), Incarnation.NONE, 100, copied, 0);
-        return new Split(1, 0, new Incarnation(0, 1), phase, List.of(moving), new Split.Terms(0, false, -1, "", ""), 0, new Split.Timeline(0, 0, 0, 0, ""));
+        return new Split(
+                1,
+                0,
+                new Incarnation(0, 1),
+                phase,
+                List.of(moving),
+                new Split.Terms(0, false, -1, "", ""),
+                0,
+                new Split.Timeline(0, 0, 0, 0, ""));
     }
 
     private static Triggers.Verdict judge(Trigger trigger, Phase phase, long copied) {
