@@ -3,6 +3,7 @@ package io.cleave.core.coordinator;
 import io.cleave.core.protocol.Control.Adoption;
 import io.cleave.core.protocol.Control.Heartbeat;
 import io.cleave.core.table.Change;
+import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
@@ -98,7 +99,7 @@ final class Settlement {
             }
         }
         advanced.values().forEach(draft::put);
-        draft.because("recorded the adoption of " + settled + " partitions");
+        draft.because(Commit.NOTED + "the adoption of " + settled + " partitions");
     }
 
     /** For hand-overs that no open split's deadline covers. Each new owner is given longer than the last. */

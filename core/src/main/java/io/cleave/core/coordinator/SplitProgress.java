@@ -3,6 +3,7 @@ package io.cleave.core.coordinator;
 import io.cleave.core.protocol.Control.CopyProgress;
 import io.cleave.core.protocol.Control.Heartbeat;
 import io.cleave.core.table.Child;
+import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
@@ -123,7 +124,7 @@ final class SplitProgress {
                 if (!current.children().equals(watch.split.children())
                         || Math.abs(current.stalledMs() - watch.split.stalledMs()) >= RECORD_STALL_EVERY_MS) {
                     draft.put(current);
-                    draft.because("progress of " + Splits.name(current));
+                    draft.because(Commit.NOTED + "the progress of " + Splits.name(current));
                 }
             }
         }

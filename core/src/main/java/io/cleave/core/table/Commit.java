@@ -11,6 +11,9 @@ import java.util.List;
  */
 public record Commit(
         long version, long ringVersion, long fence, long id, long atMs, String who, String why, List<Change> changes) {
+    /** Starts the reason of a write that only records progress or adoptions, which people mostly want left out. */
+    public static final String NOTED = "noted ";
+
     public Commit {
         changes = List.copyOf(changes);
     }

@@ -81,7 +81,7 @@ public final class AdminClient {
         return get("/v1/locate?topic=" + URLEncoder.encode(topic, StandardCharsets.UTF_8), LocationView.class);
     }
 
-    /** The newest writes to the table, oldest first: those that changed the ring, or all. */
+    /** The newest writes to the table, oldest first: all, or all but the records of progress and adoptions. */
     public List<CommitView> history(int limit, boolean all) {
         return List.of(get("/v1/history?limit=" + limit + "&all=" + all, CommitView[].class));
     }

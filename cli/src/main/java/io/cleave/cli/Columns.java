@@ -1,0 +1,51 @@
+package io.cleave.cli;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A text table. Numbers are grouped in thousands and set to the right. */
+final class Columns<T> {
+    private record Column<T>(String heading, Function<T, String> cell, boolean toTheRight) {}
+
+    private final List<Column<T>> columns = new ArrayList<>();
+
+    Columns<T> text(String heading, Function<T, Object> value) {
+        columns.add(new Column<>(heading, row -> String.valueOf(value.apply(row)), false));
+        return this;
+    }
+
+    Columns<T> number(String heading, Function<T, Number> value) {
+        columns.add(new Column<>(heading, row -> grouped(value.apply(row)), true));
+        return this;
+    }
+
+    String of(List<T> rows) {
+        List<StringBuilder> lines =
+                Stream.generate(StringBuilder::new).limit(rows.size() + 1L).toList();
+        for (Column<T> column : columns) {
+            List<String> cells = Stream.concat(
+                            Stream.of(column.heading()), rows.stream().map(column.cell()))
+                    .toList();
+            int width = cells.stream().mapToInt(String::length).max().orElse(0);
+            for (int i = 0; i < cells.size(); i++) {
+                String padding = " ".repeat(width - cells.get(i).length());
+                lines.get(i)
+                        .append(column.toTheRight() ? padding + cells.get(i) : cells.get(i) + padding)
+                        .append("  ");
+            }
+        }
+        return lines.stream().map(line -> line.toString().stripTrailing()).collect(Collectors.joining("\n"));
+    }
+
+    static String grouped(Number number) {
+        return String.format(Locale.ROOT, "%,d", Math.round(number.doubleValue()));
+    }
+
+    static String word(Enum<?> constant) {
+        return constant.name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+}

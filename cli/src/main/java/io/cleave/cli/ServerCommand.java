@@ -1,0 +1,27 @@
+package io.cleave.cli;
+
+import io.cleave.server.ServerMain;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "server",
+        description = "Runs one process of a cluster, with the roles that its configuration gives it.",
+        footer = "%nExample:%n  cleave server --config /etc/cleave.properties")
+final class ServerCommand implements Callable<Integer> {
+    @Option(names = "--config", required = true, paramLabel = "FILE", description = "A properties file.")
+    private String config;
+
+    @Option(
+            names = "--found",
+            description =
+                    "Only for the very first start of a new cluster's store members: lets them vote with empty disks.")
+    private boolean found;
+
+    @Override
+    public Integer call() throws InterruptedException {
+        ServerMain.main(found ? new String[] {config, "--found"} : new String[] {config});
+        return ExitCodes.OK;
+    }
+}

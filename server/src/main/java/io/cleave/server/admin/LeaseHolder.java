@@ -1,0 +1,101 @@
+package io.cleave.server.admin;
+
+import io.cleave.core.coordinator.Answer;
+import io.cleave.core.coordinator.Coordinator;
+import io.cleave.core.coordinator.Overview;
+import io.cleave.core.coordinator.Request;
+import io.cleave.core.table.Leader;
+import io.cleave.server.admin.api.AdminException;
+import io.cleave.server.admin.api.Http;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** The way to the coordinator: in this process if it holds the lease, or else by passing the call on. */
+final class LeaseHolder {
+    /** A little over the time for which the coordinator keeps a request waiting. */
+    private static final Duration PATIENCE = Duration.ofMillis(3500);
+
+    private static final Duration FORWARDING_PATIENCE = PATIENCE.plusMillis(250);
+
+    /** This process doesn't hold the lease. */
+    static final class Elsewhere extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        Elsewhere() {
+            super(null, null, false, false);
+        }
+    }
+
+    private final Candidate candidate;
+
+    LeaseHolder(Candidate candidate) {
+        this.candidate = candidate;
+    }
+
+    Overview overview() {
+        return await((coordinator, reply) -> reply.accept(coordinator.overview()));
+    }
+
+    Answer ask(Request request) {
+        Answer answer = await((coordinator, reply) -> coordinator.request(request, reply));
+        if (answer instanceof Answer.Refused refused) {
+            int status = switch (refused.reason()) {
+                case INVALID -> 400;
+                case UNKNOWN -> 404;
+                case CONFLICT -> 409;
+                case UNAVAILABLE, LEASE_LOST -> AdminException.UNAVAILABLE;
+            };
+            throw new AdminException(status, refused.reason().name().toLowerCase(Locale.ROOT), refused.message());
+        }
+        return answer;
+    }
+
+    Http.Reply forward(Call call) {
+        Leader leader = candidate.table().leader();
+        if (leader.fence() == 0) {
+            throw AdminException.unavailable(
+                    "this coordinator has no table yet: it is waiting for a quorum of the store, or for the ring to be seeded; its log says which");
+        }
+        String waiting = "waiting for a coordinator to take the lease, which needs a quorum of the store";
+        if (call.forwarded()) {
+            throw AdminException.unavailable(waiting);
+        }
+        try {
+            Map<String, String> headers = Map.of(Call.FORWARDED, "true", Http.CALLER, call.caller());
+            return Http.send(leader.admin(), call.method(), call.target(), headers, call.body(), FORWARDING_PATIENCE);
+        } catch (IOException e) {
+            throw AdminException.unavailable("the last lease holder, at %s, doesn't answer (%s); %s"
+                    .formatted(leader.admin(), e.getMessage(), waiting));
+        }
+    }
+
+    private <T> T await(BiConsumer<Coordinator, Consumer<T>> question) {
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        boolean leading = candidate.whileLeading(coordinator -> {
+            if (!answer.isDone()) {
+                question.accept(coordinator, answer::complete);
+            }
+        });
+        if (!leading) {
+            throw new Elsewhere();
+        }
+        try {
+            return answer.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw AdminException.unavailable("this coordinator is stopping; ask another");
+        } catch (ExecutionException | TimeoutException e) {
+            answer.cancel(false);
+            throw AdminException.unavailable(
+                    "the lease holder is waiting for the store. A change may still take effect; repeating it with the same key is safe");
+        }
+    }
+}

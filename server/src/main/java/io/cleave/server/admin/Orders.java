@@ -1,0 +1,127 @@
+package io.cleave.server.admin;
+
+import io.cleave.core.coordinator.Cut;
+import io.cleave.core.coordinator.Request;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Split;
+import io.cleave.server.admin.api.AdminException;
+import io.cleave.server.admin.api.Json;
+import io.cleave.server.admin.api.PaceOrder;
+import io.cleave.server.admin.api.SplitOrder;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns the bodies of calls into the coordinator's requests. What depends on the table is for it to check. */
+final class Orders {
+    private static final long NO_NEIGHBOUR = -1;
+
+    private Orders() {}
+
+    static Request split(Call call) {
+        SplitOrder order = Json.read(call.body(), SplitOrder.class);
+        if (order.with() != null) {
+            throw AdminException.invalid("'with' is only for a merge");
+        }
+        return new Request.Divide(
+                partition(order), cut(order), destinations(order), terms(order, NO_NEIGHBOUR, call), order.dryRun());
+    }
+
+    static Request move(Call call) {
+        SplitOrder order = uncut(call);
+        if (order.with() != null) {
+            throw AdminException.invalid("'with' is only for a merge");
+        }
+        return new Request.Move(
+                partition(order), destinations(order), terms(order, NO_NEIGHBOUR, call), order.dryRun());
+    }
+
+    static Request merge(Call call) {
+        SplitOrder order = uncut(call);
+        Long neighbour = order.with();
+        if (neighbour == null || neighbour < 0) {
+            throw AdminException.invalid("'with' must be the id of the neighbour to merge with");
+        }
+        return new Request.Move(partition(order), destinations(order), terms(order, neighbour, call), order.dryRun());
+    }
+
+    static Request pace(Call call) {
+        Integer pace = Json.read(call.body(), PaceOrder.class).topicsPerSecond();
+        if (pace == null) {
+            throw AdminException.invalid("give 'topics_per_second'; 0 is no limit");
+        }
+        return new Request.SetPace(call.id(), pace, call.caller());
+    }
+
+    static Request drain(Call call, boolean draining) {
+        if (call.id() > Incarnation.MAX_NODE_ID) {
+            throw AdminException.unknown("there is no node " + call.id() + "; 'cleave node list' shows them");
+        }
+        return new Request.Drain((int) call.id(), draining, call.caller());
+    }
+
+    private static SplitOrder uncut(Call call) {
+        SplitOrder order = Json.read(call.body(), SplitOrder.class);
+        if (order.ways() != null || order.by() != null || order.at() != null || order.isolate() != null) {
+            throw AdminException.invalid("'ways', 'by', 'at' and 'isolate' are only for a split");
+        }
+        return order;
+    }
+
+    private static long partition(SplitOrder order) {
+        String partition = Objects.requireNonNullElse(order.partition(), "");
+        return partition.equals("busiest")
+                ? Request.BUSIEST
+                : Call.number(partition, "a partition that isn't 'busiest'");
+    }
+
+    private static Cut cut(SplitOrder order) {
+        List<String> at = order.at();
+        String isolate = order.isolate();
+        boolean inShares = order.ways() != null || order.by() != null;
+        if (Stream.of(inShares, at != null, isolate != null)
+                        .filter(given -> given)
+                        .count()
+                > 1) {
+            throw AdminException.invalid("choose one way to cut: 'ways' and 'by', or 'at', or 'isolate'");
+        }
+        if (at != null) {
+            return new Cut.At(at.stream().map(Orders::hash).toList());
+        }
+        if (isolate != null) {
+            return new Cut.Isolating(isolate);
+        }
+        int ways = Objects.requireNonNullElse(order.ways(), 2);
+        return switch (Objects.requireNonNullElse(order.by(), "load")) {
+            case "load" -> new Cut.ByLoad(ways);
+            case "topics" -> new Cut.ByTopics(ways);
+            default -> throw AdminException.invalid("a cut is by 'load' or by 'topics', not '" + order.by() + "'");
+        };
+    }
+
+    private static long hash(@Nullable String text) {
+        if (text == null || !text.matches("[0-9a-fA-F]{16}")) {
+            throw AdminException.invalid("a point to cut at is 16 hex digits, not '" + text + "'");
+        }
+        return HashRange.parse(text);
+    }
+
+    private static List<Integer> destinations(SplitOrder order) {
+        List<Integer> nodes = Objects.requireNonNullElse(order.to(), List.of());
+        if (nodes.stream().anyMatch(Objects::isNull)) {
+            throw AdminException.invalid("'to' is a list of nodes' ids");
+        }
+        return nodes;
+    }
+
+    private static Split.Terms terms(SplitOrder order, long mergeWith, Call call) {
+        return new Split.Terms(
+                order.topicsPerSecond(),
+                order.hold(),
+                mergeWith,
+                call.caller(),
+                Objects.requireNonNullElse(order.key(), ""));
+    }
+}

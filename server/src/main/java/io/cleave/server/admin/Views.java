@@ -1,0 +1,193 @@
+package io.cleave.server.admin;
+
+import io.cleave.core.coordinator.Overview;
+import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Control.PartitionLoad;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.TopicNames;
+import io.cleave.core.table.Child;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.Partition;
+import io.cleave.core.table.Phase;
+import io.cleave.core.table.Split;
+import io.cleave.core.table.Table;
+import io.cleave.server.admin.api.AdminException;
+import io.cleave.server.admin.api.LocationView;
+import io.cleave.server.admin.api.NodeView;
+import io.cleave.server.admin.api.PartitionView;
+import io.cleave.server.admin.api.PartitionView.State;
+import io.cleave.server.admin.api.SplitView;
+import io.cleave.server.admin.api.StatusView;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Turns the lease holder's overview into the API's records. */
+final class Views {
+    private static final PartitionLoad UNMEASURED = new PartitionLoad(0, 0, 0, 0, new Control.TopicLoad("", 0));
+    private static final Overview.NodeReport UNHEARD = new Overview.NodeReport(-1, false, 0, 0, 0);
+
+    private final Overview overview;
+    private final Table table;
+    private final Set<Long> copying;
+
+    Views(Overview overview) {
+        this.overview = overview;
+        this.table = overview.table();
+        this.copying = table.openSplits().stream().map(Split::parent).collect(Collectors.toSet());
+    }
+
+    StatusView status() {
+        List<PartitionView> partitions = partitions();
+        Map<Integer, List<PartitionView>> byOwner =
+                partitions.stream().collect(Collectors.groupingBy(PartitionView::owner));
+        List<NodeView> nodes = table.members().stream()
+                .map(member -> node(member, byOwner.getOrDefault(member.id(), List.of())))
+                .toList();
+        Diagnosis diagnosis = new Diagnosis(overview, partitions, nodes);
+        List<String> problems = diagnosis.problems();
+        return new StatusView(
+                table.clusterId(),
+                diagnosis.isServing(),
+                problems.isEmpty(),
+                problems,
+                table.leader().name(),
+                table.leader().admin().toString(),
+                table.leader().fence(),
+                table.version(),
+                table.ringVersion(),
+                partitions.size(),
+                partitions.stream().mapToLong(PartitionView::topics).sum(),
+                partitions.stream().mapToDouble(PartitionView::appendsPerSecond).sum(),
+                table.openSplits().size(),
+                nodes);
+    }
+
+    List<PartitionView> partitions() {
+        return table.partitions().stream().map(this::partition).toList();
+    }
+
+    NodeView node(Member member) {
+        return node(
+                member,
+                partitions().stream()
+                        .filter(partition -> partition.owner() == member.id())
+                        .toList());
+    }
+
+    LocationView locate(String topic) {
+        if (!TopicNames.isLegal(topic)) {
+            throw AdminException.invalid(TopicNames.RULE);
+        }
+        long hash = TopicNames.hash(topic);
+        Partition partition = table.partitionOf(hash);
+        Member owner = table.member(partition.owner().node());
+        String kafka = owner == null ? "" : owner.info().kafka().toString();
+        return new LocationView(topic, HashRange.format(hash), table.ringVersion(), partition(partition), kafka);
+    }
+
+    List<SplitView> splits() {
+        return table.splits().stream().map(split -> split(split, List.of())).toList();
+    }
+
+    SplitView split(long id) {
+        return table.split(id)
+                .map(split -> split(split, List.of()))
+                .orElseThrow(
+                        () -> AdminException.unknown("there is no split " + id + "; 'cleave split list' shows them"));
+    }
+
+    static SplitView split(Split split, List<String> notes) {
+        List<SplitView.ChildView> children = split.children().stream()
+                .map(child -> new SplitView.ChildView(
+                        child.partition(),
+                        HashRange.format(child.range().first()),
+                        HashRange.format(child.range().last()),
+                        child.moves(),
+                        (child.moves() ? child.destination() : split.source()).node(),
+                        child.topics(),
+                        child.copied(),
+                        child.load()))
+                .toList();
+        Split.Timeline timeline = split.timeline();
+        return new SplitView(
+                split.id(),
+                split.kind(),
+                split.phase(),
+                split.parent(),
+                split.source().node(),
+                children,
+                progress(split),
+                split.terms().topicsPerSecond(),
+                split.terms().held(),
+                split.terms().requestedBy(),
+                split.terms().key(),
+                split.stalledMs(),
+                timeline.intentAtMs(),
+                timeline.cutoverAtMs(),
+                timeline.endedAtMs(),
+                timeline.pauseMicros(),
+                timeline.ending(),
+                notes);
+    }
+
+    private static double progress(Split split) {
+        if (split.phase() == Phase.CUTOVER || split.phase() == Phase.DONE) {
+            return 1;
+        }
+        long topics = split.moving().stream().mapToLong(Child::topics).sum();
+        long copied = split.moving().stream().mapToLong(Child::copied).sum();
+        return Math.min(1, (double) copied / Math.max(1, topics));
+    }
+
+    private NodeView node(Member member, List<PartitionView> owned) {
+        Overview.NodeReport report = overview.nodes().getOrDefault(member.id(), UNHEARD);
+        return new NodeView(
+                member.id(),
+                member.info().machine(),
+                member.info().kafka().toString(),
+                member.incarnation().toString(),
+                member.live(),
+                report.writable(),
+                member.draining(),
+                report.silentMs(),
+                report.tableVersion(),
+                report.ringVersion(),
+                owned.size(),
+                owned.stream().mapToLong(PartitionView::topics).sum(),
+                owned.stream().mapToDouble(PartitionView::appendsPerSecond).sum());
+    }
+
+    private PartitionView partition(Partition partition) {
+        PartitionLoad load = overview.loads().getOrDefault(partition.id(), UNMEASURED);
+        return new PartitionView(
+                partition.id(),
+                HashRange.format(partition.range().first()),
+                HashRange.format(partition.range().last()),
+                partition.owner().node(),
+                partition.epoch(),
+                state(partition),
+                load.topics(),
+                load.appendsPerSecond(),
+                load.bytesPerSecond(),
+                load.busiest().topic(),
+                load.busiest().appendsPerSecond());
+    }
+
+    /** After a full restart the table still calls the old incarnations live, so an owner must also have been heard. */
+    private State state(Partition partition) {
+        Overview.NodeReport owner =
+                overview.nodes().getOrDefault(partition.owner().node(), UNHEARD);
+        if (!table.isLive(partition.owner()) || !Diagnosis.isHeard(owner.silentMs())) {
+            return State.OFFLINE;
+        }
+        if (!partition.isSettled()) {
+            return table.isLive(partition.lineage().get(0).holder()) ? State.HANDING_OVER : State.RECOVERING;
+        }
+        if (owner.ringVersion() < partition.epoch()) {
+            return State.RECOVERING;
+        }
+        return copying.contains(partition.id()) ? State.SPLITTING : State.SERVING;
+    }
+}
