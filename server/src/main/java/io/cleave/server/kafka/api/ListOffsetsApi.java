@@ -1,0 +1,143 @@
+package io.cleave.server.kafka.api;
+
+import io.cleave.core.log.LogReader;
+import io.cleave.core.node.Broker;
+import io.cleave.core.topic.Sighting;
+import io.cleave.core.topic.TopicView;
+import io.cleave.server.kafka.wire.Request;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
+import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
+import org.apache.kafka.common.message.ListOffsetsResponseData;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
+import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+
+/** Where a topic starts, ends, or reaches a time. */
+public final class ListOffsetsApi {
+    /** Keeps each turn on the node's thread short. */
+    private static final int TOPICS_PER_STEP = 1024;
+
+    /** Each search reads a whole batch. */
+    private static final int SEARCHES_PER_STEP = 16;
+
+    private record Question(String topic, long timestamp, ListOffsetsPartitionResponse answer) {
+        boolean isSearch() {
+            return timestamp >= 0 || timestamp == ListOffsetsRequest.MAX_TIMESTAMP;
+        }
+    }
+
+    private final Broker broker;
+    private final LogReader logs;
+    private final RingUpdates ringUpdates;
+
+    public ListOffsetsApi(Broker broker, LogReader logs, RingUpdates ringUpdates) {
+        this.broker = broker;
+        this.logs = logs;
+        this.ringUpdates = ringUpdates;
+    }
+
+    public void handle(Request request, Executor thread) {
+        Listing listing = new Listing(request, task -> request.on(thread, task));
+        request.parse(new ListOffsetsRequestData()).topics().forEach(listing::add);
+        listing.step();
+    }
+
+    private final class Listing {
+        private final Request request;
+        private final Executor thread;
+        private final ListOffsetsResponseData response = new ListOffsetsResponseData();
+        private final Queue<Question> questions = new ArrayDeque<>();
+        private boolean refused;
+
+        Listing(Request request, Executor thread) {
+            this.request = request;
+            this.thread = thread;
+        }
+
+        void add(ListOffsetsTopic topic) {
+            ListOffsetsTopicResponse answers = new ListOffsetsTopicResponse().setName(topic.name());
+            response.topics().add(answers);
+            for (ListOffsetsPartition partition : topic.partitions()) {
+                var answer = new ListOffsetsPartitionResponse().setPartitionIndex(partition.partitionIndex());
+                answers.partitions().add(answer);
+                Refusal refusal = Refusal.ofName(topic.name(), partition.partitionIndex());
+                if (refusal != null) {
+                    refuse(answer, refusal.error());
+                } else if (partition.timestamp() < ListOffsetsRequest.MAX_TIMESTAMP) {
+                    refuse(answer, Errors.UNSUPPORTED_VERSION);
+                } else {
+                    questions.add(new Question(topic.name(), partition.timestamp(), answer));
+                }
+            }
+        }
+
+        void step() {
+            if (questions.isEmpty()) {
+                if (refused) {
+                    ringUpdates.attach(request, response);
+                }
+                request.answer(response);
+                return;
+            }
+            List<Question> some = new ArrayList<>();
+            int searches = 0;
+            while (!questions.isEmpty() && some.size() < TOPICS_PER_STEP && searches < SEARCHES_PER_STEP) {
+                searches += questions.element().isSearch() ? 1 : 0;
+                some.add(questions.remove());
+            }
+            broker.look(
+                    request.ring(),
+                    request.arrivedAtNanos(),
+                    some.stream().map(Question::topic).toList(),
+                    sightings -> thread.execute(() -> seen(some, sightings)));
+        }
+
+        private void seen(List<Question> asked, List<Sighting> sightings) {
+            List<CompletableFuture<?>> searches = new ArrayList<>();
+            for (int i = 0; i < asked.size(); i++) {
+                Question question = asked.get(i);
+                TopicView view = sightings.get(i).view();
+                if (view == null) {
+                    refuse(question.answer(), Refusal.ofLook(sightings.get(i).outcome()));
+                } else if (question.isSearch()) {
+                    searches.add(search(question, view));
+                } else {
+                    boolean latest = question.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP;
+                    question.answer().setOffset(latest ? view.end() : 0);
+                }
+            }
+            CompletableFuture.allOf(searches.toArray(CompletableFuture[]::new))
+                    .whenCompleteAsync((done, failure) -> step(), thread);
+        }
+
+        private CompletableFuture<?> search(Question question, TopicView view) {
+            long timestamp = question.timestamp() >= 0 ? question.timestamp() : Math.max(0, view.maxTimestamp());
+            return view.firstAtOrAfter(logs, timestamp)
+                    .thenApplyAsync(batch -> batch.map(found -> Batches.firstAtOrAfter(found, timestamp)), thread)
+                    .whenCompleteAsync(
+                            (stamp, failure) -> {
+                                if (failure != null) {
+                                    refuse(question.answer(), Errors.KAFKA_STORAGE_ERROR);
+                                } else if (stamp.isPresent()) {
+                                    question.answer()
+                                            .setOffset(stamp.get().offset())
+                                            .setTimestamp(stamp.get().timestamp());
+                                }
+                            },
+                            thread);
+        }
+
+        private void refuse(ListOffsetsPartitionResponse answer, Errors error) {
+            refused = true;
+            answer.setErrorCode(error.code());
+        }
+    }
+}

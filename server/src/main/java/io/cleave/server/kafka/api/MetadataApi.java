@@ -1,0 +1,126 @@
+package io.cleave.server.kafka.api;
+
+import io.cleave.core.ring.Route;
+import io.cleave.core.ring.TopicNames;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.NodeInfo;
+import io.cleave.core.table.Table;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.TopicAction;
+import io.cleave.server.kafka.wire.Request;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
+
+/** Shows the ring to a stock client as brokers and leaders, and to a ring-aware one as it is. */
+public final class MetadataApi {
+    /** One silent owner mustn't keep a client from learning about the other topics. */
+    private static final Duration PATIENCE = Duration.ofMillis(300);
+
+    private static final Duration LISTING_PATIENCE = Duration.ofSeconds(1);
+
+    private final NodeInfo self;
+    private final Supplier<Table> tables;
+    private final Runnable refreshTable;
+    private final TopicDirectory directory;
+    private final RingUpdates ringUpdates;
+
+    public MetadataApi(
+            NodeInfo self,
+            Supplier<Table> tables,
+            Runnable refreshTable,
+            TopicDirectory directory,
+            RingUpdates ringUpdates) {
+        this.self = self;
+        this.tables = tables;
+        this.refreshTable = refreshTable;
+        this.directory = directory;
+        this.ringUpdates = ringUpdates;
+    }
+
+    public void handle(Request request, Executor thread) {
+        MetadataRequestData asked = request.parse(new MetadataRequestData());
+        if (asked.topics() == null || (request.version() == 0 && asked.topics().isEmpty())) {
+            directory
+                    .list(LISTING_PATIENCE)
+                    .thenAccept(topics -> request.on(thread, () -> answer(request, topics, topic -> Errors.NONE)));
+            return;
+        }
+        Set<String> topics = new LinkedHashSet<>();
+        asked.topics().forEach(topic -> topics.add(Objects.requireNonNullElse(topic.name(), "")));
+        TopicAction action = asked.allowAutoTopicCreation() ? TopicAction.CREATE : TopicAction.CHECK;
+        directory
+                .manage(action, topics.stream().filter(TopicNames::isLegal).toList(), PATIENCE)
+                .thenAccept(outcomes -> request.on(
+                        thread, () -> answer(request, topics, topic -> errorOf(action, outcomes.get(topic)))));
+    }
+
+    private static Errors errorOf(TopicAction action, @Nullable Outcome outcome) {
+        if (outcome == null || outcome == Outcome.NAME_COLLIDES) {
+            return Errors.INVALID_TOPIC_EXCEPTION;
+        }
+        return switch (outcome) {
+            case OK, ALREADY_EXISTS -> Errors.NONE;
+            case NO_SUCH_TOPIC -> Errors.UNKNOWN_TOPIC_OR_PARTITION;
+            // An append creates its topic anyway, so a client that would have it created needs only the route.
+            default -> action == TopicAction.CREATE ? Errors.NONE : Errors.LEADER_NOT_AVAILABLE;
+        };
+    }
+
+    private void answer(Request request, Set<String> topics, Function<String, Errors> errors) {
+        Table table = tables.get();
+        MetadataResponseData response = new MetadataResponseData()
+                .setClusterId(table.clusterId().isEmpty() ? null : table.clusterId())
+                .setControllerId(self.id());
+        response.brokers().add(describe(self));
+        for (Member member : table.members()) {
+            if (member.live() && member.id() != self.id()) {
+                response.brokers().add(describe(member.info()));
+            }
+        }
+        for (String topic : topics) {
+            Errors error = errors.apply(topic);
+            MetadataResponseTopic described =
+                    new MetadataResponseTopic().setName(topic).setErrorCode(error.code());
+            if (error == Errors.NONE) {
+                described.partitions().add(onlyPartition(table, topic));
+            }
+            response.topics().add(described);
+        }
+        if (request.ringVersion().isPresent() && !ringUpdates.attach(request, response)) {
+            // A ring-aware client asks only when it suspects a change, so this node may be behind as well.
+            refreshTable.run();
+        }
+        request.answer(response);
+    }
+
+    private static MetadataResponseBroker describe(NodeInfo node) {
+        return new MetadataResponseBroker()
+                .setNodeId(node.id())
+                .setHost(node.kafka().host())
+                .setPort(node.kafka().port());
+    }
+
+    private static MetadataResponsePartition onlyPartition(Table table, String topic) {
+        Route route = table.ring().routeOf(TopicNames.hash(topic));
+        Member owner = table.member(route.node());
+        MetadataResponsePartition partition = new MetadataResponsePartition().setLeaderEpoch((int) route.epoch());
+        if (owner == null || !owner.live()) {
+            return partition.setLeaderId(-1).setErrorCode(Errors.LEADER_NOT_AVAILABLE.code());
+        }
+        List<Integer> replicas = List.of(owner.id());
+        return partition.setLeaderId(owner.id()).setReplicaNodes(replicas).setIsrNodes(replicas);
+    }
+}

@@ -1,0 +1,47 @@
+package io.cleave.server.kafka.api;
+
+import io.cleave.client.wire.Tags;
+import io.cleave.core.bytes.Codec;
+import io.cleave.core.ring.Ring;
+import io.cleave.core.ring.RingUpdate;
+import io.cleave.core.table.Table;
+import io.cleave.server.kafka.wire.Request;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
+
+/** Brings ring-aware clients up to date. After a split they all ask for the same update, so it is encoded once. */
+public final class RingUpdates {
+    private static final int MAX_CACHED = 16;
+
+    private final Supplier<Table> tables;
+    private final Map<Long, RawTaggedField> bySince = new HashMap<>();
+    private long cachedVersion;
+
+    public RingUpdates(Supplier<Table> tables) {
+        this.tables = tables;
+    }
+
+    /** Returns whether the request named a ring older than this node's, and so got an update. */
+    public boolean attach(Request request, ApiMessage response) {
+        Table table = tables.get();
+        boolean behind = request.ringVersion().isPresent() && request.ring() < table.ringVersion();
+        if (behind) {
+            response.unknownTaggedFields().add(update(table.ring(), request.ring()));
+        }
+        return behind;
+    }
+
+    private synchronized RawTaggedField update(Ring ring, long since) {
+        if (ring.version() != cachedVersion || bySince.size() > MAX_CACHED) {
+            bySince.clear();
+            cachedVersion = ring.version();
+        }
+        return bySince.computeIfAbsent(
+                since,
+                absent ->
+                        new RawTaggedField(Tags.RING_UPDATE, Codec.encode(RingUpdate.class, ring.updateSince(since))));
+    }
+}

@@ -1,0 +1,146 @@
+package io.cleave.server.kafka.fetch;
+
+import io.cleave.core.ring.HashRange;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The topics that a reader follows (KIP-227), and a queue of those that may have something for it. A poll works through
+ * that queue alone, so quiet topics cost it nothing. A fetch without a session gets one that lasts as long as it does.
+ */
+final class Session {
+    private final int id;
+    private final Watches watches;
+    private final Executor thread;
+    private final Map<String, Cursor> cursors = new HashMap<>();
+    private final Queue<Cursor> due = new ArrayDeque<>();
+    private int nextEpoch = 1;
+
+    // These two are shared with the node's thread.
+    private final Queue<Cursor> signalled = new ConcurrentLinkedQueue<>();
+    private final AtomicReference<@Nullable Runnable> sleeper = new AtomicReference<>();
+
+    Session(int id, Watches watches, Executor thread) {
+        this.id = id;
+        this.watches = watches;
+        this.thread = thread;
+        watches.add(this);
+    }
+
+    int id() {
+        return id;
+    }
+
+    int size() {
+        return cursors.size();
+    }
+
+    /** False if this isn't the epoch that comes next, which means that the client has missed a response. */
+    boolean advanceTo(int epoch) {
+        boolean next = epoch == nextEpoch;
+        nextEpoch = nextEpoch == Integer.MAX_VALUE ? 1 : nextEpoch + 1;
+        return next;
+    }
+
+    boolean follows(String topic) {
+        return cursors.containsKey(topic);
+    }
+
+    void follow(String topic, long offset, int maxBytes) {
+        Cursor cursor = cursors.get(topic);
+        if (cursor == null) {
+            cursor = new Cursor(this, topic);
+            cursors.put(topic, cursor);
+            watches.add(cursor);
+        }
+        cursor.moveTo(offset, maxBytes);
+        enqueue(cursor);
+    }
+
+    void forget(String topic) {
+        Cursor cursor = cursors.remove(topic);
+        if (cursor != null) {
+            cursor.forget();
+            watches.remove(cursor);
+        }
+    }
+
+    void close() {
+        cursors.values().forEach(watches::remove);
+        cursors.clear();
+        watches.remove(this);
+    }
+
+    void enqueue(Cursor cursor) {
+        if (cursor.enqueue()) {
+            due.add(cursor);
+        }
+    }
+
+    /** The topics that have waited longest for a look. */
+    List<Cursor> takeDue(int limit) {
+        for (Cursor cursor = signalled.poll(); cursor != null; cursor = signalled.poll()) {
+            cursor.markChanged();
+            enqueue(cursor);
+        }
+        List<Cursor> taken = new ArrayList<>();
+        while (taken.size() < limit && !due.isEmpty()) {
+            Cursor cursor = due.remove();
+            if (cursor.dequeue()) {
+                taken.add(cursor);
+            }
+        }
+        return taken;
+    }
+
+    List<Cursor> anyTopic() {
+        return cursors.isEmpty()
+                ? List.of()
+                : List.of(cursors.values().iterator().next());
+    }
+
+    /** Calls {@code wake} once, on any thread, when something may be due. */
+    void sleep(Runnable wake) {
+        sleeper.set(wake);
+        if (!signalled.isEmpty()) {
+            wake();
+        }
+    }
+
+    void wake() {
+        Runnable wake = sleeper.getAndSet(null);
+        if (wake != null) {
+            wake.run();
+        }
+    }
+
+    /** From the node's thread. */
+    void signal(Cursor cursor) {
+        signalled.add(cursor);
+        wake();
+    }
+
+    /** From the node's thread, which has no time to go through the topics. */
+    void left(HashRange range) {
+        try {
+            thread.execute(() -> {
+                for (Cursor cursor : cursors.values()) {
+                    if (range.contains(cursor.hash())) {
+                        cursor.signal();
+                    }
+                }
+            });
+        } catch (RejectedExecutionException e) {
+            // The front has stopped, and so has this session's reader.
+        }
+    }
+}

@@ -1,0 +1,286 @@
+package io.cleave.server.kafka.wire;
+
+import io.cleave.core.bytes.MalformedException;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client's socket. It starts requests as they come, sends their responses in the same order, and stops reading
+ * while it, or the whole node, has too much in flight. Its state belongs to its I/O thread.
+ */
+final class Connection extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+    /** What a request costs beyond its bytes. It also bounds how many tiny ones can be open. */
+    private static final int REQUEST_OVERHEAD_BYTES = 1024;
+
+    /** Requests other than appends can have large responses, so few of them may be open. */
+    private static final int MAX_QUERIES = 8;
+
+    private static final int MAX_UNSENT_BYTES = 2 << 20;
+    private static final Duration IDLE = Duration.ofMinutes(10);
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Duration PATIENCE_WHILE_OTHERS_WAIT = Duration.ofSeconds(2);
+
+    /** A request's place in the order of responses. */
+    static final class Slot {
+        private final int cost;
+        private final long admittedAtNanos = System.nanoTime();
+        private boolean query;
+        private @Nullable ByteBuf response;
+
+        private Slot(int cost) {
+            this.cost = cost;
+        }
+    }
+
+    private final Channel channel;
+    private final Limits limits;
+    private final Budget requests;
+    private final Budget responses;
+    private final Conversation conversation;
+    private final Frames frames = new Frames();
+    private final Queue<Slot> open = new ArrayDeque<>();
+    private final Future<?> watchdog;
+
+    /** The request that is admitted and still arriving. */
+    private @Nullable Slot arriving;
+
+    private long requestBytes;
+    private long unsentBytes;
+    private int queries;
+    private boolean awaitingBudget;
+    private boolean held;
+    private boolean flushDue;
+    private boolean closed;
+    private long progressAtNanos = System.nanoTime();
+
+    Connection(Channel channel, Limits limits, Budget requests, Budget responses, Conversation conversation) {
+        this.channel = channel;
+        this.limits = limits;
+        this.requests = requests;
+        this.responses = responses;
+        this.conversation = conversation;
+        watchdog = channel.eventLoop().scheduleWithFixedDelay(this::dropIfStalled, 1, 1, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+        frames.add(channel.alloc(), (ByteBuf) bytes);
+        startRequests();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException) {
+            channel.close();
+        } else {
+            hangUp(cause.toString());
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        closed = true;
+        watchdog.cancel(false);
+        frames.discard();
+        if (arriving != null) {
+            requests.giveBack(arriving.cost);
+            arriving = null;
+        }
+        for (Slot slot : open) {
+            if (slot.response != null) {
+                responses.giveBack(slot.response.readableBytes());
+                slot.response.release();
+            }
+        }
+        open.clear();
+        conversation.end();
+    }
+
+    Executor thread() {
+        return channel.eventLoop();
+    }
+
+    ByteBuf allocate(int bytes) {
+        return channel.alloc().ioBuffer(bytes, bytes);
+    }
+
+    void hold() {
+        held = true;
+    }
+
+    void release() {
+        held = false;
+        startRequests();
+    }
+
+    /** From any thread. */
+    void hangUp(String reason) {
+        if (channel.isOpen()) {
+            LOG.info("Closing the connection from {}: {}", channel.remoteAddress(), reason);
+            channel.close();
+        }
+    }
+
+    /** From any thread. An empty response sends nothing. */
+    void finish(Slot slot, ByteBuf response) {
+        if (channel.eventLoop().inEventLoop()) {
+            send(slot, response);
+        } else if (!post(() -> send(slot, response))) {
+            response.release();
+        }
+    }
+
+    private void startRequests() {
+        try {
+            while (channel.isOpen() && (arriving != null || admitNext())) {
+                ByteBuffer frame = frames.take();
+                if (frame == null) {
+                    break;
+                }
+                start(Objects.requireNonNull(arriving), frame);
+            }
+        } catch (MalformedException e) {
+            hangUp(String.valueOf(e.getMessage()));
+        }
+        frames.tidy();
+        channel.config().setAutoRead(arriving != null || hasRoom());
+    }
+
+    private boolean hasRoom() {
+        return !held
+                && !awaitingBudget
+                && queries < MAX_QUERIES
+                && unsentBytes < MAX_UNSENT_BYTES
+                && requestBytes < limits.requestBytesPerConnection();
+    }
+
+    private boolean admitNext() {
+        int length = hasRoom() ? frames.waitingLength() : -1;
+        if (length < 0) {
+            return false;
+        }
+        int cost = length + REQUEST_OVERHEAD_BYTES;
+        awaitingBudget = !requests.take(cost, () -> post(() -> admitAfterWait(cost)));
+        if (!awaitingBudget) {
+            admit(cost);
+        }
+        return !awaitingBudget;
+    }
+
+    private void admitAfterWait(int cost) {
+        awaitingBudget = false;
+        if (closed) {
+            requests.giveBack(cost);
+        } else {
+            admit(cost);
+            startRequests();
+        }
+    }
+
+    private void admit(int cost) {
+        requestBytes += cost;
+        arriving = new Slot(cost);
+        frames.admit();
+    }
+
+    private void start(Slot slot, ByteBuffer frame) {
+        Request request = new Request(this, slot, frame, System.nanoTime());
+        arriving = null;
+        slot.query = request.api() != Api.PRODUCE;
+        queries += slot.query ? 1 : 0;
+        open.add(slot);
+        request.guarded(() -> conversation.handle(request));
+    }
+
+    private void send(Slot slot, ByteBuf response) {
+        if (slot.response != null) {
+            response.release();
+            return;
+        }
+        slot.response = response;
+        requests.giveBack(slot.cost);
+        if (closed) {
+            response.release();
+            return;
+        }
+        if (unsentBytes == 0) {
+            progressAtNanos = System.nanoTime();
+        }
+        unsentBytes += response.readableBytes();
+        responses.charge(response.readableBytes());
+        if (!flushDue) {
+            // Behind the answers that are already queued, so that they share one system call.
+            flushDue = post(this::flush);
+        }
+    }
+
+    private void flush() {
+        flushDue = false;
+        for (Slot next = open.peek(); next != null && next.response != null; next = open.peek()) {
+            open.remove();
+            requestBytes -= next.cost;
+            queries -= next.query ? 1 : 0;
+            int bytes = next.response.readableBytes();
+            if (bytes > 0) {
+                channel.write(next.response).addListener(done -> sent(bytes));
+            }
+        }
+        channel.flush();
+        startRequests();
+    }
+
+    private void sent(int bytes) {
+        boolean wasFull = unsentBytes >= MAX_UNSENT_BYTES;
+        unsentBytes -= bytes;
+        progressAtNanos = System.nanoTime();
+        responses.giveBack(bytes);
+        if (wasFull) {
+            post(this::startRequests);
+        }
+    }
+
+    private void dropIfStalled() {
+        if (arriving != null && isOlder(arriving.admittedAtNanos, patience(requests))) {
+            hangUp("its request is arriving too slowly");
+        } else if (unsentBytes > 0 && isOlder(progressAtNanos, patience(responses))) {
+            hangUp("it isn't taking its responses");
+        } else if (requestBytes == 0 && !awaitingBudget && isOlder(progressAtNanos, IDLE)) {
+            channel.close();
+        }
+    }
+
+    private static Duration patience(Budget budget) {
+        return budget.isContended() ? PATIENCE_WHILE_OTHERS_WAIT : PATIENCE;
+    }
+
+    private static boolean isOlder(long sinceNanos, Duration limit) {
+        return System.nanoTime() - sinceNanos > limit.toNanos();
+    }
+
+    /** False if the node is stopping. */
+    private boolean post(Runnable task) {
+        try {
+            channel.eventLoop().execute(task);
+            return true;
+        } catch (RejectedExecutionException e) {
+            return false;
+        }
+    }
+}

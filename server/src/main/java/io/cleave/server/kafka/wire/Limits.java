@@ -1,0 +1,27 @@
+package io.cleave.server.kafka.wire;
+
+/**
+ * How much of a node its clients can take up.
+ *
+ * @param requestBytes requests read and not yet answered, on all connections together
+ * @param responseBytes responses being built or not yet sent, on all connections together
+ * @param fetchBytes the records in one fetch's response
+ * @param sessionTopics the topics of all fetch sessions together
+ */
+public record Limits(
+        int threads, int connections, int requestBytes, int responseBytes, int fetchBytes, int sessionTopics) {
+    private static final int MIB = 1 << 20;
+
+    /** Well above the largest batch, so that an oversized one gets an error rather than a closed connection. */
+    public static final int MAX_REQUEST_BYTES = 8 * MIB;
+
+    public static final Limits SMALL = new Limits(1, 2048, 16 * MIB, 24 * MIB, MIB, 200_000);
+
+    public static Limits forCores(int cores) {
+        return new Limits(Math.max(1, Math.min(4, cores / 4)), 8192, 64 * MIB, 128 * MIB, 2 * MIB, 1_000_000);
+    }
+
+    int requestBytesPerConnection() {
+        return requestBytes / 4;
+    }
+}
