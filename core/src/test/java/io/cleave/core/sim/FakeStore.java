@@ -20,6 +20,7 @@ final class FakeStore {
     private final World world;
     private final Wire wire;
     private final List<Table> history = new ArrayList<>(List.of(Table.UNSEEDED));
+    private final List<Commit> commits = new ArrayList<>();
     private final List<BiConsumer<Table, Commit>> observers = new ArrayList<>();
     private long fence;
     private long leaseEnds;
@@ -90,8 +91,8 @@ final class FakeStore {
     }
 
     /** Returns whether the commit is in the table, so a writer that heard nothing may send the same one again. */
-    boolean write(Commit commit, List<Commit> landed) {
-        if (landed.contains(commit)) {
+    boolean write(Commit commit) {
+        if (commit.version() <= commits.size() && commits.get((int) commit.version() - 1).id() == commit.id()) {
             return true;
         }
         Table before = table();
@@ -102,7 +103,7 @@ final class FakeStore {
         }
         world.trace(() -> "COMMIT " + commit);
         history.add(before.apply(commit));
-        landed.add(commit);
+        commits.add(commit);
         observers.forEach(observer -> observer.accept(before, commit));
         return true;
     }

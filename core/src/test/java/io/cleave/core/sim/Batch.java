@@ -1,0 +1,28 @@
+package io.cleave.core.sim;
+
+import io.cleave.core.ring.TopicNames;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.StoredBatch;
+import java.nio.ByteBuffer;
+
+/**
+ * What a simulated client appends. Each attempt to send it has a number of its own in the payload, so that a read shows
+ * which attempt was stored.
+ *
+ * @param producer {@link Append#NO_PRODUCER} for a batch that is sent only once
+ * @param id different for every batch in a run
+ */
+record Batch(int id, String topic, long producer, int sequence, int records) {
+    Append attempt(int attempt) {
+        ByteBuffer payload = ByteBuffer.allocate(2 * Integer.BYTES + id % 24).putInt(0, id).putInt(Integer.BYTES, attempt);
+        return new Append(topic, TopicNames.hash(topic), producer, 0, sequence, records, id, payload);
+    }
+
+    static int idOf(StoredBatch stored) {
+        return ByteBuffer.wrap(stored.batch()).getInt(0);
+    }
+
+    static int attemptOf(StoredBatch stored) {
+        return ByteBuffer.wrap(stored.batch()).getInt(Integer.BYTES);
+    }
+}

@@ -1,0 +1,139 @@
+package io.cleave.core.sim;
+
+import io.cleave.core.node.Broker;
+import io.cleave.core.ring.Ring;
+import io.cleave.core.ring.TopicNames;
+import io.cleave.core.table.Partition;
+import io.cleave.core.table.Table;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.Sighting;
+import io.cleave.core.topic.StoredBatch;
+import io.cleave.core.topic.TopicView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * Puts requests to nodes, and records and checks each answer at the moment that the node gives it. Requests overtake
+ * each other, which is harsher than any real connection. It routes by a ring that is often stale.
+ */
+final class Client {
+    private final Cluster cluster;
+    private final World world;
+    private final History history;
+    private final boolean namesItsRing;
+    private Ring ring = Ring.UNKNOWN;
+
+    Client(Cluster cluster) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+        this.history = cluster.history;
+        this.namesItsRing = world.chance(0.6);
+    }
+
+    NodeHost route(String topic) {
+        int owner = ring.routeOf(TopicNames.hash(topic)).node();
+        return owner < 0 || world.chance(0.03) ? world.any(cluster.nodes) : cluster.nodes.get(owner);
+    }
+
+    void refreshRing() {
+        Ring theirs = world.any(cluster.nodes).table().ring();
+        if (theirs.version() > ring.version()) {
+            ring = theirs;
+        }
+    }
+
+    long ringVersion() {
+        return namesItsRing ? ring.version() : Broker.NO_RING;
+    }
+
+    /** The answer doesn't come if the node crashes. */
+    void append(NodeHost node, List<Batch> batches, BiConsumer<Batch, Outcome> answer) {
+        append(node, ringVersion(), batches, answer);
+    }
+
+    void append(NodeHost node, long ringVersion, List<Batch> batches, BiConsumer<Batch, Outcome> answer) {
+        int[] attempts = batches.stream().mapToInt(batch -> history.newAttempt()).toArray();
+        List<Append> appends = IntStream.range(0, attempts.length)
+                .mapToObj(i -> batches.get(i).attempt(attempts[i]))
+                .toList();
+        node.call(broker -> {
+            long versionAsked = cluster.store.table().version();
+            world.trace(() -> node + " is asked to append " + batches + " on ring " + ringVersion);
+            broker.append(ringVersion, appends, answers -> {
+                for (int i = 0; i < attempts.length; i++) {
+                    Batch batch = batches.get(i);
+                    Appended appended = answers.get(i);
+                    world.trace(() -> node + " answers " + appended + " to " + batch);
+                    if (appended.outcome() == Outcome.OK) {
+                        requireAllowed(node, batch, ringVersion, versionAsked);
+                    }
+                    history.answered(batch, attempts[i], appended);
+                    world.after(cluster.wire.latency(), () -> answer.accept(batch, appended.outcome()));
+                }
+            });
+        });
+    }
+
+    void look(NodeHost node, String topic, Consumer<Sighting> answer) {
+        long ringVersion = ringVersion();
+        node.call(broker -> {
+            long knownEnd = history.knownEnd(topic);
+            world.trace(() -> node + " is asked to look at " + topic);
+            broker.look(ringVersion, node.nanos(), List.of(topic), sightings -> {
+                Sighting sighting = sightings.get(0);
+                long end = sighting.view() == null ? 0 : sighting.view().end();
+                world.trace(() -> node + " answers " + sighting.outcome() + ": " + topic + " ends at " + end);
+                if (sighting.outcome() == Outcome.OK || sighting.outcome() == Outcome.NO_SUCH_TOPIC) {
+                    world.require(
+                            end >= knownEnd,
+                            () -> "a stale end: %s says that %s ends at %d, not %d".formatted(node, topic, end, knownEnd));
+                }
+                answer.accept(sighting);
+            });
+        });
+    }
+
+    /** Reads from {@code offset} to the view's end. */
+    List<StoredBatch> read(TopicView view, long offset) {
+        List<StoredBatch> all = new ArrayList<>();
+        for (long next = offset; next < view.end(); ) {
+            long from = next;
+            List<StoredBatch> some =
+                    view.read(cluster.logs.instant(), from, world.random.nextInt(1, 400)).join();
+            world.require(
+                    !some.isEmpty() && some.get(0).offset() <= from && from < some.get(0).offset() + some.get(0).records(),
+                    () -> "a read from " + from + " gave " + some);
+            all.addAll(some);
+            StoredBatch last = some.get(some.size() - 1);
+            next = last.offset() + last.records();
+        }
+        return all;
+    }
+
+    /** At some time between request and answer, the committed ring must have let this node serve the topic. */
+    private void requireAllowed(NodeHost node, Batch batch, long ringVersion, long versionAsked) {
+        world.require(
+                node.table().ringVersion() >= ringVersion,
+                () -> node + " accepted " + batch + " on an older ring than the client's");
+        long hash = TopicNames.hash(batch.topic());
+        boolean allowed = LongStream.rangeClosed(Math.max(1, versionAsked), cluster.store.table().version())
+                .mapToObj(cluster.store::tableAt)
+                .anyMatch(table -> mayServe(table, table.partitionOf(hash), node.id()));
+        world.require(allowed, () -> node + " acknowledged " + batch + ", which the committed ring forbade");
+    }
+
+    private static boolean mayServe(Table table, Partition partition, int node) {
+        if (partition.owner().node() == node) {
+            return true;
+        }
+        return !partition.isSettled()
+                && partition.lineage().get(0).holder().node() == node
+                && !table.isBuried(partition.lineage().get(0).holder());
+    }
+}

@@ -1,0 +1,154 @@
+package io.cleave.core.sim;
+
+import io.cleave.core.coordinator.Answer;
+import io.cleave.core.coordinator.Coordinator;
+import io.cleave.core.coordinator.Request;
+import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Gossip;
+import io.cleave.core.protocol.Message;
+import io.cleave.core.ring.Address;
+import io.cleave.core.table.Change;
+import io.cleave.core.table.Commit;
+import io.cleave.core.table.Leader;
+import io.cleave.core.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Competes for the lease, and drives the shipped {@link Coordinator} while it believes that it holds it. */
+final class CoordinatorHost extends FollowingHost {
+    private static final long TICK = 50 * World.MS;
+    private static final long RENEWAL = 300 * World.MS;
+    private static final long WRITE_TIMEOUT = 200 * World.MS;
+
+    /** The lease that it believes it holds, or 0. */
+    private long fence;
+
+    private @Nullable Coordinator coordinator;
+    private @Nullable Commit writing;
+
+    CoordinatorHost(Cluster cluster, int index) {
+        super(cluster, "coordinator" + index);
+    }
+
+    long fence() {
+        return fence;
+    }
+
+    boolean isLeading() {
+        return isRunning() && coordinator != null;
+    }
+
+    void request(Request request, Consumer<Answer> reply) {
+        execute(() -> {
+            if (coordinator != null) {
+                world.trace(() -> this + " is asked " + request);
+                coordinator.request(request, answer -> {
+                    world.trace(() -> this + " answers " + answer);
+                    reply.accept(answer);
+                });
+            }
+        });
+    }
+
+    @Override
+    protected void boot() {
+        super.boot();
+        fence = 0;
+        coordinator = null;
+        writing = null;
+        every(RENEWAL, this::tendLease);
+        every(TICK, () -> {});
+    }
+
+    @Override
+    protected void receive(Address from, Message message) {
+        if (message instanceof Gossip gossip) {
+            follower().receive(from, gossip);
+        } else if (message instanceof Control control && coordinator != null) {
+            coordinator.receive(from, control);
+        }
+    }
+
+    @Override
+    protected void afterTask() {
+        Coordinator deciding = coordinator;
+        if (deciding != null && writing == null) {
+            deciding.tick();
+            deciding.decide()
+                    .ifPresent(decision -> write(decision.commit(), decision.after(), () -> deciding.landed(decision)));
+        }
+    }
+
+    private void tendLease() {
+        long held = fence;
+        if (held == 0) {
+            cluster.store.call(this, cluster.store::takeLease, grant -> grant.ifPresent(this::lead));
+        } else {
+            cluster.store.call(this, () -> cluster.store.renewLease(held), holds -> {
+                if (!holds && fence == held) {
+                    resign();
+                }
+            });
+        }
+    }
+
+    private void lead(FakeStore.Grant grant) {
+        if (fence != 0) {
+            return;
+        }
+        fence = grant.fence();
+        Table before = grant.table();
+        List<Change> changes = new ArrayList<>();
+        if (before.version() == 0) {
+            changes.add(new Change.Seed("cluster" + fence, cluster.shape.partitions()));
+        }
+        changes.add(new Change.Lead(new Leader(fence, toString(), address(), address())));
+        Commit commit = new Commit(
+                before.version() + 1,
+                Math.max(1, before.ringVersion()),
+                fence,
+                world.random.nextLong(),
+                wallMillis(),
+                toString(),
+                "took the lease",
+                changes);
+        Table after = before.apply(commit);
+        write(commit, after, () -> coordinator = new Coordinator(
+                cluster.shape.patience(), after, this, world.random.split(), this, cluster.logs.at(this), this));
+    }
+
+    private void write(Commit commit, Table after, Runnable onLanding) {
+        writing = commit;
+        cluster.moments.announce(Moment.DECIDED, List.of(this));
+        // A step of its own, so that a pause can fall between the decision and the write.
+        after(World.MS / 10, () -> attempt(commit, after, onLanding));
+    }
+
+    private void attempt(Commit commit, Table after, Runnable onLanding) {
+        if (writing != commit) {
+            return;
+        }
+        cluster.store.call(this, () -> cluster.store.write(commit), landed -> {
+            if (writing == commit && landed) {
+                writing = null;
+                follower().committed(after, commit);
+                onLanding.run();
+            } else if (writing == commit) {
+                resign();
+            }
+        });
+        after(WRITE_TIMEOUT, () -> attempt(commit, after, onLanding));
+    }
+
+    private void resign() {
+        world.trace(() -> this + " resigns");
+        if (coordinator != null) {
+            coordinator.resign();
+        }
+        coordinator = null;
+        writing = null;
+        fence = 0;
+    }
+}

@@ -1,0 +1,131 @@
+package io.cleave.core.sim;
+
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.StoredBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.BitSet;
+
+/** What clients sent and were told. Each new fact is checked against all the earlier ones as it arrives. */
+final class History {
+    private final World world;
+    private final List<Batch> batches = new ArrayList<>();
+    private final Map<String, TreeMap<Long, Batch>> byOffset = new TreeMap<>();
+    private final Map<Batch, Long> offsets = new HashMap<>();
+    private final BitSet acknowledged = new BitSet();
+    private final BitSet refusedAttempts = new BitSet();
+    private final BitSet storedAttempts = new BitSet();
+    private int attempts;
+
+    History(World world) {
+        this.world = world;
+    }
+
+    Batch newBatch(String topic, long producer, int sequence, int records) {
+        Batch batch = new Batch(batches.size(), topic, producer, sequence, records);
+        batches.add(batch);
+        placesIn(topic);
+        return batch;
+    }
+
+    int newAttempt() {
+        return attempts++;
+    }
+
+    List<String> topics() {
+        return List.copyOf(byOffset.keySet());
+    }
+
+    int acknowledgedCount() {
+        return acknowledged.cardinality();
+    }
+
+    /** The end of what any client has been told of so far. */
+    long knownEnd(String topic) {
+        Map.Entry<Long, Batch> last = placesIn(topic).lastEntry();
+        return last == null ? 0 : last.getKey() + last.getValue().records();
+    }
+
+    void answered(Batch batch, int attempt, Appended answer) {
+        switch (answer.outcome()) {
+            case OK -> {
+                acknowledged.set(batch.id());
+                place(batch, answer.offset());
+            }
+            case OLD_DUPLICATE -> acknowledged.set(batch.id());
+            case NOT_OWNER, OUT_OF_SEQUENCE -> {
+                refusedAttempts.set(attempt);
+                requireRefusedIsNotStored(batch, attempt);
+            }
+            case UNKNOWN -> {}
+            default -> world.require(false, () -> batch + " was answered " + answer);
+        }
+    }
+
+    void read(String topic, StoredBatch stored) {
+        Batch batch = batches.get(Batch.idOf(stored));
+        int attempt = Batch.attemptOf(stored);
+        world.require(
+                batch.topic().equals(topic)
+                        && batch.records() == stored.records()
+                        && Arrays.equals(batch.attempt(attempt).batch().array(), stored.batch()),
+                () -> "altered: " + batch + " was read from " + topic + " as " + stored);
+        storedAttempts.set(attempt);
+        requireRefusedIsNotStored(batch, attempt);
+        place(batch, stored.offset());
+    }
+
+    /** Checks a topic's whole content, once nothing more is being written. */
+    void readBack(String topic, List<StoredBatch> content) {
+        long end = 0;
+        Map<Long, Integer> nextSequences = new HashMap<>();
+        for (StoredBatch stored : content) {
+            world.require(stored.offset() == end, () -> "a gap in " + topic + " before " + stored.offset());
+            end += stored.records();
+            read(topic, stored);
+            Batch batch = batches.get(Batch.idOf(stored));
+            if (batch.producer() != Append.NO_PRODUCER) {
+                int next = nextSequences.getOrDefault(batch.producer(), 0);
+                world.require(batch.sequence() == next, () -> "reordered: " + batch + " is where " + next + " belongs");
+                nextSequences.put(batch.producer(), next + batch.records());
+            }
+        }
+        world.require(end == knownEnd(topic), () -> "lost: " + topic + " ends before " + knownEnd(topic));
+    }
+
+    /** After every topic has been read back. */
+    void requireAllAcknowledgedWereFound() {
+        acknowledged.stream()
+                .mapToObj(batches::get)
+                .forEach(batch -> world.require(offsets.containsKey(batch), () -> "lost: " + batch));
+    }
+
+    private void requireRefusedIsNotStored(Batch batch, int attempt) {
+        world.require(
+                !(refusedAttempts.get(attempt) && storedAttempts.get(attempt)),
+                () -> "refused but stored: attempt " + attempt + " at " + batch);
+    }
+
+    private void place(Batch batch, long offset) {
+        Long earlier = offsets.putIfAbsent(batch, offset);
+        if (earlier != null) {
+            world.require(earlier == offset, () -> "duplicated: %s is at %d and at %d".formatted(batch, earlier, offset));
+            return;
+        }
+        TreeMap<Long, Batch> places = placesIn(batch.topic());
+        Map.Entry<Long, Batch> before = places.lowerEntry(offset + batch.records());
+        world.require(
+                before == null || before.getKey() + before.getValue().records() <= offset,
+                () -> "two writers, or a lost append: %s is at %d, over %s".formatted(batch, offset, before));
+        places.put(offset, batch);
+    }
+
+    private TreeMap<Long, Batch> placesIn(String topic) {
+        return byOffset.computeIfAbsent(topic, name -> new TreeMap<>());
+    }
+}

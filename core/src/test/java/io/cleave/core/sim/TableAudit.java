@@ -1,0 +1,63 @@
+package io.cleave.core.sim;
+
+import io.cleave.core.table.Change;
+import io.cleave.core.table.Commit;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Partition;
+import io.cleave.core.table.Phase;
+import io.cleave.core.table.Table;
+
+/** Checks every commit as it lands, for the rules that {@link Table#apply} can't know about or doesn't hold. */
+final class TableAudit {
+    private final Cluster cluster;
+    private final World world;
+
+    TableAudit(Cluster cluster) {
+        this.cluster = cluster;
+        this.world = cluster.world;
+    }
+
+    void check(Table before, Commit commit) {
+        Table after = cluster.store.table();
+        world.require(commit.fence() == after.leader().fence(), () -> "not the leader's fence: " + commit);
+        world.require(after.ringVersion() <= before.ringVersion() + 1, () -> "a ring version skipped: " + commit);
+        world.require(
+                before.version() == 0 || before.clusterId().equals(after.clusterId()), () -> "seeded twice: " + commit);
+        for (Change change : commit.changes()) {
+            if (change instanceof Change.Bury bury) {
+                requireClosed(bury.incarnation(), "buried");
+            } else if (change instanceof Change.PutPartition put) {
+                before.partitions().stream()
+                        .filter(was -> was.range().overlaps(put.partition().range()))
+                        .forEach(was -> checkSuccession(was, put.partition(), commit));
+            }
+        }
+        for (Partition partition : after.partitions()) {
+            world.require(
+                    partition.owner().equals(Incarnation.NONE) || !after.isBuried(partition.owner()),
+                    () -> "a buried incarnation still owns " + partition);
+        }
+    }
+
+    private void checkSuccession(Partition was, Partition now, Commit commit) {
+        if (was.owner().equals(now.owner()) || was.owner().equals(Incarnation.NONE)) {
+            return;
+        }
+        world.require(
+                now.lineage().equals(was.passedTo(now.owner(), now.epoch()).lineage()),
+                () -> "a lineage was cut short: " + was + " became " + now);
+        boolean cutOver = commit.changes().stream()
+                .anyMatch(change -> change instanceof Change.PutSplit put
+                        && put.split().phase() == Phase.CUTOVER
+                        && put.split().parent() == was.id());
+        if (cutOver) {
+            world.require(was.isSettled(), () -> "cut over before it was settled: " + was);
+        } else {
+            requireClosed(was.owner(), "succeeded");
+        }
+    }
+
+    private void requireClosed(Incarnation incarnation, String what) {
+        world.require(cluster.logs.isClosed(incarnation), () -> incarnation + " was " + what + " with its log open");
+    }
+}

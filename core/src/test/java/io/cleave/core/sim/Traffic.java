@@ -1,0 +1,135 @@
+package io.cleave.core.sim;
+
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.TopicView;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Writers and readers. A few topics are hot, most are nearly idle, and bursts are timed to meet the hand-overs. */
+final class Traffic {
+    private static final List<Moment> BURSTS = List.of(
+            Moment.COPY_ASKED, Moment.CUTOVER, Moment.SEAL_ASKED, Moment.LAST_CHUNK_SENT, Moment.EVICTED, Moment.INHERITED);
+
+    private final Cluster cluster;
+    private final World world;
+    private final List<String> topics;
+    private final List<Producer> producers;
+    private final List<Churner> churners = new ArrayList<>();
+    private final List<Client> readers;
+    private boolean running;
+
+    Traffic(Cluster cluster, int topicCount) {
+        this.cluster = cluster;
+        world = cluster.world;
+        String prefix = "t" + world.random.nextInt(1000) + "/";
+        topics = IntStream.range(0, topicCount).mapToObj(i -> prefix + i).toList();
+        producers = LongStream.range(0, 3).mapToObj(id -> new Producer(cluster, id)).toList();
+        readers = List.of(new Client(cluster), new Client(cluster));
+    }
+
+    List<String> topics() {
+        return topics;
+    }
+
+    /** Writes once to every topic. */
+    void touchAll() {
+        producers.get(0).write(topics);
+    }
+
+    /** @param gap the mean time between requests */
+    void start(long gap, int churned) {
+        running = true;
+        repeat(gap);
+        BURSTS.forEach(this::burstAt);
+        for (int i = 0; i < churned; i++) {
+            churners.add(new Churner(cluster, "brief/" + world.random.nextInt(1000) + "/" + i));
+        }
+    }
+
+    void stop() {
+        running = false;
+        churners.forEach(Churner::stopChanging);
+    }
+
+    boolean isDrained() {
+        return producers.stream().allMatch(Producer::isDrained);
+    }
+
+    /** Reads every topic from its start, and checks it against all that clients were ever told. */
+    void readBack(long limit) {
+        Set<String> unread = new TreeSet<>(cluster.history.topics());
+        Client client = readers.get(0);
+        int[] confirmed = churners.stream().mapToInt(Churner::confirmations).toArray();
+        for (long end = world.now() + limit; !unread.isEmpty(); world.runUntil(unread::isEmpty, 200 * World.MS)) {
+            world.require(world.now() < end, () -> "stuck: nobody serves " + unread);
+            client.refreshRing();
+            unread.forEach(topic -> client.look(client.route(topic), topic, sighting -> {
+                if (sighting.outcome() == Outcome.OK || sighting.outcome() == Outcome.NO_SUCH_TOPIC) {
+                    cluster.history.readBack(topic, sighting.view() == null ? List.of() : client.read(sighting.view(), 0));
+                    unread.remove(topic);
+                }
+            }));
+        }
+        cluster.history.requireAllAcknowledgedWereFound();
+        for (int i = 0; i < confirmed.length; i++) {
+            Churner churner = churners.get(i);
+            int before = confirmed[i];
+            cluster.await("a deleted or new topic is served", () -> churner.confirmations() > before, limit);
+        }
+    }
+
+    private void repeat(long gap) {
+        world.after(world.random.nextLong(2 * gap), () -> {
+            if (running) {
+                request();
+                repeat(gap);
+            }
+        });
+    }
+
+    private void burstAt(Moment moment) {
+        cluster.moments.atNext(moment, concerned -> {
+            for (int left = world.random.nextInt(6); left > 0; left--) {
+                world.after(world.random.nextLong(4 * cluster.wire.weather().maxLatency()), () -> {
+                    if (running) {
+                        request();
+                    }
+                });
+            }
+            world.after(50 * World.MS, () -> burstAt(moment));
+        });
+    }
+
+    private void request() {
+        int kind = world.random.nextInt(10);
+        if (kind < 6) {
+            world.any(producers)
+                    .write(Stream.generate(this::anyTopic).limit(world.random.nextInt(1, 4)).toList());
+        } else if (kind < 7) {
+            world.any(producers).writeOnce(anyTopic());
+        } else {
+            read(world.any(readers), anyTopic());
+        }
+    }
+
+    private void read(Client reader, String topic) {
+        reader.look(reader.route(topic), topic, sighting -> {
+            TopicView view = sighting.view();
+            if (view != null) {
+                long from = Math.max(0, view.end() - world.between(1, 30));
+                reader.read(view, from).forEach(stored -> cluster.history.read(topic, stored));
+            } else {
+                reader.refreshRing();
+            }
+        });
+    }
+
+    private String anyTopic() {
+        return topics.get((int) world.between(1, topics.size()) - 1);
+    }
+}
