@@ -44,10 +44,16 @@ public abstract class Host implements Clock, Executor, Network {
         return up && !paused;
     }
 
+    /** Grows with each crash, and again with each start. */
+    int life() {
+        return life;
+    }
+
     public void start() {
         if (!up) {
             world.trace(() -> this + " starts");
             up = true;
+            life++;
             nanosOrigin = world.random.nextLong(-1L << 50, 1L << 50);
             boot();
         }
@@ -117,7 +123,6 @@ public abstract class Host implements Clock, Executor, Network {
         return 1_800_000_000_000L + wallSkewMs + world.now() / World.MS;
     }
 
-    /** The real process's nearest thing to a step boundary: called after each task. */
     protected void afterTask() {}
 
     private void runIfAlive(int born, Runnable task) {

@@ -25,12 +25,14 @@ final class Operator {
         repeat(gap);
     }
 
+    /** From now on it only lets go of whatever is waiting for it. */
     void stop() {
         working = false;
+        release();
     }
 
-    /** Lets go of whatever is waiting for the operator. */
-    void release() {
+    private void release() {
+        world.after(500 * World.MS, this::release);
         Table table = cluster.store.table();
         table.openSplits().stream()
                 .filter(split -> split.terms().held())

@@ -1,0 +1,104 @@
+package io.cleave.core.sim;
+
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Table;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+
+/** Nodes and coordinators running the shipped state machines, their simulated surroundings, and their clients. */
+final class Cluster {
+    /** Long enough for a lease to run out, a grace period to pass and a failover to finish, several times over. */
+    static final long RECOVERY_BOUND = 30 * World.SECOND;
+
+    final World world;
+    final Shape shape;
+    final Wire wire;
+    final FakeStore store;
+    final FakeLogs logs;
+    final History history;
+    final Moments moments;
+    final Nemesis nemesis;
+    final Traffic traffic;
+    final List<NodeHost> nodes = new ArrayList<>();
+    final List<CoordinatorHost> coordinators = new ArrayList<>();
+    private final List<Host> hosts = new ArrayList<>();
+
+    Cluster(World world, Shape shape) {
+        this.world = world;
+        this.shape = shape;
+        wire = new Wire(world);
+        store = new FakeStore(world, wire);
+        logs = new FakeLogs(world, wire, store::table);
+        history = new History(world);
+        store.observe(new TableAudit(this)::check);
+        moments = new Moments(this);
+        nemesis = new Nemesis(this);
+        traffic = new Traffic(this, shape.topics());
+        for (int id = 0; id < shape.nodes(); id++) {
+            nodes.add(new NodeHost(this, id, "machine" + id % shape.machines()));
+        }
+        for (int index = 0; index < shape.coordinators(); index++) {
+            coordinators.add(new CoordinatorHost(this, index));
+        }
+        hosts.addAll(nodes);
+        hosts.addAll(coordinators);
+        hosts.forEach(Host::start);
+    }
+
+    List<Host> hosts() {
+        return hosts;
+    }
+
+    NodeHost hostOf(Incarnation incarnation) {
+        return nodes.get(incarnation.node());
+    }
+
+    /** The coordinator with the highest fence, or any if none has one. */
+    CoordinatorHost leader() {
+        return Collections.max(coordinators, Comparator.comparingLong(CoordinatorHost::fence));
+    }
+
+    void await(String what, BooleanSupplier condition, long limit) {
+        world.require(
+                world.runUntil(condition, limit),
+                () -> "stuck: waited %d s until %s, with %s"
+                        .formatted(limit / World.SECOND, what, store.table().snapshot()));
+    }
+
+    /** Whether every partition has a live owner that has adopted it, and no split or failover is under way. */
+    boolean isAtRest() {
+        Table table = store.table();
+        return table.version() > 0
+                && table.evicted().isEmpty()
+                && table.openSplits().isEmpty()
+                && table.partitions().stream().allMatch(each -> each.isSettled() && table.isLive(each.owner()));
+    }
+
+    /** Ends every fault. */
+    void heal() {
+        world.trace(() -> "HEALED");
+        nemesis.stop();
+        wire.heal();
+        for (Host host : hosts) {
+            host.start();
+            host.resume();
+        }
+    }
+
+    /** Demands that all work in hand gets finished, and that everything reads back. */
+    void settleAndReadBack() {
+        traffic.stop();
+        await("splits and failovers end", this::isAtRest, RECOVERY_BOUND);
+        await("every append is acknowledged", traffic::isDrained, RECOVERY_BOUND);
+        traffic.readBack(RECOVERY_BOUND);
+    }
+
+    /** What only lived in memory is lost, so reading back afterwards tests the logs. */
+    void restartEverything() {
+        hosts.forEach(Host::crash);
+        hosts.forEach(Host::start);
+    }
+}

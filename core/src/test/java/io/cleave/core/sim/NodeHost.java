@@ -1,0 +1,103 @@
+package io.cleave.core.sim;
+
+import io.cleave.core.node.Broker;
+import io.cleave.core.node.Node;
+import io.cleave.core.node.Surroundings;
+import io.cleave.core.protocol.Gossip;
+import io.cleave.core.protocol.Message;
+import io.cleave.core.ring.Address;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.NodeInfo;
+import io.cleave.core.table.Table;
+import java.util.function.Consumer;
+
+/** Drives the shipped {@link Node}, as the server's node role does. */
+final class NodeHost extends FollowingHost {
+    private static final long MAX_BATCHING = World.MS;
+    private static final Broker.Watcher NOBODY_WAITS = new Broker.Watcher() {
+        @Override
+        public void changed(long hash) {}
+
+        @Override
+        public void left(HashRange range) {}
+    };
+
+    private final NodeInfo info;
+    private Node node;
+    private long versionGiven;
+    private long wakeAt;
+
+    NodeHost(Cluster cluster, int id, String machine) {
+        super(cluster, "node" + id);
+        info = new NodeInfo(id, machine, address(), address(), address());
+        node = newNode();
+    }
+
+    int id() {
+        return info.id();
+    }
+
+    /** A client's request, which arrives after a while unless this life of the process is over by then. */
+    void call(Consumer<Broker> request) {
+        after(wire.latency(), () -> request.accept(node));
+    }
+
+    @Override
+    protected void boot() {
+        super.boot();
+        node = newNode();
+        versionGiven = 0;
+        wakeAt = Long.MAX_VALUE;
+    }
+
+    @Override
+    protected void receive(Address from, Message message) {
+        if (message instanceof Gossip gossip) {
+            follower().receive(from, gossip);
+        } else {
+            node.receive(from, message);
+        }
+    }
+
+    @Override
+    protected void afterTask() {
+        Table table = table();
+        world.require(table.version() >= versionGiven, () -> this + "'s table went backwards");
+        if (table.version() > versionGiven) {
+            world.require(
+                    table.snapshot().equals(cluster.store.tableAt(table.version()).snapshot()),
+                    () -> this + " has a table that was never committed");
+            world.trace(() -> this + " has table " + table.version());
+            versionGiven = table.version();
+            node.tableChanged(table);
+        }
+        // Sometimes other tasks get in before the tick, as when the real thread takes a batch from its mailbox.
+        wakeIn(world.chance(0.2) ? world.random.nextLong(MAX_BATCHING) : node.tick() - nanos());
+        if (node.isOutOfTouch()) {
+            refresh();
+        }
+    }
+
+    private void wakeIn(long delay) {
+        long at = world.now() + Math.max(1000, delay);
+        if (at < wakeAt) {
+            wakeAt = at;
+            after(at - world.now(), () -> wakeAt = wakeAt == at ? Long.MAX_VALUE : wakeAt);
+        }
+    }
+
+    private Node newNode() {
+        return new Node(
+                info,
+                cluster.shape.limits(),
+                new Surroundings(
+                        this,
+                        cluster.logs.at(this),
+                        this,
+                        world.random.split(),
+                        this,
+                        task -> after(world.between(1000, 10 * World.MS), task),
+                        NOBODY_WAITS,
+                        line -> world.trace(() -> this + ": " + line)));
+    }
+}
