@@ -14,7 +14,8 @@ import java.nio.ByteBuffer;
  */
 record Batch(int id, String topic, long producer, int sequence, int records) {
     Append attempt(int attempt) {
-        ByteBuffer payload = ByteBuffer.allocate(2 * Integer.BYTES + id % 24).putInt(0, id).putInt(Integer.BYTES, attempt);
+        ByteBuffer payload =
+                ByteBuffer.allocate(2 * Integer.BYTES + id % 24).putInt(0, id).putInt(Integer.BYTES, attempt);
         return new Append(topic, TopicNames.hash(topic), producer, 0, sequence, records, id, payload);
     }
 

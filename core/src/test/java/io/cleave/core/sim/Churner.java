@@ -74,10 +74,12 @@ final class Churner {
         if (outcome == Outcome.NOT_OWNER) {
             inDoubt = wasInDoubt;
         } else if (outcome != Outcome.UNKNOWN) {
-            boolean found = action == TopicAction.CREATE ? outcome == Outcome.ALREADY_EXISTS : outcome != Outcome.NO_SUCH_TOPIC;
+            boolean found =
+                    action == TopicAction.CREATE ? outcome == Outcome.ALREADY_EXISTS : outcome != Outcome.NO_SUCH_TOPIC;
             world.require(
                     found == exists || wasInDoubt,
-                    () -> "%s was left %s, but %s gave %s".formatted(topic, exists ? "there" : "deleted", action, outcome));
+                    () -> "%s was left %s, but %s gave %s"
+                            .formatted(topic, exists ? "there" : "deleted", action, outcome));
             exists = action == TopicAction.CHECK ? exists : action == TopicAction.CREATE;
             inDoubt = false;
             confirmations++;

@@ -58,7 +58,8 @@ final class Client {
     }
 
     void append(NodeHost node, long ringVersion, List<Batch> batches, BiConsumer<Batch, Outcome> answer) {
-        int[] attempts = batches.stream().mapToInt(batch -> history.newAttempt()).toArray();
+        int[] attempts =
+                batches.stream().mapToInt(batch -> history.newAttempt()).toArray();
         List<Append> appends = IntStream.range(0, attempts.length)
                 .mapToObj(i -> batches.get(i).attempt(attempts[i]))
                 .toList();
@@ -92,7 +93,8 @@ final class Client {
                 if (sighting.outcome() == Outcome.OK || sighting.outcome() == Outcome.NO_SUCH_TOPIC) {
                     world.require(
                             end >= knownEnd,
-                            () -> "a stale end: %s says that %s ends at %d, not %d".formatted(node, topic, end, knownEnd));
+                            () -> "a stale end: %s says that %s ends at %d, not %d"
+                                    .formatted(node, topic, end, knownEnd));
                 }
                 answer.accept(sighting);
             });
@@ -104,10 +106,12 @@ final class Client {
         List<StoredBatch> all = new ArrayList<>();
         for (long next = offset; next < view.end(); ) {
             long from = next;
-            List<StoredBatch> some =
-                    view.read(cluster.logs.instant(), from, world.random.nextInt(1, 400)).join();
+            List<StoredBatch> some = view.read(cluster.logs.instant(), from, world.random.nextInt(1, 400))
+                    .join();
             world.require(
-                    !some.isEmpty() && some.get(0).offset() <= from && from < some.get(0).offset() + some.get(0).records(),
+                    !some.isEmpty()
+                            && some.get(0).offset() <= from
+                            && from < some.get(0).offset() + some.get(0).records(),
                     () -> "a read from " + from + " gave " + some);
             all.addAll(some);
             StoredBatch last = some.get(some.size() - 1);
@@ -122,7 +126,8 @@ final class Client {
                 node.table().ringVersion() >= ringVersion,
                 () -> node + " accepted " + batch + " on an older ring than the client's");
         long hash = TopicNames.hash(batch.topic());
-        boolean allowed = LongStream.rangeClosed(Math.max(1, versionAsked), cluster.store.table().version())
+        boolean allowed = LongStream.rangeClosed(
+                        Math.max(1, versionAsked), cluster.store.table().version())
                 .mapToObj(cluster.store::tableAt)
                 .anyMatch(table -> mayServe(table, table.partitionOf(hash), node.id()));
         world.require(allowed, () -> node + " acknowledged " + batch + ", which the committed ring forbade");

@@ -115,8 +115,17 @@ final class CoordinatorHost extends FollowingHost {
                 "took the lease",
                 changes);
         Table after = before.apply(commit);
-        write(commit, after, () -> coordinator = new Coordinator(
-                cluster.shape.patience(), after, this, world.random.split(), this, cluster.logs.at(this), this));
+        write(
+                commit,
+                after,
+                () -> coordinator = new Coordinator(
+                        cluster.shape.patience(),
+                        after,
+                        this,
+                        world.random.split(),
+                        this,
+                        cluster.logs.at(this),
+                        this));
     }
 
     private void write(Commit commit, Table after, Runnable onLanding) {

@@ -92,7 +92,8 @@ final class FakeStore {
 
     /** Returns whether the commit is in the table, so a writer that heard nothing may send the same one again. */
     boolean write(Commit commit) {
-        if (commit.version() <= commits.size() && commits.get((int) commit.version() - 1).id() == commit.id()) {
+        if (commit.version() <= commits.size()
+                && commits.get((int) commit.version() - 1).id() == commit.id()) {
             return true;
         }
         Table before = table();

@@ -5,11 +5,11 @@ import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.StoredBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.BitSet;
 
 /** What clients sent and were told. Each new fact is checked against all the earlier ones as it arrives. */
 final class History {
@@ -114,7 +114,8 @@ final class History {
     private void place(Batch batch, long offset) {
         Long earlier = offsets.putIfAbsent(batch, offset);
         if (earlier != null) {
-            world.require(earlier == offset, () -> "duplicated: %s is at %d and at %d".formatted(batch, earlier, offset));
+            world.require(
+                    earlier == offset, () -> "duplicated: %s is at %d and at %d".formatted(batch, earlier, offset));
             return;
         }
         TreeMap<Long, Batch> places = placesIn(batch.topic());

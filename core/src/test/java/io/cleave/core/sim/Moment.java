@@ -1,7 +1,5 @@
 package io.cleave.core.sim;
 
-
-
 /** The steps of the protocol that faults and bursts of traffic are aimed at. */
 enum Moment {
     DECIDED,

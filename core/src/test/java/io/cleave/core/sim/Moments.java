@@ -60,16 +60,22 @@ final class Moments {
             Phase was = before.split(split.id()).map(Split::phase).orElse(null);
             List<Host> parties = new ArrayList<>(List.of(cluster.hostOf(split.source())));
             split.moving().forEach(child -> parties.add(cluster.hostOf(child.destination())));
-            announce(was == split.phase() ? Moment.PROGRESS_RECORDED : Moment.valueOf(split.phase().name()), parties);
+            announce(
+                    was == split.phase()
+                            ? Moment.PROGRESS_RECORDED
+                            : Moment.valueOf(split.phase().name()),
+                    parties);
         } else if (change instanceof Change.PutMember put) {
             Member member = put.member();
             if (member.live() != before.isLive(member.incarnation())) {
                 announce(member.live() ? Moment.JOINED : Moment.EVICTED, List.of(cluster.hostOf(member.incarnation())));
             }
         } else if (change instanceof Change.PutPartition put) {
-            Incarnation owner = before.partitionOf(put.partition().range().first()).owner();
+            Incarnation owner =
+                    before.partitionOf(put.partition().range().first()).owner();
             if (!before.isLive(owner) && !owner.equals(put.partition().owner())) {
-                announce(Moment.INHERITED, List.of(cluster.hostOf(put.partition().owner())));
+                announce(
+                        Moment.INHERITED, List.of(cluster.hostOf(put.partition().owner())));
             }
         }
     }
@@ -96,7 +102,8 @@ final class Moments {
 
     private List<Host> ends(Wire.Packet packet) {
         return cluster.hosts().stream()
-                .filter(host -> host.address().equals(packet.from()) || host.address().equals(packet.to()))
+                .filter(host ->
+                        host.address().equals(packet.from()) || host.address().equals(packet.to()))
                 .toList();
     }
 }

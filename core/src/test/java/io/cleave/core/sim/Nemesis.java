@@ -54,7 +54,9 @@ final class Nemesis {
                 remedies.add(victim::resume);
             }
             case ISOLATE -> {
-                hosts.stream().filter(other -> other != victim).forEach(other -> sever(victim, other.address(), remedies));
+                hosts.stream()
+                        .filter(other -> other != victim)
+                        .forEach(other -> sever(victim, other.address(), remedies));
                 sever(victim, Wire.STORE, remedies);
                 if (world.chance(0.5)) {
                     sever(victim, Wire.LOGS, remedies);
@@ -91,7 +93,9 @@ final class Nemesis {
     private void aimAt(Moment moment) {
         cluster.moments.atNext(moment, concerned -> {
             List<Host> victims = world.chance(0.2) ? List.of(cluster.leader()) : concerned;
-            long delay = world.chance(0.4) ? 0 : world.random.nextLong(5 * cluster.wire.weather().maxLatency());
+            long delay = world.chance(0.4)
+                    ? 0
+                    : world.random.nextLong(5 * cluster.wire.weather().maxLatency());
             world.after(delay, () -> strikeOneOf(victims));
         });
     }
@@ -100,7 +104,9 @@ final class Nemesis {
         if (!striking) {
             return;
         }
-        long duration = world.chance(0.5) ? world.between(10 * World.MS, World.SECOND) : world.between(World.SECOND, 6 * World.SECOND);
+        long duration = world.chance(0.5)
+                ? world.between(10 * World.MS, World.SECOND)
+                : world.between(World.SECOND, 6 * World.SECOND);
         strike(world.any(faults), world.any(victims), duration);
         if (world.chance(0.3)) {
             aimAt(Moment.INHERITED); // The heir, too.

@@ -65,7 +65,8 @@ final class NodeHost extends FollowingHost {
         world.require(table.version() >= versionGiven, () -> this + "'s table went backwards");
         if (table.version() > versionGiven) {
             world.require(
-                    table.snapshot().equals(cluster.store.tableAt(table.version()).snapshot()),
+                    table.snapshot()
+                            .equals(cluster.store.tableAt(table.version()).snapshot()),
                     () -> this + " has a table that was never committed");
             world.trace(() -> this + " has table " + table.version());
             versionGiven = table.version();

@@ -62,7 +62,9 @@ final class Operator {
             long id = world.chance(0.2) ? Request.BUSIEST : partition.id();
             ask(new Request.Divide(id, anyCut(partition.range()), List.of(), terms(-1), false));
         } else if (kind < 11) {
-            List<Integer> destination = world.chance(0.5) ? List.of() : List.of(world.any(cluster.nodes).id());
+            List<Integer> destination = world.chance(0.5)
+                    ? List.of()
+                    : List.of(world.any(cluster.nodes).id());
             ask(new Request.Move(partition.id(), destination, terms(-1), false));
         } else if (kind < 15) {
             HashRange range = partition.range();

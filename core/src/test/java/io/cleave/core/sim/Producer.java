@@ -73,7 +73,9 @@ final class Producer {
                 saved(batch);
             } else {
                 int sends = round.getOrDefault(batch, 0);
-                world.after(world.between(World.MS, Math.min(TIMEOUT, World.MS << Math.min(10, 2 * sends))), () -> retry(batch, sends));
+                world.after(
+                        world.between(World.MS, Math.min(TIMEOUT, World.MS << Math.min(10, 2 * sends))),
+                        () -> retry(batch, sends));
             }
         });
         world.after(TIMEOUT, () -> batches.forEach(batch -> retry(batch, round.getOrDefault(batch, 0))));

@@ -1,10 +1,11 @@
 package io.cleave.core.sim;
 
+import static io.cleave.core.sim.World.MS;
+import static io.cleave.core.sim.World.SECOND;
+
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import static io.cleave.core.sim.World.MS;
-import static io.cleave.core.sim.World.SECOND;
 
 /**
  * One run, drawn wholly from its seed: a cluster under traffic, operators and faults, with safety checked at every step;
@@ -29,7 +30,7 @@ final class Simulation {
         cluster.wire.setWeather(weather);
         cluster.traffic.start(world.between(10 * MS, 2 * SECOND), world.random.nextInt(5));
         Operator operator = new Operator(cluster, cluster.traffic.topics(), world.between(100 * MS, SECOND));
-        cluster.nemesis.start(world.between(300 * MS, 3 * SECOND));
+        cluster.nemesis.start(world.between(150 * MS, 1500 * MS));
         world.runFor(world.between(4 * SECOND, 20 * SECOND));
 
         operator.stop();

@@ -1,6 +1,9 @@
 package io.cleave.core.sim;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,8 +14,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.io.PrintWriter;
 
 /**
  * Runs many seeds on all cores. {@code -Dsim.seeds=N} and {@code -Dsim.first=N} choose them, and {@code -Dsim.seed=N}
@@ -47,7 +48,8 @@ class SimulationTest {
         System.out.println(tally);
 
         if (!failures.isEmpty()) {
-            throw new AssertionError(describe(new TreeMap<>(failures)), failures.get(Collections.min(failures.keySet())));
+            throw new AssertionError(
+                    describe(new TreeMap<>(failures)), failures.get(Collections.min(failures.keySet())));
         }
         assertThat(tally.seedsReaching).containsOnlyKeys(Moment.values());
     }
@@ -69,8 +71,9 @@ class SimulationTest {
     private static String describe(TreeMap<Long, Throwable> failures) {
         StringBuilder text = new StringBuilder();
         failures.forEach((seed, failure) -> text.append("%nseed %d: %.400s".formatted(seed, failure)));
-        return text + "%nTo replay one, with its trace in core/%s: mvn -pl core test -Dtest=SimulationTest#every* -Dsim.seed=%d"
-                .formatted(TRACE, failures.firstKey());
+        return text
+                + "%nTo replay one, with its trace in core/%s: mvn -pl core test -Dtest=SimulationTest#every* -Dsim.seed=%d"
+                        .formatted(TRACE, failures.firstKey());
     }
 
     private static final class Tally {

@@ -13,7 +13,12 @@ import java.util.stream.Stream;
 /** Writers and readers. A few topics are hot, most are nearly idle, and bursts are timed to meet the hand-overs. */
 final class Traffic {
     private static final List<Moment> BURSTS = List.of(
-            Moment.COPY_ASKED, Moment.CUTOVER, Moment.SEAL_ASKED, Moment.LAST_CHUNK_SENT, Moment.EVICTED, Moment.INHERITED);
+            Moment.COPY_ASKED,
+            Moment.CUTOVER,
+            Moment.SEAL_ASKED,
+            Moment.LAST_CHUNK_SENT,
+            Moment.EVICTED,
+            Moment.INHERITED);
 
     private final Cluster cluster;
     private final World world;
@@ -28,7 +33,8 @@ final class Traffic {
         world = cluster.world;
         String prefix = "t" + world.random.nextInt(1000) + "/";
         topics = IntStream.range(0, topicCount).mapToObj(i -> prefix + i).toList();
-        producers = LongStream.range(0, 3).mapToObj(id -> new Producer(cluster, id)).toList();
+        producers =
+                LongStream.range(0, 3).mapToObj(id -> new Producer(cluster, id)).toList();
         readers = List.of(new Client(cluster), new Client(cluster));
     }
 
@@ -70,7 +76,8 @@ final class Traffic {
             client.refreshRing();
             unread.forEach(topic -> client.look(client.route(topic), topic, sighting -> {
                 if (sighting.outcome() == Outcome.OK || sighting.outcome() == Outcome.NO_SUCH_TOPIC) {
-                    cluster.history.readBack(topic, sighting.view() == null ? List.of() : client.read(sighting.view(), 0));
+                    cluster.history.readBack(
+                            topic, sighting.view() == null ? List.of() : client.read(sighting.view(), 0));
                     unread.remove(topic);
                 }
             }));
@@ -109,7 +116,9 @@ final class Traffic {
         int kind = world.random.nextInt(10);
         if (kind < 6) {
             world.any(producers)
-                    .write(Stream.generate(this::anyTopic).limit(world.random.nextInt(1, 4)).toList());
+                    .write(Stream.generate(this::anyTopic)
+                            .limit(world.random.nextInt(1, 4))
+                            .toList());
         } else if (kind < 7) {
             world.any(producers).writeOnce(anyTopic());
         } else {
