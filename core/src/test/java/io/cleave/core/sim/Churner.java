@@ -11,7 +11,6 @@ import java.util.List;
 final class Churner {
     private static final long POLL = 200 * World.MS;
 
-    private final Cluster cluster;
     private final World world;
     private final Client client;
     private final String topic;
@@ -22,7 +21,6 @@ final class Churner {
     private int asked;
 
     Churner(Cluster cluster, String topic) {
-        this.cluster = cluster;
         this.world = cluster.world;
         this.client = new Client(cluster);
         this.topic = topic;

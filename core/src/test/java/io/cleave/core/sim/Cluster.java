@@ -13,12 +13,16 @@ final class Cluster {
     /** Long enough for a lease to run out, a grace period to pass and a failover to finish, several times over. */
     static final long RECOVERY_BOUND = 30 * World.SECOND;
 
+    /** How long after healing the faults may still show: late messages, a lease that has to run out, rejoining. */
+    private static final long AFTERMATH = 5 * World.SECOND;
+
     final World world;
     final Shape shape;
     final Wire wire;
     final FakeStore store;
     final FakeLogs logs;
     final History history;
+    final TableAudit audit;
     final Moments moments;
     final Nemesis nemesis;
     final Traffic traffic;
@@ -33,7 +37,8 @@ final class Cluster {
         store = new FakeStore(world, wire);
         logs = new FakeLogs(world, wire, store::table);
         history = new History(world);
-        store.observe(new TableAudit(this)::check);
+        audit = new TableAudit(this);
+        store.observe(audit::check);
         moments = new Moments(this);
         nemesis = new Nemesis(this);
         traffic = new Traffic(this, shape.topics());
@@ -81,6 +86,7 @@ final class Cluster {
     void heal() {
         world.trace(() -> "HEALED");
         nemesis.stop();
+        audit.expectCalmFrom(world.now() + AFTERMATH);
         wire.heal();
         for (Host host : hosts) {
             host.start();
@@ -99,6 +105,6 @@ final class Cluster {
     /** What only lived in memory is lost, so reading back afterwards tests the logs. */
     void restartEverything() {
         hosts.forEach(Host::crash);
-        hosts.forEach(Host::start);
+        heal();
     }
 }

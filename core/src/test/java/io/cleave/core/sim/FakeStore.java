@@ -44,10 +44,6 @@ final class FakeStore {
         return tableAt(Math.max(0, table().version() - (world.chance(0.2) ? world.random.nextInt(4) : 0)));
     }
 
-    long fence() {
-        return fence;
-    }
-
     int refusedWrites() {
         return refusedWrites;
     }

@@ -109,7 +109,7 @@ public abstract class Host implements Clock, Executor, Network {
     @Override
     public void send(Address to, Message message) {
         if (up) {
-            wire.send(this, to, message);
+            wire.send(new Wire.Packet(address, to, message));
         }
     }
 

@@ -27,10 +27,14 @@ final class Simulation {
             cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
         }
         cluster.traffic.touchAll();
-        cluster.wire.setWeather(weather);
         cluster.traffic.start(world.between(10 * MS, 2 * SECOND), world.random.nextInt(5));
         Operator operator = new Operator(cluster, cluster.traffic.topics(), world.between(100 * MS, SECOND));
-        cluster.nemesis.start(world.between(150 * MS, 1500 * MS));
+        if (world.chance(0.05)) {
+            cluster.audit.expectCalmFrom(0);
+        } else {
+            cluster.wire.setWeather(weather);
+            cluster.nemesis.start(world.between(150 * MS, 1500 * MS));
+        }
         world.runFor(world.between(4 * SECOND, 20 * SECOND));
 
         operator.stop();

@@ -11,10 +11,19 @@ import io.cleave.core.table.Table;
 final class TableAudit {
     private final Cluster cluster;
     private final World world;
+    private long calmFrom = Long.MAX_VALUE;
 
     TableAudit(Cluster cluster) {
         this.cluster = cluster;
         this.world = cluster.world;
+    }
+
+    /**
+     * From then on nothing is wrong, so nobody may be evicted and no deadline may run out. Otherwise those remedies would
+     * hide a hand-over that gets stuck by itself.
+     */
+    void expectCalmFrom(long time) {
+        calmFrom = time;
     }
 
     void check(Table before, Commit commit) {
@@ -32,11 +41,25 @@ final class TableAudit {
                         .forEach(was -> checkSuccession(was, put.partition(), commit));
             }
         }
+        if (world.now() >= calmFrom) {
+            world.require(
+                    commit.changes().stream().noneMatch(change -> isRemedy(change, before, commit)),
+                    () -> "a remedy with nothing wrong: " + commit.why());
+        }
         for (Partition partition : after.partitions()) {
             world.require(
                     partition.owner().equals(Incarnation.NONE) || !after.isBuried(partition.owner()),
                     () -> "a buried incarnation still owns " + partition);
         }
+    }
+
+    private static boolean isRemedy(Change change, Table before, Commit commit) {
+        if (change instanceof Change.PutMember put) {
+            return !put.member().live() && before.isLive(put.member().incarnation());
+        }
+        return change instanceof Change.PutSplit put
+                && put.split().phase() == Phase.ABORTED
+                && commit.who().equals(before.leader().name());
     }
 
     private void checkSuccession(Partition was, Partition now, Commit commit) {

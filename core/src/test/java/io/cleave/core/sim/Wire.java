@@ -79,19 +79,21 @@ public final class Wire {
         hosts.put(host.address(), host);
     }
 
-    void send(Host from, Address to, Message message) {
-        Packet packet = new Packet(from.address(), to, message);
+    void send(Packet packet) {
+        Address from = packet.from();
+        Address to = packet.to();
+        Message message = packet.message();
         taps.forEach(tap -> tap.accept(packet));
         Host receiver = hosts.get(to);
-        boolean lost = !reaches(from.address(), to) || dropped.test(packet) || world.chance(weather.loss());
-        world.trace(() -> from + " -> " + to.host() + (lost ? " LOST " : " ") + describe(message));
+        boolean lost = !reaches(from, to) || dropped.test(packet) || world.chance(weather.loss());
+        world.trace(() -> from.host() + " -> " + to.host() + (lost ? " LOST " : " ") + describe(message));
         if (receiver == null || lost) {
             return;
         }
         // A few go through the codec, which shows that every message can; all would double the cost of a run.
         Message sent = world.chance(0.02) ? Codec.decode(Message.class, Codec.encode(Message.class, message)) : message;
         do {
-            world.after(latency(), () -> receiver.thisLife().execute(() -> receiver.receive(from.address(), sent)));
+            world.after(latency(), () -> receiver.thisLife().execute(() -> receiver.receive(from, sent)));
         } while (world.chance(weather.duplicates()));
     }
 

@@ -1,0 +1,181 @@
+package io.cleave.core.sim;
+
+import static io.cleave.core.sim.World.MS;
+import static io.cleave.core.sim.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.coordinator.Request;
+import io.cleave.core.node.Broker;
+import io.cleave.core.protocol.Handover;
+import io.cleave.core.protocol.Message;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Phase;
+import io.cleave.core.table.Split;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.TopicAction;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The four rules of a hand-over that are easy to miss. Without any one of them, an append is lost or has two writers. */
+class HandoverRulesTest {
+    @Test
+    void rule1_withoutAnAdoptionTheChildIsRebuiltFromTheSourcesLogAndNotFromTheStagedCopy() {
+        Scenario.idle(s -> {
+            s.loseSealRequests();
+            s.startSplit(0, false);
+            s.runTo(Moment.SEAL_ASKED);
+            assertThat(s.append(s.source(), s.movingTopic())).isEqualTo(Outcome.OK);
+
+            s.source().crash();
+            s.destination().crash();
+
+            s.awaitRest();
+        });
+    }
+
+    @Test
+    void rule1_aStuckHandOverIsCompletedByForceWithAllThatTheSourceAcknowledged() {
+        Scenario.busy(s -> {
+            s.loseSealRequests();
+            s.startSplit(0, false);
+            s.awaitPhase(Phase.CUTOVER);
+
+            s.cluster.await(
+                    "the deadline ends it",
+                    () -> s.split().phase() == Phase.DONE,
+                    s.cluster.shape.patience().splitDeadline().toNanos() + SECOND);
+
+            s.awaitRest();
+            assertThat(s.table().isLive(s.split().source())).isFalse();
+        });
+    }
+
+    @Test
+    void rule1_theSourceKeepsARangeThatItHasSealedUntilTheAdoptionIsRecorded() {
+        Scenario.busy(s -> {
+            s.startSplit(0, false);
+            s.runTo(Moment.LAST_CHUNK_SENT);
+
+            s.destination().crash();
+
+            s.awaitRest();
+            assertThat(s.table().isLive(s.split().source())).isTrue();
+        });
+    }
+
+    @Test
+    void rule2_heirsMayDieBeforeTheyHaveWrittenAnything() {
+        Scenario.busy(s -> {
+            String topic = s.cluster.traffic.topics().get(0);
+
+            for (int deaths = 1; deaths <= 3; deaths++) {
+                Incarnation owner = s.partitionOf(topic).owner();
+                s.ownerOf(topic).crash();
+                s.await("there is an heir", () -> !s.partitionOf(topic).owner().equals(owner));
+                assertThat(s.partitionOf(topic).lineage()).hasSize(deaths);
+            }
+
+            s.awaitRest();
+        });
+    }
+
+    @Test
+    void rule2_recoveryUsesTheNewestLogThatHoldsTheRange() {
+        Scenario.idle(s -> {
+            s.loseAdoptionReports();
+            s.startSplit(0, false);
+            s.runTo(Moment.ADOPTED);
+            // Enough for checkpoints to leave the ADOPT record behind.
+            for (int i = 0; i < 40; i++) {
+                assertThat(s.append(s.destination(), s.movingTopic())).isEqualTo(Outcome.OK);
+            }
+            assertThat(s.partitionOf(s.movingTopic()).isSettled()).isFalse();
+
+            s.destination().crash();
+            s.loseNothing();
+
+            s.awaitRest();
+        });
+    }
+
+    @Test
+    void rule3_theSourcesHeirDoesNotUndoASealThatTheTableHasNotHeardOf() {
+        Scenario.busy(s -> {
+            s.loseAdoptionReports();
+            s.startSplit(0, false);
+            s.runTo(Moment.ADOPTED);
+
+            s.source().crash();
+            s.source().start();
+            s.runTo(Moment.INHERITED);
+            s.world.runFor(50 * MS);
+
+            assertThat(s.append(s.source(), s.movingTopic())).isEqualTo(Outcome.NOT_OWNER);
+            assertThat(s.append(s.destination(), s.movingTopic())).isEqualTo(Outcome.OK);
+        });
+    }
+
+    @Test
+    void rule3_anAbortedSplitsStagedCopyIsNotMistakenForALaterOnes() {
+        Scenario.busy(s -> {
+            s.startSplit(0, true);
+            String topic = s.spareTopicIn(s.child().range());
+            s.manage(s.source(), TopicAction.CREATE, topic);
+            s.runTo(Moment.CAUGHT_UP);
+            s.ask(new Request.Abort(s.split().id(), "operator"));
+            s.manage(s.source(), TopicAction.DELETE, topic);
+            s.world.runFor(2 * SECOND);
+
+            Split.Terms terms = new Split.Terms(0, false, -1, "operator", "");
+            s.ask(new Request.Move(0, List.of(s.destination().id()), terms, false));
+            s.awaitRest();
+
+            assertThat(s.manage(s.destination(), TopicAction.CHECK, topic)).isEqualTo(Outcome.NO_SUCH_TOPIC);
+        });
+    }
+
+    @Test
+    void rule4_metadataThatIsNotDurableIsNotCopied() {
+        Scenario.idle(s -> {
+            s.startSplit(0, true);
+            s.runTo(Moment.CAUGHT_UP);
+            s.wire.cut(s.source().address(), Wire.LOGS);
+            s.send(s.source(), s.movingTopic(), Broker.NO_RING);
+            s.world.runFor(10 * MS);
+            List<Message> sent = new ArrayList<>();
+            s.wire.tap(packet -> sent.add(packet.message()));
+
+            s.world.runFor(500 * MS);
+
+            assertThat(sent).anyMatch(Handover.Pull.class::isInstance).noneMatch(Handover.Chunk.class::isInstance);
+            s.source().crash();
+            s.ask(new Request.Hold(s.split().id(), false, "operator"));
+            s.awaitPhase(Phase.DONE);
+        });
+    }
+
+    @Test
+    void rule4_aCopyResumedFromTheSourcesHeirGetsChangesAndDeletionsFromBeforeItsCheckpoints() {
+        Scenario.idle(s -> {
+            s.startSplit(0, true);
+            String deleted = s.spareTopicIn(s.child().range());
+            s.manage(s.source(), TopicAction.CREATE, deleted);
+            s.runTo(Moment.CAUGHT_UP);
+            s.wire.drop(packet -> packet.message() instanceof Handover);
+            s.world.runFor(10 * MS);
+            s.manage(s.source(), TopicAction.DELETE, deleted);
+            s.append(s.source(), s.movingTopic());
+            for (int i = 0; i < 40; i++) {
+                s.manage(s.source(), TopicAction.CHECK, deleted);
+            }
+
+            s.source().crash();
+            s.loseNothing();
+            s.ask(new Request.Hold(s.split().id(), false, "operator"));
+            s.awaitPhase(Phase.DONE);
+
+            assertThat(s.manage(s.ownerOf(deleted), TopicAction.CHECK, deleted)).isEqualTo(Outcome.NO_SUCH_TOPIC);
+        });
+    }
+}

@@ -1,0 +1,200 @@
+package io.cleave.core.sim;
+
+import static io.cleave.core.sim.World.MS;
+import static io.cleave.core.sim.World.SECOND;
+
+import io.cleave.core.coordinator.Answer;
+import io.cleave.core.coordinator.Cut;
+import io.cleave.core.coordinator.Request;
+import io.cleave.core.node.Broker;
+import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Handover;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.TopicNames;
+import io.cleave.core.table.Child;
+import io.cleave.core.table.Partition;
+import io.cleave.core.table.Phase;
+import io.cleave.core.table.Split;
+import io.cleave.core.table.Table;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.Sighting;
+import io.cleave.core.topic.TopicAction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** A script's handle on a plain cluster in fair weather. All of the simulator's checks run underneath it. */
+final class Scenario {
+    private static final int SEEDS = 5;
+    private static final int TOPICS_PER_SECOND = 10;
+
+    final Cluster cluster;
+    final World world;
+    final Wire wire;
+    private final Client client;
+    private long splitId = -1;
+
+    private Scenario(long seed) {
+        world = new World(seed, null);
+        cluster = new Cluster(world, Shape.plain());
+        wire = cluster.wire;
+        client = new Client(cluster);
+        await("the ring is dealt out", cluster::isAtRest);
+        cluster.traffic.touchAll();
+        await("every topic is written", cluster.traffic::isDrained);
+    }
+
+    /** Plays the script under writes and reads. Afterwards everything must finish and read back, twice. */
+    static void busy(Consumer<Scenario> script) {
+        idle(scenario -> {
+            scenario.cluster.traffic.start(10 * MS, 3);
+            script.accept(scenario);
+        });
+    }
+
+    /** As {@link #busy}, but with no requests other than the script's. */
+    static void idle(Consumer<Scenario> script) {
+        for (long seed = 0; seed < SEEDS; seed++) {
+            Scenario scenario = new Scenario(seed);
+            script.accept(scenario);
+            scenario.cluster.heal();
+            scenario.cluster.settleAndReadBack();
+            scenario.cluster.restartEverything();
+            scenario.cluster.settleAndReadBack();
+        }
+    }
+
+    Table table() {
+        return cluster.store.table();
+    }
+
+    void await(String what, BooleanSupplier condition) {
+        cluster.await(what, condition, Cluster.RECOVERY_BOUND);
+    }
+
+    void runTo(Moment moment) {
+        awaitAnswer(answer -> cluster.moments.atNext(moment, answer::accept));
+    }
+
+    Answer ask(Request request) {
+        await("somebody leads", () -> cluster.leader().isLeading());
+        return awaitAnswer(answer -> cluster.leader().request(request, answer));
+    }
+
+    /** Opens a split in two, whose copy takes about a second. The methods below are about the last one opened. */
+    void startSplit(long partition, boolean held) {
+        start(new Request.Divide(partition, new Cut.ByTopics(2), List.of(), terms(held, -1), false));
+    }
+
+    void startMerge(long partition, long neighbour) {
+        start(new Request.Move(partition, List.of(), terms(false, neighbour), false));
+    }
+
+    Split split() {
+        return table().split(splitId).orElseThrow();
+    }
+
+    void awaitPhase(Phase phase) {
+        await("the split is " + phase, () -> split().phase() == phase);
+    }
+
+    Child child() {
+        return split().moving().get(0);
+    }
+
+    NodeHost source() {
+        return cluster.hostOf(split().source());
+    }
+
+    NodeHost destination() {
+        return cluster.hostOf(child().destination());
+    }
+
+    /** A topic that the traffic writes to, and that the split moves. */
+    String movingTopic() {
+        return firstIn(child().range(), cluster.traffic.topics().stream());
+    }
+
+    /** A topic that the traffic leaves alone. */
+    String spareTopicIn(HashRange range) {
+        return firstIn(range, Stream.iterate(0, i -> i + 1).map(i -> "spare/" + i));
+    }
+
+    Partition partitionOf(String topic) {
+        return table().partitionOf(TopicNames.hash(topic));
+    }
+
+    NodeHost ownerOf(String topic) {
+        return cluster.hostOf(partitionOf(topic).owner());
+    }
+
+    /** One attempt, whose answer is put in the list when it comes. */
+    List<Outcome> send(NodeHost node, String topic, long ringVersion) {
+        List<Outcome> answer = new ArrayList<>();
+        Batch batch = cluster.history.newBatch(topic, Append.NO_PRODUCER, -1, 1);
+        client.append(node, ringVersion, List.of(batch), (sent, outcome) -> answer.add(outcome));
+        return answer;
+    }
+
+    Outcome append(NodeHost node, String topic, long ringVersion) {
+        List<Outcome> answer = send(node, topic, ringVersion);
+        await(node + " answers", () -> !answer.isEmpty());
+        return answer.get(0);
+    }
+
+    Outcome append(NodeHost node, String topic) {
+        return append(node, topic, Broker.NO_RING);
+    }
+
+    void look(NodeHost node, String topic, Consumer<Sighting> answer) {
+        client.look(node, topic, answer);
+    }
+
+    Outcome manage(NodeHost node, TopicAction action, String topic) {
+        return awaitAnswer(answer ->
+                node.call(broker -> broker.manage(action, List.of(topic), outcomes -> answer.accept(outcomes.get(0)))));
+    }
+
+    void loseSealRequests() {
+        wire.drop(packet -> packet.message() instanceof Handover.Pull pull && pull.seal());
+    }
+
+    /** The node that adopts is evicted a timeout later, unless the script gets there first. */
+    void loseAdoptionReports() {
+        wire.drop(packet -> packet.message() instanceof Control.Heartbeat beat
+                && !beat.adoptions().isEmpty());
+    }
+
+    void loseNothing() {
+        wire.drop(packet -> false);
+    }
+
+    void awaitRest() {
+        await("splits and failovers end", cluster::isAtRest);
+        world.runFor(SECOND / 10);
+    }
+
+    private void start(Request request) {
+        splitId = ((Answer.OfSplit) ask(request)).split().id();
+    }
+
+    private static Split.Terms terms(boolean held, long mergeWith) {
+        return new Split.Terms(TOPICS_PER_SECOND, held, mergeWith, "operator", "");
+    }
+
+    private static String firstIn(HashRange range, Stream<String> topics) {
+        return topics.filter(topic -> range.contains(TopicNames.hash(topic)))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private <T> T awaitAnswer(Consumer<Consumer<T>> question) {
+        List<T> answers = new ArrayList<>();
+        question.accept(answers::add);
+        await("the script's next step", () -> !answers.isEmpty());
+        return answers.get(0);
+    }
+}
