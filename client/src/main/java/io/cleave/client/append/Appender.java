@@ -11,7 +11,7 @@ import io.cleave.core.Clock;
 import io.cleave.core.ring.Ring;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.ArrayDeque;
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,26 +26,10 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Decides where and when appends are sent, and what is sent again. Each topic's order is its {@link Lane}'s affair. */
 public final class Appender implements Activity {
-    private static final int MAX_REQUESTS_PER_NODE = 16;
-    private static final int MAX_REQUEST_TOPICS = 1024;
-    private static final int FULL_REQUEST_BYTES = 1 << 20;
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     /** What an attempt counts as when no answer came, or when the client stopped waiting for one. */
     private static final Errors NO_ANSWER = Errors.NETWORK_EXCEPTION;
-
-    /** The lanes that have something to send to one node. */
-    private static final class Outbox {
-        final int node;
-        final ArrayDeque<Lane> lanes = new ArrayDeque<>();
-        int unanswered;
-        long lastSentNanos = Long.MIN_VALUE;
-        boolean urgent;
-
-        Outbox(int node) {
-            this.node = node;
-        }
-    }
 
     private final Transport transport;
     private final Clock clock;
@@ -56,6 +40,8 @@ public final class Appender implements Activity {
     private final Positions positions;
     private final Map<String, Lane> lanes = new LinkedHashMap<>();
     private final Int2ObjectMap<Outbox> outboxes = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<Outbox> outboxesAside = new Int2ObjectOpenHashMap<>();
+    private final Recoveries recoveries;
     private final List<Outbox> nonEmpty = new ArrayList<>();
     private final Resting<Lane> resting = new Resting<>();
     private long flights;
@@ -74,6 +60,7 @@ public final class Appender implements Activity {
         this.finished = finished;
         this.lingerNanos = options.linger().toNanos();
         this.timeoutNanos = options.timeout().toNanos();
+        this.recoveries = new Recoveries(transport);
         this.positions = new Positions(random, clock);
     }
 
@@ -103,18 +90,15 @@ public final class Appender implements Activity {
         for (int i = 0; i < nonEmpty.size(); i++) {
             next = Math.min(next, flush(nonEmpty.get(i), now));
         }
-        nonEmpty.removeIf(outbox -> outbox.lanes.isEmpty());
+        nonEmpty.removeIf(Outbox::isEmpty);
         return next;
     }
 
     /** A batch whose route has changed goes to the new owner at once, even if the old one may still answer. */
     @Override
     public void ringChanged() {
-        for (Outbox outbox : nonEmpty) {
-            outbox.lanes.forEach(lane -> lane.queued = false);
-            outbox.lanes.clear();
-        }
-        nonEmpty.clear();
+        unqueue(lane -> true);
+        recoveries.ringChanged();
         resting.wake(NEVER, lane -> lane.resting = false);
         Ring ring = transport.ring();
         for (Lane lane : List.copyOf(lanes.values())) {
@@ -139,60 +123,56 @@ public final class Appender implements Activity {
     }
 
     private void enqueue(Lane lane, boolean urgent) {
-        if (lane.resting || !lane.canSend()) {
-            return;
-        }
-        Outbox outbox = outboxes.computeIfAbsent(lane.node, Outbox::new);
-        outbox.urgent |= urgent;
-        if (!lane.queued) {
-            if (outbox.lanes.isEmpty()) {
+        if (lane.outbox == null && lane.canSend()) {
+            Outbox outbox = outboxFor(lane);
+            if (outbox.isEmpty()) {
                 nonEmpty.add(outbox);
             }
-            lane.queued = true;
-            outbox.lanes.add(lane);
+            outbox.add(lane);
         }
+        if (urgent && lane.outbox != null) {
+            lane.outbox.hurry();
+        }
+    }
+
+    /** When a lane changes connection a batch may overtake another. The node refuses it, and it is sent again. */
+    private Outbox outboxFor(Lane lane) {
+        boolean aside = recoveries.covers(lane.hash);
+        Int2ObjectMap<Outbox> byNode = aside ? outboxesAside : outboxes;
+        Outbox outbox = byNode.get(lane.node);
+        if (outbox == null) {
+            outbox = new Outbox(aside ? transport.aside() : transport, lane.node);
+            byNode.put(lane.node, outbox);
+        }
+        return outbox;
+    }
+
+    private void unqueue(Predicate<Lane> chosen) {
+        nonEmpty.forEach(outbox -> outbox.removeIf(chosen));
+        nonEmpty.removeIf(Outbox::isEmpty);
     }
 
     /** Sends what is due, and returns when to look again if no event comes first. */
     private long flush(Outbox outbox, long now) {
-        // A node that falls behind gets fewer and fuller requests, which is what it needs to catch up.
-        long due = outbox.lastSentNanos + lingerNanos * Math.max(1, outbox.unanswered);
-        if (now < due && !outbox.urgent && outbox.lanes.size() < MAX_REQUEST_TOPICS) {
+        long due = outbox.dueNanos(lingerNanos);
+        if (now < due) {
             return due;
         }
-        while (!outbox.lanes.isEmpty() && outbox.unanswered < MAX_REQUESTS_PER_NODE && transport.isReady(outbox.node)) {
-            sendRequest(outbox, now);
+        while (outbox.canSend()) {
+            Flight flight = new Flight(flights++, outbox.node, transport.ring().version(), now, new ArrayList<>());
+            outbox.load(flight, clock.wallMillis());
+            if (!flight.batches().isEmpty()) {
+                send(outbox, flight);
+            }
         }
-        outbox.urgent &= !outbox.lanes.isEmpty();
         return NEVER;
     }
 
-    private void sendRequest(Outbox outbox, long now) {
-        int candidates = Math.min(outbox.lanes.size(), MAX_REQUEST_TOPICS);
-        Flight flight =
-                new Flight(flights++, outbox.node, transport.ring().version(), now, new ArrayList<>(candidates));
-        long wallMillis = clock.wallMillis();
-        for (int i = 0, bytes = 0; i < candidates && bytes < FULL_REQUEST_BYTES; i++) {
-            Lane lane = outbox.lanes.remove();
-            if (!lane.resting && lane.canSend()) {
-                Batch batch = lane.send(flight, wallMillis);
-                flight.batches().add(batch);
-                bytes += batch.maxBytes();
-            }
-            lane.queued = !lane.resting && lane.canSend();
-            if (lane.queued) {
-                outbox.lanes.add(lane);
-            }
-        }
-        if (flight.batches().isEmpty()) {
-            return;
-        }
-        outbox.unanswered++;
-        outbox.lastSentNanos = now;
-        transport.send(outbox.node, flight.request(), PATIENCE_NANOS, new Transport.Reply() {
+    private void send(Outbox outbox, Flight flight) {
+        outbox.transport.send(outbox.node, flight.request(), PATIENCE_NANOS, new Transport.Reply() {
             @Override
             public void answered(ApiMessage response) {
-                outbox.unanswered--;
+                outbox.flightEnded();
                 flightEnded(flight, (ProduceResponseData) response);
             }
 
@@ -217,6 +197,7 @@ public final class Appender implements Activity {
             endAttempt(batch, flight, error, error == Errors.NONE && result != null ? result.baseOffset() : -1);
             if (batch.isStored()) {
                 lane.setbacks = 0;
+                recoveries.served(lane.hash);
             } else if (batch.sentAsFirst
                     && flight.ringVersion() == transport.ring().version()
                     && !lane.resting) {
@@ -264,8 +245,7 @@ public final class Appender implements Activity {
         }
         if (!late.isEmpty()) {
             // An outbox for a node that stays away is never drained, and mustn't collect finished lanes.
-            nonEmpty.forEach(outbox -> outbox.lanes.removeIf(Lane::isIdle));
-            nonEmpty.removeIf(outbox -> outbox.lanes.isEmpty());
+            unqueue(Lane::isIdle);
         }
     }
 }

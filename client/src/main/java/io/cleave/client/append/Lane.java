@@ -30,7 +30,7 @@ final class Lane {
 
     // Where the Appender keeps the lane.
     int node;
-    boolean queued;
+    @Nullable Outbox outbox;
     boolean resting;
     int setbacks;
 
@@ -66,7 +66,7 @@ final class Lane {
     }
 
     boolean canSend() {
-        return placeToSend() >= 0;
+        return !resting && placeToSend() >= 0;
     }
 
     /** Begins an attempt at the next batch. Only if {@link #canSend}. */

@@ -5,6 +5,7 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.ring.Ring;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiMessage;
 
@@ -18,6 +19,7 @@ final class Links implements Transport {
 
     private final Engine engine;
     private final Int2ObjectMap<Connection> byNode = new Int2ObjectOpenHashMap<>();
+    private @Nullable Links aside;
 
     Links(Engine engine) {
         this.engine = engine;
@@ -52,12 +54,27 @@ final class Links implements Transport {
     }
 
     @Override
+    public boolean isSilent(int node) {
+        Connection connection = byNode.get(node);
+        return connection != null && (!connection.isOpen() || (connection.isWaiting() && connection.quietNanos(System.nanoTime()) > connection.patienceNanos()));
+    }
+
+    @Override
+    public Transport aside() {
+        if (aside == null) {
+            aside = new Links(engine);
+        }
+        return aside;
+    }
+
+    @Override
     public void doubtRing() {
         engine.doubtRing();
     }
 
     /** Drops the connections to addresses that nodes have left. */
     void ringChanged() {
+        if (aside != null) { aside.ringChanged(); }
         byNode.int2ObjectEntrySet().removeIf(link -> {
             boolean left = !link.getValue().address().equals(ring().endpoints().get(link.getIntKey()));
             if (left) {
@@ -69,7 +86,7 @@ final class Links implements Transport {
 
     /** Acts on silence, and returns whether any connection is still waiting. */
     boolean inspect(long now) {
-        boolean waiting = false;
+        boolean waiting = aside != null && aside.inspect(now);
         for (var links = byNode.int2ObjectEntrySet().iterator(); links.hasNext(); ) {
             var link = links.next();
             Connection connection = link.getValue();
@@ -94,6 +111,7 @@ final class Links implements Transport {
     }
 
     void close() {
+        if (aside != null) { aside.close(); }
         byNode.values().forEach(Connection::end);
         byNode.clear();
     }

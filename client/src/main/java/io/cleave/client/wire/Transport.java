@@ -20,6 +20,12 @@ public interface Transport {
      */
     void send(int node, ApiMessage request, long patienceNanos, Reply reply);
 
+    /** Whether the node's connection has failed, or an answer from it is overdue. */
+    boolean isSilent(int node);
+
+    /** A second set of connections, for requests that may be held and would delay those behind them. */
+    Transport aside();
+
     /** The ring may be out of date. Call it on every poll for as long as that is so. */
     void doubtRing();
 

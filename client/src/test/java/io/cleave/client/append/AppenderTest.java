@@ -72,10 +72,25 @@ class AppenderTest {
         cluster.move("a", 2);
 
         network.learn(cluster.ring());
-        network.roundTrip(2);
+        network.roundTrip(ModelNetwork.ASIDE + 2);
 
         assertThat(append.attempts()).containsExactly(UNKNOWN, STORED);
         assertThat(cluster.topic("a").values()).containsExactly(append.value());
+    }
+
+    @Test
+    void anHeirsOtherTopicsDoNotQueueBehindTheOnesThatItIsRecovering() {
+        cluster.move("topic-5", 2);
+        network.learn(cluster.ring());
+        Written inherited = writer.append("a");
+        cluster.move("a", 2);
+        network.learn(cluster.ring());
+        Written bystander = writer.append("topic-5");
+
+        network.roundTrip(2);
+
+        assertThat(bystander.isAcknowledged()).isTrue();
+        assertThat(inherited.offset()).isNotDone();
     }
 
     @Test

@@ -14,10 +14,15 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.ApiMessage;
 
 /** Connections to a {@link ModelCluster} on which nothing moves until the test says so. */
-public final class ModelNetwork implements Transport {
-    private record Asked(int node, ApiMessage request, Reply reply) {}
+public final class ModelNetwork {
+    /** Link {@code n} leads to node {@code n}, and so does link {@code ASIDE + n}. */
+    public static final int ASIDE = ModelCluster.NODES;
 
-    private record Answered(ApiMessage response, Ring ring, Reply reply) {}
+    private static final int LINKS = 2 * ModelCluster.NODES;
+
+    private record Asked(int node, ApiMessage request, Transport.Reply reply) {}
+
+    private record Answered(ApiMessage response, Ring ring, Transport.Reply reply) {}
 
     private static final class Link {
         final ArrayDeque<Asked> outward = new ArrayDeque<>();
@@ -26,7 +31,7 @@ public final class ModelNetwork implements Transport {
 
     private final ModelCluster cluster;
     private final List<Link> links =
-            Stream.generate(Link::new).limit(ModelCluster.NODES).toList();
+            Stream.generate(Link::new).limit(LINKS).toList();
     private final List<Asked> stragglers = new ArrayList<>();
     private final Activity activity;
     private Ring ring;
@@ -36,32 +41,41 @@ public final class ModelNetwork implements Transport {
     public ModelNetwork(ModelCluster cluster, Function<Transport, Activity> build) {
         this.cluster = cluster;
         this.ring = cluster.ring();
-        this.activity = build.apply(this);
+        this.activity = build.apply(new Lines(0));
     }
 
     public <A extends Activity> A activity(Class<A> type) {
         return type.cast(activity);
     }
 
-    @Override
-    public Ring ring() {
-        return ring;
-    }
+    private final class Lines implements Transport {
+    private final int firstLink;
+
+    Lines(int firstLink) { this.firstLink = firstLink; }
 
     @Override
-    public boolean isReady(int node) {
-        return true;
-    }
+    public Ring ring() { return ring; }
+
+    @Override
+    public boolean isReady(int node) { return true; }
 
     @Override
     public void send(int node, ApiMessage request, long patienceNanos, Reply reply) {
         sent++;
-        links.get(node).outward.add(new Asked(node, request, reply));
+        links.get(firstLink + node).outward.add(new Asked(node, request, reply));
     }
 
     @Override
-    public void doubtRing() {
-        doubted = true;
+    public boolean isSilent(int node) {
+        Link link = links.get(firstLink + node);
+        return !link.outward.isEmpty() || !link.homeward.isEmpty();
+    }
+
+    @Override
+    public Transport aside() { return new Lines(ASIDE); }
+
+    @Override
+    public void doubtRing() { doubted = true; }
     }
 
     public int requestsSent() {
@@ -73,27 +87,27 @@ public final class ModelNetwork implements Transport {
     }
 
     /** The node takes its next request. */
-    public void arrive(int node) {
-        Asked asked = links.get(node).outward.poll();
+    public void arrive(int link) {
+        Asked asked = links.get(link).outward.poll();
         if (asked != null) {
-            links.get(node)
+            links.get(link)
                     .homeward
-                    .add(new Answered(cluster.answer(node, asked.request), cluster.ring(), asked.reply));
+                    .add(new Answered(cluster.answer(asked.node, asked.request), cluster.ring(), asked.reply));
         }
     }
 
     /** The client gets the node's next answer, with the node's ring or without. */
-    public void answer(int node, boolean withRing) {
-        Answered answered = links.get(node).homeward.poll();
+    public void answer(int link, boolean withRing) {
+        Answered answered = links.get(link).homeward.poll();
         if (answered != null) {
             answered.reply.answered(answered.response);
             learn(withRing ? answered.ring : ring);
         }
     }
 
-    public void roundTrip(int node) {
-        arrive(node);
-        answer(node, true);
+    public void roundTrip(int link) {
+        arrive(link);
+        answer(link, true);
     }
 
     public void learn(Ring offered) {
@@ -105,26 +119,26 @@ public final class ModelNetwork implements Transport {
     }
 
     /** Answers on their way are lost. Requests on their way may still arrive, at any later time. */
-    public void disconnect(int node) {
-        Link link = links.get(node);
-        link.homeward.forEach(answered -> answered.reply.lost());
-        link.outward.forEach(asked -> asked.reply.lost());
-        stragglers.addAll(link.outward);
-        link.homeward.clear();
-        link.outward.clear();
+    public void disconnect(int link) {
+        Link broken = links.get(link);
+        broken.homeward.forEach(answered -> answered.reply.lost());
+        broken.outward.forEach(asked -> asked.reply.lost());
+        stragglers.addAll(broken.outward);
+        broken.homeward.clear();
+        broken.outward.clear();
         activity.poll();
     }
 
     /** One random thing that a network may do. */
     public void misbehave(RandomGenerator random) {
-        int node = random.nextInt(ModelCluster.NODES);
+        int link = random.nextInt(LINKS);
         int draw = random.nextInt(100);
         if (draw < 42) {
-            arrive(node);
+            arrive(link);
         } else if (draw < 84) {
-            answer(node, random.nextBoolean());
+            answer(link, random.nextBoolean());
         } else if (draw < 87) {
-            disconnect(node);
+            disconnect(link);
         } else if (draw < 89) {
             learn(cluster.ring());
         } else if (draw < 92 && !stragglers.isEmpty()) {
@@ -141,7 +155,7 @@ public final class ModelNetwork implements Transport {
         for (int round = 0; round < 200; round++) {
             cluster.pass(Duration.ofMillis(5));
             learn(cluster.ring());
-            IntStream.range(0, ModelCluster.NODES).forEach(this::roundTrip);
+            IntStream.range(0, LINKS).forEach(this::roundTrip);
         }
     }
 

@@ -1,0 +1,78 @@
+package io.cleave.client.append;
+
+import io.cleave.client.wire.Transport;
+import java.util.ArrayDeque;
+import java.util.function.Predicate;
+
+/** The lanes that have something to send over one connection, and when its next request is due. */
+final class Outbox {
+    private static final int MAX_UNANSWERED = 16;
+    private static final int MAX_REQUEST_TOPICS = 1024;
+    private static final int FULL_REQUEST_BYTES = 1 << 20;
+
+    final Transport transport;
+    final int node;
+    private final ArrayDeque<Lane> lanes = new ArrayDeque<>();
+    private int unanswered;
+    private long lastSentNanos = Long.MIN_VALUE;
+    private boolean urgent;
+
+    Outbox(Transport transport, int node) {
+        this.transport = transport;
+        this.node = node;
+    }
+
+    void add(Lane lane) {
+        lane.outbox = this;
+        lanes.add(lane);
+    }
+
+    void removeIf(Predicate<Lane> chosen) {
+        lanes.stream().filter(chosen).forEach(lane -> lane.outbox = null);
+        lanes.removeIf(chosen);
+    }
+
+    boolean isEmpty() {
+        return lanes.isEmpty();
+    }
+
+    /** What is here now has waited enough. */
+    void hurry() {
+        urgent = true;
+    }
+
+    /** A node that falls behind gets fewer and fuller requests, which is what it needs to catch up. */
+    long dueNanos(long lingerNanos) {
+        return urgent || lanes.size() >= MAX_REQUEST_TOPICS ? Long.MIN_VALUE : lastSentNanos + lingerNanos * Math.max(1, unanswered);
+    }
+
+    boolean canSend() {
+        return !lanes.isEmpty() && unanswered < MAX_UNANSWERED && transport.isReady(node);
+    }
+
+    /** Puts one batch from each of the first lanes on the flight, which must be sent unless it stays empty. */
+    void load(Flight flight, long wallMillis) {
+        int bytes = 0;
+        for (int left = Math.min(lanes.size(), MAX_REQUEST_TOPICS); left > 0 && bytes < FULL_REQUEST_BYTES; left--) {
+            Lane lane = lanes.remove();
+            lane.outbox = null;
+            if (lane.canSend()) {
+                Batch batch = lane.send(flight, wallMillis);
+                flight.batches().add(batch);
+                bytes += batch.maxBytes();
+            }
+            if (lane.canSend()) {
+                add(lane);
+            }
+        }
+        urgent &= !lanes.isEmpty();
+        if (bytes > 0) {
+            unanswered++;
+            lastSentNanos = flight.sentAtNanos();
+        }
+    }
+
+    void flightEnded() {
+        unanswered--;
+    }
+}

@@ -1,0 +1,149 @@
+package io.cleave.lab.client;
+
+import io.cleave.client.CleaveClient;
+import io.cleave.client.CleaveException;
+import io.cleave.client.TopicRecord;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.TopicNames;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import io.cleave.core.table.Phase;
+import io.cleave.lab.cluster.ClusterSpec;
+import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.server.admin.api.PartitionView;
+import io.cleave.server.admin.api.SplitOrder;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The Java client against real processes: exactly once and in order, for writers and readers, whatever the owner does. */
+@Timeout(180)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class JavaClientIT {
+    private final LocalCluster cluster;
+    private final CleaveClient client;
+
+    JavaClientIT(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+        cluster = LocalCluster.start(folder, ClusterSpec.ofNodes(4).withMachines(4));
+        client = CleaveClient.connect(cluster.bootstrapServers());
+    }
+
+    @BeforeEach
+    void awaitServing() {
+        cluster.awaitServing();
+    }
+
+    @AfterEach
+    void nothingCrashed() {
+        assertThat(cluster.processes()).noneMatch(ServerProcess::hasCrashed);
+    }
+
+    @AfterAll
+    void stop() {
+        client.close();
+        cluster.close();
+    }
+
+    private Scribe scribe(String prefix) {
+        Scribe scribe = new Scribe(client, IntStream.range(0, 2000).mapToObj(i -> prefix + "-" + i).toList());
+        scribe.awaitProgress();
+        return scribe;
+    }
+
+    private int ownerOf(String topic) {
+        return client.ring().routeOf(TopicNames.hash(topic)).node();
+    }
+
+    private String partitionOf(String topic) {
+        return cluster.admin().partitions().stream()
+                .filter(partition -> HashRange.parse(partition.last()) >= TopicNames.hash(topic))
+                .map(PartitionView::id)
+                .findFirst()
+                .orElseThrow()
+                .toString();
+    }
+
+    @Test
+    void aTopicIsCreatedWrittenReadDeletedAndWrittenAgain() throws Exception {
+        byte[] largest = new byte[CleaveClient.MAX_VALUE_BYTES];
+        new Random(1).nextBytes(largest);
+        assertThat(client.endOffset("life").get()).isZero();
+        assertThat(client.read("life", 0).get()).isEmpty();
+        assertThat(client.create("life").get()).isTrue();
+        assertThat(client.create("life").get()).isFalse();
+
+        assertThat(client.append("life", new byte[0]).get()).isZero();
+        assertThat(client.append("life", largest).get()).isOne();
+        assertThat(client.read("life", 1).get()).singleElement().extracting(TopicRecord::value).isEqualTo(largest);
+        assertThat(client.read("life", 2).get()).isEmpty();
+        assertThatThrownBy(() -> client.read("life", 3).get()).hasCauseInstanceOf(CleaveException.class);
+
+        assertThat(client.delete("life").get()).isTrue();
+        assertThat(client.delete("life").get()).isFalse();
+        assertThat(client.append("life", new byte[1]).get()).isZero();
+    }
+
+    @Test
+    void throughSplits() throws Exception {
+        try (Scribe scribe = scribe("split")) {
+            for (int i = 0; i < 3; i++) {
+                long split = cluster.admin().startSplit(SplitOrder.of(partitionOf("split-" + i), 2, 0)).id();
+                Awaitility.await().atMost(Duration.ofSeconds(60)).until(() -> cluster.admin().split(split).phase() == Phase.DONE);
+                scribe.awaitProgress();
+            }
+            scribe.finishAndCheck();
+        }
+    }
+
+    @Test
+    void throughAKilledOwner() throws Exception {
+        try (Scribe scribe = scribe("killed")) {
+            ServerProcess owner = cluster.node(ownerOf("killed-0"));
+            owner.kill();
+            try {
+                scribe.awaitProgress();
+                scribe.finishAndCheck();
+            } finally {
+                owner.start();
+            }
+        }
+    }
+
+    @Test
+    void throughAFrozenOwnerThatWakesAfterItsHeirHasServed() throws Exception {
+        try (Scribe scribe = scribe("frozen")) {
+            int owner = ownerOf("frozen-0");
+            cluster.node(owner).pause();
+            try {
+                client.endOffset("frozen-0").get();
+                scribe.awaitProgress();
+                assertThat(ownerOf("frozen-0")).isNotEqualTo(owner);
+            } finally {
+                cluster.node(owner).resume();
+            }
+            scribe.awaitProgress();
+            scribe.finishAndCheck();
+        }
+    }
+
+    @Test
+    void throughARestartOfEverything() throws Exception {
+        try (Scribe scribe = scribe("restart")) {
+            cluster.processes().forEach(ServerProcess::kill);
+            cluster.processes().forEach(ServerProcess::start);
+            scribe.awaitProgress();
+            scribe.finishAndCheck();
+        }
+    }
+}
