@@ -30,7 +30,10 @@ final class Lane {
 
     // Where the Appender keeps the lane.
     int node;
-    @Nullable Outbox outbox;
+
+    @Nullable
+    Outbox outbox;
+
     boolean resting;
     int setbacks;
 

@@ -43,7 +43,9 @@ final class Outbox {
 
     /** A node that falls behind gets fewer and fuller requests, which is what it needs to catch up. */
     long dueNanos(long lingerNanos) {
-        return urgent || lanes.size() >= MAX_REQUEST_TOPICS ? Long.MIN_VALUE : lastSentNanos + lingerNanos * Math.max(1, unanswered);
+        return urgent || lanes.size() >= MAX_REQUEST_TOPICS
+                ? Long.MIN_VALUE
+                : lastSentNanos + lingerNanos * Math.max(1, unanswered);
     }
 
     boolean canSend() {

@@ -5,9 +5,9 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.ring.Ring;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.jspecify.annotations.Nullable;
 
 /** One activity's connections: one to each node, opened when first needed, and watched for silence. */
 final class Links implements Transport {
@@ -56,7 +56,10 @@ final class Links implements Transport {
     @Override
     public boolean isSilent(int node) {
         Connection connection = byNode.get(node);
-        return connection != null && (!connection.isOpen() || (connection.isWaiting() && connection.quietNanos(System.nanoTime()) > connection.patienceNanos()));
+        return connection != null
+                && (!connection.isOpen()
+                        || (connection.isWaiting()
+                                && connection.quietNanos(System.nanoTime()) > connection.patienceNanos()));
     }
 
     @Override
@@ -74,7 +77,9 @@ final class Links implements Transport {
 
     /** Drops the connections to addresses that nodes have left. */
     void ringChanged() {
-        if (aside != null) { aside.ringChanged(); }
+        if (aside != null) {
+            aside.ringChanged();
+        }
         byNode.int2ObjectEntrySet().removeIf(link -> {
             boolean left = !link.getValue().address().equals(ring().endpoints().get(link.getIntKey()));
             if (left) {
@@ -111,7 +116,9 @@ final class Links implements Transport {
     }
 
     void close() {
-        if (aside != null) { aside.close(); }
+        if (aside != null) {
+            aside.close();
+        }
         byNode.values().forEach(Connection::end);
         byNode.clear();
     }

@@ -30,8 +30,7 @@ public final class ModelNetwork {
     }
 
     private final ModelCluster cluster;
-    private final List<Link> links =
-            Stream.generate(Link::new).limit(LINKS).toList();
+    private final List<Link> links = Stream.generate(Link::new).limit(LINKS).toList();
     private final List<Asked> stragglers = new ArrayList<>();
     private final Activity activity;
     private Ring ring;
@@ -49,33 +48,43 @@ public final class ModelNetwork {
     }
 
     private final class Lines implements Transport {
-    private final int firstLink;
+        private final int firstLink;
 
-    Lines(int firstLink) { this.firstLink = firstLink; }
+        Lines(int firstLink) {
+            this.firstLink = firstLink;
+        }
 
-    @Override
-    public Ring ring() { return ring; }
+        @Override
+        public Ring ring() {
+            return ring;
+        }
 
-    @Override
-    public boolean isReady(int node) { return true; }
+        @Override
+        public boolean isReady(int node) {
+            return true;
+        }
 
-    @Override
-    public void send(int node, ApiMessage request, long patienceNanos, Reply reply) {
-        sent++;
-        links.get(firstLink + node).outward.add(new Asked(node, request, reply));
-    }
+        @Override
+        public void send(int node, ApiMessage request, long patienceNanos, Reply reply) {
+            sent++;
+            links.get(firstLink + node).outward.add(new Asked(node, request, reply));
+        }
 
-    @Override
-    public boolean isSilent(int node) {
-        Link link = links.get(firstLink + node);
-        return !link.outward.isEmpty() || !link.homeward.isEmpty();
-    }
+        @Override
+        public boolean isSilent(int node) {
+            Link link = links.get(firstLink + node);
+            return !link.outward.isEmpty() || !link.homeward.isEmpty();
+        }
 
-    @Override
-    public Transport aside() { return new Lines(ASIDE); }
+        @Override
+        public Transport aside() {
+            return new Lines(ASIDE);
+        }
 
-    @Override
-    public void doubtRing() { doubted = true; }
+        @Override
+        public void doubtRing() {
+            doubted = true;
+        }
     }
 
     public int requestsSent() {

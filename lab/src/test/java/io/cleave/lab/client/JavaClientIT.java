@@ -1,27 +1,28 @@
 package io.cleave.lab.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.cleave.client.CleaveClient;
 import io.cleave.client.CleaveException;
 import io.cleave.client.TopicRecord;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.TopicNames;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Random;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cleave.core.table.Phase;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.ServerProcess;
 import io.cleave.server.admin.api.PartitionView;
 import io.cleave.server.admin.api.SplitOrder;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -56,7 +57,8 @@ class JavaClientIT {
     }
 
     private Scribe scribe(String prefix) {
-        Scribe scribe = new Scribe(client, IntStream.range(0, 2000).mapToObj(i -> prefix + "-" + i).toList());
+        Scribe scribe = new Scribe(
+                client, IntStream.range(0, 2000).mapToObj(i -> prefix + "-" + i).toList());
         scribe.awaitProgress();
         return scribe;
     }
@@ -85,7 +87,10 @@ class JavaClientIT {
 
         assertThat(client.append("life", new byte[0]).get()).isZero();
         assertThat(client.append("life", largest).get()).isOne();
-        assertThat(client.read("life", 1).get()).singleElement().extracting(TopicRecord::value).isEqualTo(largest);
+        assertThat(client.read("life", 1).get())
+                .singleElement()
+                .extracting(TopicRecord::value)
+                .isEqualTo(largest);
         assertThat(client.read("life", 2).get()).isEmpty();
         assertThatThrownBy(() -> client.read("life", 3).get()).hasCauseInstanceOf(CleaveException.class);
 
@@ -98,8 +103,12 @@ class JavaClientIT {
     void throughSplits() throws Exception {
         try (Scribe scribe = scribe("split")) {
             for (int i = 0; i < 3; i++) {
-                long split = cluster.admin().startSplit(SplitOrder.of(partitionOf("split-" + i), 2, 0)).id();
-                Awaitility.await().atMost(Duration.ofSeconds(60)).until(() -> cluster.admin().split(split).phase() == Phase.DONE);
+                long split = cluster.admin()
+                        .startSplit(SplitOrder.of(partitionOf("split-" + i), 2, 0))
+                        .id();
+                Awaitility.await()
+                        .atMost(Duration.ofSeconds(60))
+                        .until(() -> cluster.admin().split(split).phase() == Phase.DONE);
                 scribe.awaitProgress();
             }
             scribe.finishAndCheck();

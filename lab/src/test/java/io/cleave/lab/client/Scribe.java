@@ -1,5 +1,7 @@
 package io.cleave.lab.client;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cleave.client.CleaveClient;
 import io.cleave.client.RecordHandler;
 import io.cleave.client.Tail;
@@ -12,10 +14,9 @@ import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
-import static org.assertj.core.api.Assertions.assertThat;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.awaitility.Awaitility;
 
 /** Writes each topic's own count to it at a steady rate while a tail follows, and then checks that all agree. */
@@ -86,12 +87,15 @@ final class Scribe implements AutoCloseable {
         writer.join();
         Awaitility.await().atMost(PATIENCE).until(() -> unanswered.get() == 0);
         assertThat(problems).isEmpty();
-        Awaitility.await().atMost(PATIENCE).untilAsserted(() -> assertThat(tailed).isEqualTo(written));
+        Awaitility.await()
+                .atMost(PATIENCE)
+                .untilAsserted(() -> assertThat(tailed).isEqualTo(written));
 
         Map<String, Long> readBack = new ConcurrentHashMap<>();
         client.readAll(topics, counter(readBack)).get(PATIENCE.toSeconds(), TimeUnit.SECONDS);
         assertThat(readBack).isEqualTo(written);
-        assertThat(client.endOffsets(written.keySet()).get(PATIENCE.toSeconds(), TimeUnit.SECONDS)).isEqualTo(written);
+        assertThat(client.endOffsets(written.keySet()).get(PATIENCE.toSeconds(), TimeUnit.SECONDS))
+                .isEqualTo(written);
         assertThat(problems).isEmpty();
     }
 
