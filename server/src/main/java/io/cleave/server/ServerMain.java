@@ -5,6 +5,7 @@ import io.cleave.server.config.ConfigException;
 import io.cleave.server.config.Role;
 import io.cleave.server.config.Setting;
 import io.cleave.server.coordinator.CoordinatorRole;
+import io.cleave.server.node.NodeRole;
 import io.cleave.server.peer.ClusterIdentity;
 import io.cleave.server.peer.Peers;
 import io.cleave.server.peer.TableFeed;
@@ -62,6 +63,9 @@ public final class ServerMain {
         }
         if (roles.contains(Role.NODE) || roles.contains(Role.COORDINATOR)) {
             ProcessContext process = connect(config, identity);
+            if (roles.contains(Role.NODE)) {
+                keep(NodeRole.start(process));
+            }
             if (roles.contains(Role.COORDINATOR)) {
                 keep(CoordinatorRole.start(process));
             }

@@ -1,0 +1,102 @@
+package io.cleave.server.node;
+
+import io.cleave.core.node.Node;
+import io.cleave.core.node.NodeSettings;
+import io.cleave.core.node.Surroundings;
+import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Handover;
+import io.cleave.core.protocol.Message;
+import io.cleave.core.ring.Address;
+import io.cleave.core.table.NodeInfo;
+import io.cleave.server.ProcessContext;
+import io.cleave.server.SystemClock;
+import io.cleave.server.config.Config;
+import io.cleave.server.config.Setting;
+import io.cleave.server.kafka.KafkaFront;
+import io.cleave.server.log.BookieHost;
+import io.cleave.server.log.BookieLogs;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Joins a {@link Node} to its bookie, its logs, its peers and its clients. */
+public final class NodeRole implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(NodeRole.class);
+    private static final int MAX_QUEUED_MESSAGES = 1024;
+
+    private final ProcessContext process;
+    private final NodeThread thread = new NodeThread();
+    private final Semaphore messageRoom = new Semaphore(MAX_QUEUED_MESSAGES);
+    private final ThreadPoolExecutor background = new ThreadPoolExecutor(
+            2, 2, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), task -> new Thread(task, "node-background"));
+    private final BookieHost bookie;
+    private final BookieLogs logs;
+    private final KafkaFront front;
+    private final Node node;
+    private boolean bookieAdmitted;
+
+    private NodeRole(ProcessContext process) {
+        this.process = process;
+        Config config = process.config();
+        NodeInfo info = config.nodeInfo();
+        background.allowCoreThreadTimeOut(true);
+        bookie = BookieHost.start(config);
+        logs = new BookieLogs(config, process.store(), process.tables()::current);
+        front = new KafkaFront(process, thread, logs);
+        Surroundings world = new Surroundings(
+                process.peers(),
+                logs,
+                SystemClock.INSTANCE,
+                new SplittableRandom(new SecureRandom().nextLong()),
+                task -> thread.post(unused -> task.run()),
+                background,
+                front,
+                line -> background.execute(() -> LOG.info(line)));
+        node = new Node(info, NodeSettings.withLinger(config.duration(Setting.LOG_LINGER)), world);
+    }
+
+    public static NodeRole start(ProcessContext process) {
+        NodeRole role = new NodeRole(process);
+        process.peers().on(Control.LookAt.class, role::deliver);
+        process.peers().on(Control.Survey.class, role::deliver);
+        process.peers().on(Handover.class, role::deliver);
+        process.tables().onChange(table -> role.thread.post(node -> node.tableChanged(table)));
+        role.front.start();
+        role.thread.start(role.node, role::afterTick);
+        return role;
+    }
+
+    private void deliver(Address from, Message message) {
+        if (messageRoom.tryAcquire()) {
+            thread.post(unused -> {
+                messageRoom.release();
+                node.receive(from, message);
+            });
+        }
+    }
+
+    private void afterTick() {
+        if (!bookieAdmitted) {
+            node.incarnation().ifPresent(first -> {
+                bookie.admit(first.joinedAt());
+                bookieAdmitted = true;
+            });
+        }
+        if (node.isOutOfTouch()) {
+            process.tables().refresh();
+        }
+    }
+
+    @Override
+    public void close() {
+        front.close();
+        thread.close();
+        logs.close();
+        bookie.close();
+    }
+}

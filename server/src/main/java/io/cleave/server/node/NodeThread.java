@@ -1,0 +1,75 @@
+package io.cleave.server.node;
+
+import io.cleave.core.node.Broker;
+import io.cleave.core.node.Node;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.Sighting;
+import io.cleave.core.topic.TopicAction;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The one thread that calls a {@link Node}. Everybody else posts to it, and bounds what they have outstanding. */
+final class NodeThread implements Broker, AutoCloseable {
+    /** So that heartbeats and log writes go out on time however much is queued. */
+    private static final int MAX_TASKS_PER_TICK = 64;
+
+    private final Queue<Consumer<Node>> mailbox = new ConcurrentLinkedQueue<>();
+    private volatile @Nullable Thread sleeper;
+    private volatile boolean closed;
+
+    void start(Node node, Runnable afterTick) {
+        new Thread(() -> run(node, afterTick), "node").start();
+    }
+
+    void post(Consumer<Node> task) {
+        mailbox.add(task);
+        LockSupport.unpark(sleeper);
+    }
+
+    private void run(Node node, Runnable afterTick) {
+        while (!closed) {
+            for (int i = 0; i < MAX_TASKS_PER_TICK && !mailbox.isEmpty(); i++) {
+                mailbox.remove().accept(node);
+            }
+            long wakeAt = node.tick();
+            afterTick.run();
+            // Set before looking at the mailbox, so that a task posted in between finds somebody to wake.
+            sleeper = Thread.currentThread();
+            if (mailbox.isEmpty()) {
+                LockSupport.parkNanos(wakeAt - System.nanoTime());
+            }
+            sleeper = null;
+        }
+    }
+
+    @Override
+    public void append(long ringVersion, List<Append> appends, Consumer<List<Appended>> answer) {
+        post(node -> node.append(ringVersion, appends, answer));
+    }
+
+    @Override
+    public void look(long ringVersion, long askedAtNanos, List<String> topics, Consumer<List<Sighting>> answer) {
+        post(node -> node.look(ringVersion, askedAtNanos, topics, answer));
+    }
+
+    @Override
+    public void manage(TopicAction action, List<String> topics, Consumer<List<Outcome>> answer) {
+        post(node -> node.manage(action, topics, answer));
+    }
+
+    @Override
+    public void list(int limit, Consumer<List<String>> answer) {
+        post(node -> node.list(limit, answer));
+    }
+
+    @Override
+    public void close() {
+        closed = true;
+    }
+}
