@@ -99,7 +99,7 @@ final class Liveness {
     }
 
     void tick() {
-        if (onSeveralMachines(watch -> silence(watch) > timeoutMs && silence(watch) < graceMs)) {
+        if (onSeveralMachines(watch -> silence(watch) > timeoutMs && silence(watch) < timeoutMs + graceMs)) {
             // It outlasts the silence a little, because connections don't all come back at the same moment.
             grace.lastAtLeast(timeoutMs);
         } else if (grace.isOn() && watches.values().stream().allMatch(this::isFit)) {

@@ -1,0 +1,129 @@
+package io.cleave.core.coordinator;
+
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Child;
+import io.cleave.core.table.Phase;
+import io.cleave.core.table.Split;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.cleave.core.coordinator.Answer.Reason;
+
+class RequestsTest {
+    private final Stage stage = new Stage();
+
+    @Test
+    void aDryRunPlansWhatTheRealOneDoesAndCommitsNothing() {
+        long version = stage.table.version();
+        Split planned = stage.granted(new Request.Divide(0, new Cut.ByTopics(3), List.of(4, 2), Stage.PLAIN, true));
+        assertThat(stage.table.version()).isEqualTo(version);
+        assertThat(planned.moving()).map(child -> child.destination().node()).containsExactly(4, 2);
+        Split started = stage.granted(new Request.Divide(0, new Cut.ByTopics(3), List.of(4, 2), Stage.PLAIN, false));
+        assertThat(started.children()).isEqualTo(planned.children());
+    }
+
+    @Test
+    void aRepeatedKeyStartsNoSecondSplitEvenUnderASuccessor() {
+        Request request = Stage.divide(Request.BUSIEST, 2, new Split.Terms(0, false, -1, "ada", "night-7"));
+        Split first = stage.await(stage.granted(request), Phase.DONE);
+        stage.replaceCoordinator();
+        assertThat(stage.granted(request)).isEqualTo(first);
+    }
+
+    @Test
+    void wrongRequestsAreRefusedAndChangeNothing() {
+        Split done = stage.await(stage.split(2), Phase.DONE);
+        stage.copied = 0;
+        Split open = stage.split(0);
+        assertThat(stage.refused(Stage.divide(999, 2, Stage.PLAIN), Reason.UNKNOWN)).contains("no partition 999");
+        assertThat(stage.refused(Stage.divide(2, 2, Stage.PLAIN), Reason.UNKNOWN)).contains("split " + done.id());
+        assertThat(stage.refused(Stage.divide(0, 2, Stage.PLAIN), Reason.CONFLICT)).contains("split " + open.id());
+        stage.refused(Stage.divide(1, 1, Stage.PLAIN), Reason.INVALID);
+        stage.refused(new Request.Move(1, List.of(1), Stage.PLAIN, false), Reason.INVALID);
+        stage.refused(new Request.Move(1, List.of(77), Stage.PLAIN, false), Reason.UNKNOWN);
+        stage.refused(new Request.Move(1, List.of(2, 3), Stage.PLAIN, false), Reason.INVALID);
+        assertThat(stage.refused(merge(4, 6), Reason.INVALID)).contains("aren't neighbours");
+        stage.refused(merge(23, 0), Reason.INVALID);
+        stage.refused(merge(1, 0), Reason.CONFLICT);
+        stage.refused(new Request.Abort(999, "ada"), Reason.UNKNOWN);
+        stage.refused(new Request.SetPace(done.id(), 5, "ada"), Reason.CONFLICT);
+        stage.refused(new Request.SetPace(open.id(), -5, "ada"), Reason.INVALID);
+    }
+
+    @Test
+    void aRequestWaitsOutAFailoverButNotForEver() {
+        stage.nodes.get(0).silent = true;
+        assertThat(stage.split(0).source().node()).isNotZero();
+        stage.bookiesAnswer = false;
+        stage.nodes.get(3).silent = true;
+        stage.refused(Stage.divide(3, 2, Stage.PLAIN), Reason.UNAVAILABLE);
+    }
+
+    @Test
+    void aChangeOfPaceReachesTheDestination() {
+        stage.copied = 0;
+        Split split = stage.granted(new Request.SetPace(stage.split(0).id(), 250, "ada"));
+        assertThat(stage.now(split).terms().topicsPerSecond()).isEqualTo(250);
+        assertThat(stage.node(split.moving().get(0).destination()).toldVersion).isEqualTo(stage.table.version());
+    }
+
+    @Test
+    void aMergeUndoesASplit() {
+        HashRange range = stage.partition(0).range();
+        List<Child> halves = stage.await(stage.split(0), Phase.DONE).children();
+        stage.await(stage.granted(merge(halves.get(0).partition(), halves.get(1).partition())), Phase.DONE);
+        assertThat(stage.table.partitionOf(range.first()).range()).isEqualTo(range);
+    }
+
+    @Test
+    void neighboursOnOneNodeMergeWithoutACopy() {
+        long moved = stage.await(stage.granted(new Request.Move(1, List.of(0), Stage.PLAIN, false)), Phase.DONE)
+                .children().get(0).partition();
+        long epoch = stage.partition(moved).epoch();
+        stage.copied = 0;
+        stage.await(stage.granted(merge(0, moved)), Phase.DONE);
+        assertThat(stage.table.partitions()).hasSize(23);
+        assertThat(stage.table.partitions().get(0).epoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    void aMergeFollowsItsNeighbourToAnHeir() {
+        stage.copied = 0.5;
+        Split merge = stage.granted(merge(0, 1));
+        stage.nodes.get(1).silent = true;
+        stage.run(2000);
+        stage.copied = 1;
+        stage.await(merge, Phase.DONE);
+        assertThat(stage.table.partitions()).hasSize(23);
+    }
+
+    @Test
+    void aDrainedNodeStaysEmptyAcrossARestartUntilUndrained() {
+        stage.ask(new Request.Drain(0, true, "ada"));
+        stage.run(3000);
+        assertThat(stage.ownedBy(0)).isEmpty();
+        assertThat(stage.refused(new Request.Drain(3, true, "ada"), Reason.CONFLICT)).contains("2 machines");
+        stage.nodes.get(0).run++;
+        stage.run(10_000);
+        assertThat(stage.ownedBy(0)).isEmpty();
+        stage.ask(new Request.Drain(0, false, "ada"));
+        stage.run(5000);
+        assertThat(stage.ownedBy(0)).hasSize(4);
+    }
+
+    @Test
+    void rebalancingGivesWayToAnOperator() {
+        stage.copied = 0;
+        stage.nodes.add(new Stage.Actor(6));
+        stage.runUntil(() -> !stage.table.openSplits().isEmpty());
+        Split move = stage.table.openSplits().get(0);
+        Split split = stage.split(move.parent());
+        stage.run(5000);
+        assertThat(stage.now(move).phase()).isEqualTo(Phase.ABORTED);
+        assertThat(stage.table.openSplits()).map(Split::id).containsExactly(split.id());
+    }
+
+    private static Request merge(long partition, long neighbour) {
+        return new Request.Move(partition, List.of(), new Split.Terms(0, false, neighbour, "ada", ""), false);
+    }
+}

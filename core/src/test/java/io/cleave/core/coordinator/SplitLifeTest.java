@@ -1,0 +1,215 @@
+package io.cleave.core.coordinator;
+
+import io.cleave.core.table.Child;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Partition;
+import io.cleave.core.table.Phase;
+import io.cleave.core.table.Split;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SplitLifeTest {
+    private final Stage stage = new Stage();
+
+    /** Prior art, bug 18: a catalogue updated in steps showed holes. */
+    @Test
+    void oneCommitReplacesTheParentWithAllItsChildren() {
+        stage.heat.put(0L, 30_000.0);
+        stage.run(200);
+        Partition parent = stage.partition(0);
+        long ring = stage.table.ringVersion();
+        stage.nodes.forEach(node -> node.adopts = false);
+        Split split = stage.await(stage.granted(Stage.divide(Request.BUSIEST, 3, Stage.PLAIN)), Phase.CUTOVER);
+
+        assertThat(stage.table.ringVersion()).isEqualTo(ring + 1);
+        assertThat(stage.table.partition(0)).isEmpty();
+        assertThat(split.children().stream().map(child -> stage.node(stage.partition(child.partition()).owner()).info.machine()))
+                .containsExactlyInAnyOrder("m0", "m1", "m2");
+        for (Child child : split.children()) {
+            Partition made = stage.partition(child.partition());
+            assertThat(made.isGivenBy(parent.owner())).isEqualTo(child.moves());
+            assertThat(made.epoch()).isEqualTo(child.moves() ? ring + 1 : parent.epoch());
+            assertThat(stage.node(made.owner()).toldVersion).isEqualTo(stage.table.version());
+        }
+        assertThat(stage.nodes).anyMatch(bystander -> bystander.toldVersion < stage.table.version());
+
+        stage.nodes.forEach(node -> node.adopts = true);
+        assertThat(stage.await(split, Phase.DONE).timeline().pauseMicros()).isEqualTo(1500);
+    }
+
+    @Test
+    void splitsOpenAtOnceGoToDifferentNodes() {
+        stage.heat.putAll(Map.of(0L, 9000.0, 3L, 9000.0));
+        stage.copied = 0;
+        assertThat(destination(stage.split(0))).isNotEqualTo(destination(stage.split(3)));
+    }
+
+    /** Prior art, bug 16: a split's update, made from a stale view, overwrote a newer election. */
+    @ParameterizedTest
+    @CsvSource({"INTENT,true", "INTENT,false", "CUTOVER,true", "CUTOVER,false"})
+    void aSplitSurvivesEitherPartysFailureInEveryPhase(Phase phase, boolean sourceFails) {
+        stage.copied = phase == Phase.INTENT ? 0.5 : 1;
+        stage.nodes.forEach(node -> node.adopts = false);
+        Split split = stage.await(stage.split(0), phase);
+        Incarnation failed = sourceFails ? split.source() : destination(split);
+        stage.node(failed).silent = true;
+        stage.run(2000);
+        stage.copied = 1;
+        stage.nodes.forEach(node -> node.adopts = true);
+
+        assertThat(stage.await(split, Phase.DONE).timeline().ending()).isEqualTo("completed");
+        assertThat(stage.ownedBy(failed.node())).isEmpty();
+        assertThat(split.children().stream().map(child -> stage.partition(child.partition()).owner())).doesNotHaveDuplicates();
+    }
+
+    @Test
+    void aNewDestinationIsToldWhereTheCopyWasStaged() {
+        stage.copied = 0.6;
+        Split split = stage.split(0);
+        stage.run(600);
+        stage.node(destination(split)).silent = true;
+        stage.copied = 0.1;
+        stage.run(2000);
+        Child child = stage.now(split).moving().get(0);
+        assertThat(child.destination()).isNotEqualTo(destination(split));
+        assertThat(child.stagedIn()).isEqualTo(destination(split));
+        assertThat(child.copied()).isEqualTo(300);
+    }
+
+    @Test
+    void aLoneSurvivorIsNeverBothSourceAndDestination() {
+        stage.copied = 0.5;
+        Split split = stage.split(0);
+        stage.nodes.forEach(node -> node.silent = node != stage.node(destination(split)));
+        stage.run(14_000);
+        assertThat(stage.now(split).source()).isEqualTo(destination(split));
+        assertThat(destination(stage.now(split))).isNotEqualTo(destination(split));
+        stage.nodes.forEach(node -> node.silent = false);
+        stage.copied = 1;
+        stage.await(split, Phase.DONE);
+    }
+
+    /** Prior art, bugs 20 and 22: completion depended on the caller, and recovery expected one open migration. */
+    @Test
+    void aSuccessorFinishesSeveralOpenSplitsFromTheTableAlone() {
+        stage.nodes.forEach(node -> node.adopts = false);
+        Split first = stage.await(stage.split(0), Phase.CUTOVER);
+        stage.copied = 0.6;
+        List<Split> splits = List.of(first, stage.split(1), stage.split(2));
+        stage.replaceCoordinator();
+        stage.nodes.forEach(node -> {
+            node.run++;
+            node.adopts = true;
+        });
+        stage.run(1000);
+        stage.copied = 1;
+        splits.forEach(split -> stage.await(split, Phase.DONE));
+    }
+
+    /** Prior art, bug 19: a rollback left the parent closed. Here an abort has nothing to reopen. */
+    @ParameterizedTest
+    @CsvSource({"0", "0.5", "1"})
+    void anAbortAtAnyPointOfTheCopyLeavesTheParentAsItWas(double copied) {
+        Partition parent = stage.partition(0);
+        stage.copied = copied;
+        Split split = stage.granted(Stage.divide(0, 2, new Split.Terms(0, true, -1, "ada", "")));
+        stage.run(1000);
+        assertThat(stage.granted(new Request.Abort(split.id(), "ada")).phase()).isEqualTo(Phase.ABORTED);
+        assertThat(stage.partition(0)).isEqualTo(parent);
+        stage.copied = 1;
+        stage.await(stage.split(0), Phase.DONE);
+    }
+
+    /** Prior art, bug 21: cancelling needed locks that had been lost. */
+    @Test
+    void anAbortNeedsNeitherPartyAndOutlivesItsCoordinator() {
+        stage.copied = 0;
+        Split split = stage.split(0);
+        stage.nodes.forEach(node -> node.silent = true);
+        stage.replaceCoordinator();
+        stage.granted(new Request.Abort(split.id(), "ada"));
+        stage.replaceCoordinator();
+        assertThat(stage.granted(new Request.Abort(split.id(), "ada")).phase()).isEqualTo(Phase.ABORTED);
+    }
+
+    /** Prior art, bug 8: a failed hand-over lifted the fence, and two brokers loaded one topic. */
+    @Test
+    void nothingGivesARangeBackToItsSourceAfterCutover() {
+        stage.nodes.forEach(node -> node.adopts = false);
+        Split split = stage.await(stage.split(0), Phase.CUTOVER);
+        assertThat(stage.refused(new Request.Abort(split.id(), "ada"), Answer.Reason.CONFLICT)).contains("too late");
+
+        assertThat(stage.await(split, Phase.DONE).timeline().ending()).startsWith("forced");
+        assertThat(stage.table.isLive(destination(split))).isFalse();
+        stage.run(2000);
+        Partition child = stage.partition(split.moving().get(0).partition());
+        assertThat(child.owner()).isNotEqualTo(split.source());
+        assertThat(child.isGivenBy(split.source())).isTrue();
+
+        stage.run(31_000);
+        assertThat(stage.table.isLive(split.source())).as("the giver, once a second taker is stuck too").isFalse();
+    }
+
+    @Test
+    void theDeadlineAddsUpAcrossTerms() {
+        stage.copied = 0;
+        Split split = stage.split(0);
+        for (int term = 0; term < 2; term++) {
+            stage.run(13_000);
+            stage.freeze(60_000);
+            stage.replaceCoordinator();
+        }
+        stage.run(3000);
+        assertThat(stage.now(split).phase()).isEqualTo(Phase.INTENT);
+        stage.run(7000);
+        assertThat(stage.now(split).phase()).isEqualTo(Phase.ABORTED);
+    }
+
+    @Test
+    void aSplitEndsEvenIfEveryNodeIsGone() {
+        stage.nodes.forEach(node -> node.adopts = false);
+        Split late = stage.await(stage.split(0), Phase.CUTOVER);
+        stage.copied = 0;
+        Split early = stage.split(1);
+        stage.nodes.forEach(node -> node.silent = true);
+        stage.run(45_000);
+        assertThat(stage.now(late).phase()).isEqualTo(Phase.DONE);
+        assertThat(stage.now(early).phase()).isEqualTo(Phase.ABORTED);
+    }
+
+    @Test
+    void neitherASlowCopyNorAHoldRunsOutOfTime() {
+        stage.copied = 0;
+        Split split = stage.split(0);
+        for (int i = 1; i < 5; i++) {
+            stage.run(20_000);
+            stage.copied = i / 100.0;
+        }
+        stage.granted(new Request.Hold(split.id(), true, "ada"));
+        stage.copied = 1;
+        stage.run(60_000);
+        assertThat(stage.now(split).phase()).isEqualTo(Phase.INTENT);
+        stage.granted(new Request.Hold(split.id(), false, "ada"));
+        stage.await(split, Phase.DONE);
+    }
+
+    @Test
+    void aDecisionThatDidNotLandIsMadeAgain() {
+        stage.copied = 0;
+        Split split = stage.split(0);
+        stage.storeAccepts = false;
+        stage.copied = 1;
+        stage.run(1000);
+        assertThat(stage.now(split).phase()).isEqualTo(Phase.INTENT);
+        stage.storeAccepts = true;
+        stage.await(split, Phase.DONE);
+    }
+
+    private static Incarnation destination(Split split) {
+        return split.moving().get(0).destination();
+    }
+}
