@@ -1,13 +1,14 @@
 package io.cleave.core.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cleave.core.protocol.Control.Slice;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.TopicNames;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import io.cleave.core.protocol.Control.Slice;
 
 class CutPlannerTest {
     private static final HashRange RANGE = new HashRange(0, 59);
@@ -17,7 +18,9 @@ class CutPlannerTest {
         CutPlanner planner = planner(40, 10, 20, 10, 10, 10);
         List<Slice> pieces = planner.pieces(new Cut.ByLoad(2));
         assertThat(pieces).map(Slice::appendsPerSecond).containsExactly(50.0, 50.0);
-        assertThat(planner.staying(pieces).topics()).as("a tie keeps the most topics in place").isEqualTo(400);
+        assertThat(planner.staying(pieces).topics())
+                .as("a tie keeps the most topics in place")
+                .isEqualTo(400);
     }
 
     @Test
@@ -30,19 +33,26 @@ class CutPlannerTest {
 
     @Test
     void anIdlePartitionIsCutByTopics() {
-        assertThat(planner(0.1, 0, 0, 0, 0, 0).pieces(new Cut.ByLoad(3))).map(Slice::topics).containsExactly(200L, 200L, 200L);
+        assertThat(planner(0.1, 0, 0, 0, 0, 0).pieces(new Cut.ByLoad(3)))
+                .map(Slice::topics)
+                .containsExactly(200L, 200L, 200L);
     }
 
     @Test
     void anEmptyPartitionIsCutByWidthEvenIfItIsTheWholeRing() {
-        List<Slice> pieces = new CutPlanner(HashRange.ALL, List.of(new Slice(HashRange.ALL, 0, 0))).pieces(new Cut.ByLoad(2));
-        assertThat(pieces).map(Slice::range).containsExactly(new HashRange(Long.MIN_VALUE, -1), new HashRange(0, Long.MAX_VALUE));
+        List<Slice> pieces =
+                new CutPlanner(HashRange.ALL, List.of(new Slice(HashRange.ALL, 0, 0))).pieces(new Cut.ByLoad(2));
+        assertThat(pieces)
+                .map(Slice::range)
+                .containsExactly(new HashRange(Long.MIN_VALUE, -1), new HashRange(0, Long.MAX_VALUE));
     }
 
     @Test
     void givenPointsAreSortedAndMustLieInside() {
         CutPlanner planner = planner(10, 10, 10, 10, 10, 10);
-        assertThat(planner.pieces(new Cut.At(List.of(45L, 10L)))).map(Slice::topics).containsExactly(100L, 350L, 150L);
+        assertThat(planner.pieces(new Cut.At(List.of(45L, 10L))))
+                .map(Slice::topics)
+                .containsExactly(100L, 350L, 150L);
         assertThatThrownBy(() -> planner.pieces(new Cut.At(List.of(0L)))).hasMessageContaining("doesn't divide");
         assertThatThrownBy(() -> planner.pieces(new Cut.At(List.of(60L)))).hasMessageContaining("doesn't divide");
     }
@@ -51,7 +61,10 @@ class CutPlannerTest {
     void anIsolatedTopicGetsARangeOfItsOwn() {
         long hash = TopicNames.hash("orders");
         CutPlanner planner = new CutPlanner(HashRange.ALL, List.of(new Slice(HashRange.ALL, 500, 100)));
-        assertThat(planner.pieces(new Cut.Isolating("orders"))).map(Slice::range).hasSize(3).contains(new HashRange(hash, hash));
+        assertThat(planner.pieces(new Cut.Isolating("orders")))
+                .map(Slice::range)
+                .hasSize(3)
+                .contains(new HashRange(hash, hash));
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.cleave.core.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
@@ -9,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class FailoverTest {
     private final Stage stage = new Stage();
@@ -50,7 +51,10 @@ class FailoverTest {
         silence(0);
         stage.run(1500);
         assertThat(stage.partition(0).owner().node()).isEqualTo(4);
-        assertThat(estate.stream().map(partition -> stage.partition(partition.id()).owner()).distinct()).hasSizeLessThanOrEqualTo(3);
+        assertThat(estate.stream()
+                        .map(partition -> stage.partition(partition.id()).owner())
+                        .distinct())
+                .hasSizeLessThanOrEqualTo(3);
     }
 
     @Test
@@ -137,7 +141,9 @@ class FailoverTest {
         stage.nodes.get(0).writable = true;
         stage.run(400);
         assertThat(ids(0)).isEqualTo(own);
-        assertThat(stage.ownedBy(0)).allMatch(partition -> partition.isSettled() && !partition.owner().equals(old));
+        assertThat(stage.ownedBy(0))
+                .allMatch(
+                        partition -> partition.isSettled() && !partition.owner().equals(old));
     }
 
     @Test
@@ -211,7 +217,8 @@ class FailoverTest {
     }
 
     private static Control.Heartbeat adoption(Incarnation from, long epoch) {
-        return new Control.Heartbeat(from, 0, 0, true, 0, List.of(), List.of(new Control.Adoption(0, epoch, 0)), List.of());
+        return new Control.Heartbeat(
+                from, 0, 0, true, 0, List.of(), List.of(new Control.Adoption(0, epoch, 0)), List.of());
     }
 
     private List<Long> ids(int node) {

@@ -1,13 +1,14 @@
 package io.cleave.core.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.coordinator.Answer.Reason;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Child;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.cleave.core.coordinator.Answer.Reason;
 
 class RequestsTest {
     private final Stage stage = new Stage();
@@ -35,9 +36,12 @@ class RequestsTest {
         Split done = stage.await(stage.split(2), Phase.DONE);
         stage.copied = 0;
         Split open = stage.split(0);
-        assertThat(stage.refused(Stage.divide(999, 2, Stage.PLAIN), Reason.UNKNOWN)).contains("no partition 999");
-        assertThat(stage.refused(Stage.divide(2, 2, Stage.PLAIN), Reason.UNKNOWN)).contains("split " + done.id());
-        assertThat(stage.refused(Stage.divide(0, 2, Stage.PLAIN), Reason.CONFLICT)).contains("split " + open.id());
+        assertThat(stage.refused(Stage.divide(999, 2, Stage.PLAIN), Reason.UNKNOWN))
+                .contains("no partition 999");
+        assertThat(stage.refused(Stage.divide(2, 2, Stage.PLAIN), Reason.UNKNOWN))
+                .contains("split " + done.id());
+        assertThat(stage.refused(Stage.divide(0, 2, Stage.PLAIN), Reason.CONFLICT))
+                .contains("split " + open.id());
         stage.refused(Stage.divide(1, 1, Stage.PLAIN), Reason.INVALID);
         stage.refused(new Request.Move(1, List.of(1), Stage.PLAIN, false), Reason.INVALID);
         stage.refused(new Request.Move(1, List.of(77), Stage.PLAIN, false), Reason.UNKNOWN);
@@ -78,7 +82,9 @@ class RequestsTest {
     @Test
     void neighboursOnOneNodeMergeWithoutACopy() {
         long moved = stage.await(stage.granted(new Request.Move(1, List.of(0), Stage.PLAIN, false)), Phase.DONE)
-                .children().get(0).partition();
+                .children()
+                .get(0)
+                .partition();
         long epoch = stage.partition(moved).epoch();
         stage.copied = 0;
         stage.await(stage.granted(merge(0, moved)), Phase.DONE);
@@ -102,7 +108,8 @@ class RequestsTest {
         stage.ask(new Request.Drain(0, true, "ada"));
         stage.run(3000);
         assertThat(stage.ownedBy(0)).isEmpty();
-        assertThat(stage.refused(new Request.Drain(3, true, "ada"), Reason.CONFLICT)).contains("2 machines");
+        assertThat(stage.refused(new Request.Drain(3, true, "ada"), Reason.CONFLICT))
+                .contains("2 machines");
         stage.nodes.get(0).run++;
         stage.run(10_000);
         assertThat(stage.ownedBy(0)).isEmpty();

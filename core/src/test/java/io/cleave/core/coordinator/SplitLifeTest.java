@@ -1,5 +1,7 @@
 package io.cleave.core.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cleave.core.table.Child;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
@@ -8,7 +10,6 @@ import io.cleave.core.table.Split;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -27,7 +28,11 @@ class SplitLifeTest {
 
         assertThat(stage.table.ringVersion()).isEqualTo(ring + 1);
         assertThat(stage.table.partition(0)).isEmpty();
-        assertThat(split.children().stream().map(child -> stage.node(stage.partition(child.partition()).owner()).info.machine()))
+        assertThat(split.children().stream()
+                        .map(child -> stage.node(
+                                        stage.partition(child.partition()).owner())
+                                .info
+                                .machine()))
                 .containsExactlyInAnyOrder("m0", "m1", "m2");
         for (Child child : split.children()) {
             Partition made = stage.partition(child.partition());
@@ -63,7 +68,9 @@ class SplitLifeTest {
 
         assertThat(stage.await(split, Phase.DONE).timeline().ending()).isEqualTo("completed");
         assertThat(stage.ownedBy(failed.node())).isEmpty();
-        assertThat(split.children().stream().map(child -> stage.partition(child.partition()).owner())).doesNotHaveDuplicates();
+        assertThat(split.children().stream()
+                        .map(child -> stage.partition(child.partition()).owner()))
+                .doesNotHaveDuplicates();
     }
 
     @Test
@@ -141,7 +148,8 @@ class SplitLifeTest {
     void nothingGivesARangeBackToItsSourceAfterCutover() {
         stage.nodes.forEach(node -> node.adopts = false);
         Split split = stage.await(stage.split(0), Phase.CUTOVER);
-        assertThat(stage.refused(new Request.Abort(split.id(), "ada"), Answer.Reason.CONFLICT)).contains("too late");
+        assertThat(stage.refused(new Request.Abort(split.id(), "ada"), Answer.Reason.CONFLICT))
+                .contains("too late");
 
         assertThat(stage.await(split, Phase.DONE).timeline().ending()).startsWith("forced");
         assertThat(stage.table.isLive(destination(split))).isFalse();
@@ -151,7 +159,9 @@ class SplitLifeTest {
         assertThat(child.isGivenBy(split.source())).isTrue();
 
         stage.run(31_000);
-        assertThat(stage.table.isLive(split.source())).as("the giver, once a second taker is stuck too").isFalse();
+        assertThat(stage.table.isLive(split.source()))
+                .as("the giver, once a second taker is stuck too")
+                .isFalse();
     }
 
     @Test

@@ -1,8 +1,20 @@
 package io.cleave.core.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cleave.core.Clock;
 import io.cleave.core.log.Logs;
 import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Control.Adoption;
+import io.cleave.core.protocol.Control.CopyProgress;
+import io.cleave.core.protocol.Control.Heartbeat;
+import io.cleave.core.protocol.Control.Join;
+import io.cleave.core.protocol.Control.LookAt;
+import io.cleave.core.protocol.Control.PartitionLoad;
+import io.cleave.core.protocol.Control.Slice;
+import io.cleave.core.protocol.Control.Survey;
+import io.cleave.core.protocol.Control.Surveyed;
+import io.cleave.core.protocol.Control.TopicLoad;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
@@ -30,22 +42,11 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.cleave.core.protocol.Control.Adoption;
-import io.cleave.core.protocol.Control.CopyProgress;
-import io.cleave.core.protocol.Control.Heartbeat;
-import io.cleave.core.protocol.Control.Join;
-import io.cleave.core.protocol.Control.LookAt;
-import io.cleave.core.protocol.Control.PartitionLoad;
-import io.cleave.core.protocol.Control.Slice;
-import io.cleave.core.protocol.Control.Survey;
-import io.cleave.core.protocol.Control.Surveyed;
-import io.cleave.core.protocol.Control.TopicLoad;
-
 
 /** A real coordinator among scripted nodes, on a clock that the test advances. Node n is on machine n % 3. */
 final class Stage implements Clock {
-    static final Settings SETTINGS = new Settings(Duration.ofSeconds(1), Duration.ofSeconds(10), Duration.ofSeconds(30), 6);
+    static final Settings SETTINGS =
+            new Settings(Duration.ofSeconds(1), Duration.ofSeconds(10), Duration.ofSeconds(30), 6);
     static final Split.Terms PLAIN = new Split.Terms(0, false, -1, "ada", "");
     static final long TOPICS = 1000;
 
@@ -142,8 +143,11 @@ final class Stage implements Clock {
     String refused(Request request, Answer.Reason reason) {
         int before = commits.size();
         Answer answer = ask(request);
-        assertThat(answer).isInstanceOfSatisfying(Answer.Refused.class, no -> assertThat(no.reason()).isEqualTo(reason));
-        assertThat(commits.subList(before, commits.size())).noneMatch(commit -> commit.who().equals(request.who()));
+        assertThat(answer)
+                .isInstanceOfSatisfying(
+                        Answer.Refused.class, no -> assertThat(no.reason()).isEqualTo(reason));
+        assertThat(commits.subList(before, commits.size()))
+                .noneMatch(commit -> commit.who().equals(request.who()));
         return ((Answer.Refused) answer).message();
     }
 
@@ -178,11 +182,16 @@ final class Stage implements Clock {
     }
 
     List<Partition> ownedBy(int node) {
-        return table.partitions().stream().filter(partition -> partition.owner().node() == node).toList();
+        return table.partitions().stream()
+                .filter(partition -> partition.owner().node() == node)
+                .toList();
     }
 
     List<Integer> down() {
-        return table.members().stream().filter(member -> !member.live()).map(Member::id).toList();
+        return table.members().stream()
+                .filter(member -> !member.live())
+                .map(Member::id)
+                .toList();
     }
 
     @Override
@@ -198,7 +207,8 @@ final class Stage implements Clock {
     private Coordinator newTerm() {
         Address here = new Address("coordinator", 0);
         commit(new Change.Lead(new Leader(table.leader().fence() + 1, "coordinator", here, here)), table.ringVersion());
-        return new Coordinator(SETTINGS, table, this, new Random(table.version()), this::deliver, new Bookies(), inbox::add);
+        return new Coordinator(
+                SETTINGS, table, this, new Random(table.version()), this::deliver, new Bookies(), inbox::add);
     }
 
     private void commit(Change change, long ringVersion) {
@@ -209,8 +219,12 @@ final class Stage implements Clock {
     private void land(Decision decision) {
         for (Partition was : table.partitions()) {
             Partition is = decision.after().partitionOf(was.range().first());
-            if (is.id() == was.id() && !is.owner().equals(was.owner()) && !was.owner().equals(Incarnation.NONE)) {
-                assertThat(closedLogs).as("logs closed before a failover").contains(was.owner().logId());
+            if (is.id() == was.id()
+                    && !is.owner().equals(was.owner())
+                    && !was.owner().equals(Incarnation.NONE)) {
+                assertThat(closedLogs)
+                        .as("logs closed before a failover")
+                        .contains(was.owner().logId());
             }
         }
         commits.add(decision.commit());
@@ -221,7 +235,9 @@ final class Stage implements Clock {
     private void speak(Actor node) {
         Member member = table.member(node.info.id());
         if (member == null || member.run() != node.run) {
-            coordinator.receive(node.info.peer(), new Join(node.info, node.run, member == null ? Incarnation.NONE : member.incarnation()));
+            coordinator.receive(
+                    node.info.peer(),
+                    new Join(node.info, node.run, member == null ? Incarnation.NONE : member.incarnation()));
         } else if (member.live()) {
             coordinator.receive(node.info.peer(), heartbeat(node, member.incarnation()));
         } else {
@@ -230,7 +246,9 @@ final class Stage implements Clock {
     }
 
     private Heartbeat heartbeat(Actor node, Incarnation self) {
-        List<Partition> owned = table.partitions().stream().filter(partition -> partition.owner().equals(self)).toList();
+        List<Partition> owned = table.partitions().stream()
+                .filter(partition -> partition.owner().equals(self))
+                .toList();
         return new Heartbeat(
                 self,
                 table.version(),
@@ -239,7 +257,11 @@ final class Stage implements Clock {
                 node.logStalledMs,
                 owned.stream()
                         .map(partition -> new PartitionLoad(
-                                partition.id(), TOPICS, heat.getOrDefault(partition.id(), 0.0), 0, new TopicLoad("", 0)))
+                                partition.id(),
+                                TOPICS,
+                                heat.getOrDefault(partition.id(), 0.0),
+                                0,
+                                new TopicLoad("", 0)))
                         .toList(),
                 owned.stream()
                         .filter(partition -> node.adopts && !partition.isSettled())
@@ -248,7 +270,8 @@ final class Stage implements Clock {
                 table.openSplits().stream()
                         .flatMap(split -> split.moving().stream())
                         .filter(child -> child.destination().equals(self))
-                        .map(child -> new CopyProgress(child.partition(), (long) (copied * child.topics()), 0, copied >= 1))
+                        .map(child ->
+                                new CopyProgress(child.partition(), (long) (copied * child.topics()), 0, copied >= 1))
                         .toList());
     }
 
@@ -263,7 +286,8 @@ final class Stage implements Clock {
             double load = heat.getOrDefault(table.partitionOf(range.first()).id(), 0.0);
             long step = (range.last() - range.first()) / 100;
             List<Slice> slices = IntStream.range(0, 100)
-                    .mapToObj(i -> new HashRange(range.first() + i * step, i == 99 ? range.last() : range.first() + (i + 1) * step - 1))
+                    .mapToObj(i -> new HashRange(
+                            range.first() + i * step, i == 99 ? range.last() : range.first() + (i + 1) * step - 1))
                     .map(slice -> new Slice(slice, TOPICS / 100, load / 100))
                     .toList();
             inbox.add(() -> coordinator.receive(to, new Surveyed(survey.id(), slices, List.of())));
