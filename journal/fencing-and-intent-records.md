@@ -21,8 +21,8 @@ version, so at most one lands. If the answer is no, the commit at that version i
 is not stale, because a rejection is ordered by the store's leader like any write. No decision is made in between.
 
 **A holder doesn't take its own word for being deposed.** When its session has ended, a node has refused it, or gossip
-names a successor, it sends its next write under the old fence, on a new session. If it has none, it writes its own
-name as leader again. Then it sends a message to the nodes. It logs both refusals and steps down. This puts the fence
+names a successor, it sends its next write under the old fence, on a new session. If it has none, it writes an
+empty commit. Then it sends a message to the nodes. It logs both refusals and steps down. This puts the fence
 to work at every lost lease, so a broken one would show at once. While it can't reach the store it sends nothing, so
 that nodes go looking for a successor, and that time counts against neither nodes nor splits.
 
@@ -56,6 +56,11 @@ Each safeguard was removed in turn:
 | the fence check | `kafka6082_…` and `etcd11456_…` in `TableWriterTest` |
 | the version check | `theStoreRejectsTheRightFenceWithAnyVersionButTheNext` |
 | the seeding guard | `nobodySeedsUntil…` and `clickHouse91464_…` in `CoordinatorRoleTest` |
+
+## What we had wrong
+
+That last write first named the holder as leader again. When the whole store had been frozen for 10 s nobody else had the
+lease, so it landed, and the lab's checker rightly objected to two terms with one fence. It is now an empty commit.
 
 ## Limits
 

@@ -64,7 +64,7 @@ final class Takeover {
         Commit commit;
         if (before.version() > 0) {
             checkIsOurs(before, heard);
-            commit = naming(self, before, "took the lease");
+            commit = next(before, self, "took the lease", List.of(new Change.Lead(self)));
         } else if (nobodyHoldsData()) {
             commit = seeding(self);
         } else {
@@ -79,8 +79,9 @@ final class Takeover {
         return Optional.of(after);
     }
 
-    static Commit naming(Leader leader, Table before, String why) {
-        return commit(leader, before.version() + 1, before.ringVersion(), why, List.of(new Change.Lead(leader)));
+    /** A commit that leaves the ring as it is. */
+    static Commit next(Table before, Leader by, String why, List<Change> changes) {
+        return commit(by, before.version() + 1, before.ringVersion(), why, changes);
     }
 
     private Commit seeding(Leader self) {

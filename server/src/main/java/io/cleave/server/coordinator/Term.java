@@ -16,6 +16,7 @@ import io.cleave.server.log.BookieLogs;
 import io.cleave.server.store.Lease;
 import io.cleave.server.store.TableWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -109,8 +110,8 @@ final class Term implements AutoCloseable {
     private void putFenceToTheTest() throws InterruptedException {
         LOG.warn("may have lost the lease with fence {}; the store will say", fence);
         if (!writing && !rejected) {
-            Commit renewal = Takeover.naming(table.leader(), table, "checked its fence");
-            write(renewal, table.apply(renewal), () -> {});
+            Commit empty = Takeover.next(table, table.leader(), "checked its fence", List.of());
+            write(empty, table.apply(empty), () -> {});
         }
         runUntil(() -> !writing, WAIT_FOR_STORE);
         if (rejected && !refusedByNode) {

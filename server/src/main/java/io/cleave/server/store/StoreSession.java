@@ -82,7 +82,7 @@ public final class StoreSession implements AutoCloseable {
                 ZKClientConfig.ENABLE_CLIENT_SASL_KEY,
                 String.valueOf(System.getProperty("java.security.auth.login.config") != null));
         try {
-            return new ZooKeeper(members, timeoutMs, this::stateChanged, settings);
+            return new ZooKeeper(members, timeoutMs, this::stateChanged, false, new MemberRotation(members), settings);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
