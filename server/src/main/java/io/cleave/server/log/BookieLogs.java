@@ -23,6 +23,7 @@ public final class BookieLogs implements Logs, AutoCloseable {
     private final EntryReader reader;
     private final LogCloser closer;
     private volatile @Nullable LogWriter newestWriter;
+private volatile @Nullable Repairer repairer;
 
     public BookieLogs(Config config, StoreSession store, Supplier<Table> tables) {
         this.config = config;
@@ -64,8 +65,26 @@ public final class BookieLogs implements Logs, AutoCloseable {
         return read(logId, EntryIds.record(entry, position));
     }
 
+    /** Starts this node's share of restoring missing copies, which goes on until {@link #close()}. */
+    public void startRepair() {
+        CopyFiller filler = new CopyFiller(reading, reader, (long) Math.max(1, config.number(Setting.REPAIR_RATE)) << 20);
+        Absences absences = new Absences(config.duration(Setting.REPAIR_DELAY));
+        Repairer started = new Repairer(config.number(Setting.NODE_ID), tables, chains, filler, absences);
+        started.start();
+        repairer = started;
+    }
+
+    /** Reads every chain from the store, so it is for an operator's question rather than for a tight loop. */
+    public CompletableFuture<CopyReport> copies() {
+        return chains.readAll().thenApply(all -> CopyReport.of(all.stream().flatMap(chain -> chain.ledgers().stream()).toList(), tables.get()));
+    }
+
     @Override
     public void close() {
+        Repairer running = repairer;
+        if (running != null) {
+            running.close();
+        }
         LogWriter writer = newestWriter;
         if (writer != null) {
             writer.abandon();

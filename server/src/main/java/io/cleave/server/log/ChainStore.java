@@ -46,6 +46,14 @@ final class ChainStore {
         return update(logId, change, ATTEMPTS);
     }
 
+    CompletableFuture<List<Chain>> readAll() {
+        return logIds().thenCompose(ids -> {
+            List<CompletableFuture<Chain>> reads = ids.stream().map(this::read).toList();
+            return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
+                    .thenApply(done -> reads.stream().map(CompletableFuture::join).toList());
+        });
+    }
+
     CompletableFuture<List<Long>> logIds() {
         CompletableFuture<List<Long>> ids = answer();
         store.current()

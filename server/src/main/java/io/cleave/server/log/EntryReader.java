@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,7 @@ final class EntryReader {
     private final Map<Long, CompletableFuture<Chain>> refreshing = new HashMap<>();
     private final Map<Integer, Long> heardAt = new HashMap<>();
     private final Map<Integer, Long> slowAt = new HashMap<>();
+    private final Set<Source> reporting = new HashSet<>();
     private boolean sweeping;
 
     EntryReader(ChainStore chains, Bookies bookies, int maxInFlight) {
@@ -156,6 +158,9 @@ final class EntryReader {
     private void answered(Read read, Source source, Answer answer) {
         read.awaited.remove(source);
         (answer.kind() == Answer.Kind.SILENT ? slowAt : heardAt).put(source.node(), System.nanoTime());
+        if (answer.kind() == Answer.Kind.MAY_HAVE_LOST) {
+            reportIfUnexpected(read.key, source);
+        }
         if (!inFlight.contains(read)) {
             return;
         }
@@ -164,6 +169,17 @@ final class EntryReader {
             startQueued();
         } else {
             askNext(read);
+        }
+    }
+
+    /** Repair doesn't read copies that it believes to be whole, so only a reader can tell it of damage. */
+    private void reportIfUnexpected(Key key, Source source) {
+        boolean unexpected = chains.remembered(key.logId()).ledger(source.ledgerId())
+                .filter(ledger -> ledger.vouchesFor(source.node(), EntryIds.entryOf(key.id())))
+                .isPresent();
+        if (unexpected && reporting.add(source)) {
+            chains.update(key.logId(), chain -> chain.repair(source.ledgerId(), ledger -> ledger.doubting(source.node())))
+                    .whenCompleteAsync((chain, failure) -> reporting.remove(source), bookies.loop());
         }
     }
 

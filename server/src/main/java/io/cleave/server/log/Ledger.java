@@ -78,6 +78,15 @@ record Ledger(long id, long first, long end, List<Copy> copies) {
         return new Ledger(id, first, end, all);
     }
 
+    boolean vouchesFor(int node, long entry) {
+        return copyOn(node).filter(copy -> entry < copy.whole()).isPresent();
+    }
+
+    /** Takes back what was known of a copy, so that repair goes through all of it. */
+    Ledger doubting(int node) {
+        return copyOn(node).map(copy -> with(new Copy(node, first, copy.asOf(), false))).orElse(this);
+    }
+
     Ledger without(int node) {
         return new Ledger(
                 id,

@@ -75,6 +75,12 @@ final class LogCluster implements AutoCloseable {
         return closedAtEnd(new BookieLogs(config(Map.of()), session, members::table));
     }
 
+    BookieLogs repairing(int node) {
+        BookieLogs logs = closedAtEnd(new BookieLogs(config(Map.of("node.id", "" + node, "repair.delay", "300ms")), session, members::table));
+        logs.startRepair();
+        return logs;
+    }
+
     /** A writer whose table stays as it is now, like one that is cut off. */
     BookieLogs newStaleLogs() {
         Table table = members.table();
@@ -167,10 +173,6 @@ final class LogCluster implements AutoCloseable {
     <T extends AutoCloseable> T closedAtEnd(T resource) {
         opened.push(resource);
         return resource;
-    }
-
-    StoreSession session() {
-        return session;
     }
 
     @Override

@@ -1,0 +1,188 @@
+package io.cleave.server.log;
+
+import io.cleave.server.config.Config;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static io.cleave.server.log.LogCluster.eventually;
+
+import java.io.RandomAccessFile;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Bookies that come back with empty, rolled-back and damaged disks. */
+class BadDiskTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void closingWaitsWhileOnlyARolledBackAndALaggingCopyAreUp() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(10);
+            Path old = cluster.snapshot(1);
+            cluster.gate(2).hold();
+            log.save(10).abandon();
+            cluster.restartFrom(1, old);
+            cluster.gate(2).reset();
+            cluster.gate(0).hold();
+
+            BookieLogs heir = cluster.newLogs();
+            assertThatThrownBy(() -> heir.close(log.id).join()).hasMessageContaining("waiting for the bookie of node 0 ");
+
+            cluster.gate(0).reset();
+            eventually().ignoreExceptions().until(() -> heir.close(log.id).join() == 20);
+            log.checkReadable(heir, 20);
+        }
+    }
+
+    @Test
+    void anEmptyDiskIsNoWitnessThatAnEntryIsAbsent() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            cluster.stop(2);
+            WrittenLog log = cluster.write(0).save(10);
+            log.abandon();
+            cluster.restartEmpty(1);
+            cluster.start(2);
+            cluster.stop(0);
+
+            BookieLogs heir = cluster.newLogs();
+            assertThatThrownBy(() -> heir.close(log.id).join()).hasMessageContaining("node 0 to say whether entry 0");
+
+            cluster.startWithoutJoining(0);
+            assertThat(heir.close(log.id).join()).isEqualTo(10);
+            log.checkReadable(heir, 10);
+        }
+    }
+
+    @Test
+    void bug7AFenceOutlivesTheDiskThatHeldIt() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0, cluster.newStaleLogs()).save(10);
+            cluster.gate(2).hold();
+            assertThat(cluster.newLogs().close(log.id).join()).isEqualTo(10);
+            // Node 2 never hears of the fence, node 1 forgets it, and node 0 can't tell the writer.
+            cluster.gate(2).reset();
+            cluster.restartEmpty(1);
+            cluster.gate(0).hold();
+
+            log.append(1, 100);
+            eventually().during(Duration.ofSeconds(1)).until(() -> log.durable == 10);
+        }
+    }
+
+    @Test
+    void bug10WhatWasAcknowledgedIsInTheFilesOfBookiesThatNeverShutDown() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(100, 5_000);
+            List<Path> disks = List.of(cluster.snapshot(0), cluster.snapshot(1), cluster.snapshot(2));
+            log.abandon();
+            for (int node = 0; node < 3; node++) {
+                cluster.restartFrom(node, disks.get(node));
+            }
+
+            BookieLogs heir = cluster.newLogs();
+            assertThat(heir.close(log.id).join()).isEqualTo(100);
+            log.checkReadable(heir, 100);
+        }
+    }
+
+    @Test
+    void aWriterCarriesOnThroughARestartOfEachBookie() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 4)) {
+            WrittenLog log = cluster.write(0).save(10);
+            for (int node = 1; node < 4; node++) {
+                cluster.restart(node);
+                log.save(10);
+            }
+            assertThat(log.fenced).isFalse();
+            log.checkReadable(cluster.newLogs(), 40);
+        }
+    }
+
+    @Test
+    void damagedEntriesAreReadFromAnotherCopy() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(200, 3_000);
+            log.abandon();
+            cluster.stop(1);
+            damage(cluster.disk(1), ".log", 2_000, 1_009);
+            cluster.start(1);
+
+            BookieLogs heir = cluster.newLogs();
+            assertThat(heir.close(log.id).join()).isEqualTo(200);
+            log.checkReadable(heir, 200);
+        }
+    }
+
+    @Test
+    void aDamagedIndexIsSetAsideAndKept() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(20);
+            cluster.stop(1);
+            damage(cluster.disk(1), "MANIFEST", 0, 3);
+            cluster.start(1);
+
+            assertThat(files(cluster.disk(1), ".log")).anyMatch(file -> file.toString().contains("damaged-"));
+            assertThat(cluster.newLogs().close(log.id).join()).isEqualTo(20);
+        }
+    }
+
+    @Test
+    void aDamagedJournalCostsOnlyTheJournal() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(20);
+            long ledgerId = cluster.lastLedger(log).id();
+            Bookies bookies = cluster.newBookies();
+            eventually().until(() -> bookies.read(1, ledgerId, 19).join().has());
+            cluster.stop(1);
+            for (Path journal : files(cluster.disk(1), ".txn")) {
+                Files.delete(journal);
+            }
+            cluster.start(1);
+
+            assertThat(bookies.read(1, ledgerId, 19).join().payload()).isEqualTo(log.entry(19));
+        }
+    }
+
+    @Test
+    void aPortInUseIsAClearErrorAndSetsNothingAside() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 0);
+                ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Config config = cluster.config(Map.of("data.dir", cluster.disk(0).toString(), "bookie.port", "" + taken.getLocalPort()));
+
+            assertThatThrownBy(() -> BookieHost.start(config)).hasMessageContaining("can't start the bookie on 127.0.0.1:" + taken.getLocalPort());
+            assertThat(cluster.disk(0).resolve("bookie")).isDirectoryNotContaining("glob:**/damaged-*");
+        }
+    }
+
+    /** Flips one byte in every so many, in the files whose names contain the given text. */
+    static void damage(Path disk, String name, int from, int every) throws IOException {
+        for (Path path : files(disk, name)) {
+            if (name.equals(".log") && !path.getParent().endsWith("current")) {
+                continue; // The index has files with that ending too.
+            }
+            try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
+                for (long at = from; at < file.length(); at += every) {
+                    file.seek(at);
+                    int flipped = ~file.read();
+                    file.seek(at);
+                    file.write(flipped);
+                }
+            }
+        }
+    }
+
+    private static List<Path> files(Path disk, String name) throws IOException {
+        try (Stream<Path> all = Files.walk(disk)) {
+            return all.filter(file -> file.getFileName().toString().contains(name)).toList();
+        }
+    }
+}
