@@ -7,8 +7,10 @@ import io.cleave.core.coordinator.Request;
 import io.cleave.core.table.Leader;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.Http;
+import io.cleave.server.log.CopyReport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +25,7 @@ final class LeaseHolder {
     /** A little over the time for which the coordinator keeps a request waiting. */
     private static final Duration PATIENCE = Duration.ofMillis(3500);
 
+    private static final Duration COUNTING_PATIENCE = Duration.ofSeconds(1);
     private static final Duration FORWARDING_PATIENCE = PATIENCE.plusMillis(250);
 
     /** This process doesn't hold the lease. */
@@ -42,6 +45,15 @@ final class LeaseHolder {
 
     Overview overview() {
         return await((coordinator, reply) -> reply.accept(coordinator.overview()));
+    }
+
+    List<String> copyProblems() {
+        return candidate
+                .copies()
+                .thenApply(CopyReport::problems)
+                .orTimeout(COUNTING_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionally(failure -> List.of("can't count the logs' copies, because the store doesn't answer"))
+                .join();
     }
 
     Answer ask(Request request) {

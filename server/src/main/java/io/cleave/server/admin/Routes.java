@@ -32,7 +32,7 @@ final class Routes {
         routes.put("GET /readyz", call -> ready());
         routes.put("GET /metrics", call -> text("text/plain; version=0.0.4; charset=utf-8", metrics()));
         routes.put("GET /v1/openapi.yaml", call -> resource("openapi.yaml", "application/yaml"));
-        json("GET /v1/status", call -> views().status());
+        json("GET /v1/status", call -> views().status().withProblems(leaseHolder.copyProblems()));
         json("GET /v1/partitions", call -> views().partitions());
         json("GET /v1/locate", call -> views().locate(call.parameter("topic").orElse("")));
         json("GET /v1/history", call -> new History(candidate).newest(call));

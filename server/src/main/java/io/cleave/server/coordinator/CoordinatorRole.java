@@ -9,6 +9,7 @@ import io.cleave.server.ProcessContext;
 import io.cleave.server.admin.AdminServer;
 import io.cleave.server.admin.Candidate;
 import io.cleave.server.config.Setting;
+import io.cleave.server.log.CopyReport;
 import io.cleave.server.store.Lease;
 import io.cleave.server.store.StoreException;
 import io.cleave.server.store.TableReader;
@@ -16,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +65,14 @@ public final class CoordinatorRole implements Candidate, AutoCloseable {
     public boolean whileLeading(Consumer<Coordinator> task) {
         Term serving = term;
         return serving != null && serving.submit(task);
+    }
+
+    @Override
+    public CompletableFuture<CopyReport> copies() {
+        Term serving = term;
+        return serving != null
+                ? serving.copies()
+                : CompletableFuture.failedFuture(new IllegalStateException("no lease"));
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.cleave.server.SystemClock;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.log.BookieLogs;
+import io.cleave.server.log.CopyReport;
 import io.cleave.server.store.Lease;
 import io.cleave.server.store.TableWriter;
 import java.time.Duration;
@@ -67,6 +68,11 @@ final class Term implements AutoCloseable {
 
     Table table() {
         return table;
+    }
+
+    /** Called on any thread. */
+    CompletableFuture<CopyReport> copies() {
+        return logs.copies();
     }
 
     /** Called on any thread. */

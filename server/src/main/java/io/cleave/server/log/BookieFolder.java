@@ -12,6 +12,7 @@ import org.apache.bookkeeper.conf.ServerConfiguration;
 
 /** A bookie's files, locked against a second process, and the BookKeeper settings that go with them. */
 final class BookieFolder implements AutoCloseable {
+    private static final String MARK = "ledgers/current/lastMark";
     private static final long MB = 1 << 20;
     private static final long LEAST_FREE_BYTES_TO_START = 16 * MB;
     private static final long RESERVE_BYTES = 1024 * MB;
@@ -68,12 +69,16 @@ final class BookieFolder implements AutoCloseable {
                 folder.force(true);
             }
         }
+        if (Files.notExists(root.resolve(MARK))) {
+            // "Replay the whole journal", which BookKeeper would assume anyway, but only after logging an error.
+            Files.write(root.resolve(MARK), new byte[2 * Long.BYTES]);
+        }
         return settings;
     }
 
     /** Keeps the ledgers, which lack only what was written in the last moments. */
     Path setJournalAside() throws IOException {
-        Files.deleteIfExists(root.resolve("ledgers/current/lastMark"));
+        Files.deleteIfExists(root.resolve(MARK));
         return setAside("journal");
     }
 
@@ -135,7 +140,8 @@ final class BookieFolder implements AutoCloseable {
     private void storage(ServerConfiguration settings, Budget budget) throws IOException {
         settings.setLedgerDirNames(new String[] {root.resolve("ledgers").toString()});
         settings.setProperty("dbStorage_writeCacheMaxSizeMb", budget.writeCacheMb());
-        settings.setProperty("dbStorage_readAheadCacheMaxSizeMb", budget.readCacheMb());
+        // The page cache does this job, and BookKeeper's own would go on serving a damaged entry after its repair.
+        settings.setProperty("dbStorage_readAheadCacheMaxSizeMb", 0);
         settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);
         settings.setFlushInterval(budget.flushMillis());
         settings.setEntryLogSizeLimit(8 * budget.journalFileMb() * MB);

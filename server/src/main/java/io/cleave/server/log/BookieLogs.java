@@ -23,7 +23,7 @@ public final class BookieLogs implements Logs, AutoCloseable {
     private final EntryReader reader;
     private final LogCloser closer;
     private volatile @Nullable LogWriter newestWriter;
-private volatile @Nullable Repairer repairer;
+    private volatile @Nullable Repairer repairer;
 
     public BookieLogs(Config config, StoreSession store, Supplier<Table> tables) {
         this.config = config;
@@ -67,7 +67,8 @@ private volatile @Nullable Repairer repairer;
 
     /** Starts this node's share of restoring missing copies, which goes on until {@link #close()}. */
     public void startRepair() {
-        CopyFiller filler = new CopyFiller(reading, reader, (long) Math.max(1, config.number(Setting.REPAIR_RATE)) << 20);
+        CopyFiller filler =
+                new CopyFiller(reading, reader, (long) Math.max(1, config.number(Setting.REPAIR_RATE)) << 20);
         Absences absences = new Absences(config.duration(Setting.REPAIR_DELAY));
         Repairer started = new Repairer(config.number(Setting.NODE_ID), tables, chains, filler, absences);
         started.start();
@@ -76,7 +77,9 @@ private volatile @Nullable Repairer repairer;
 
     /** Reads every chain from the store, so it is for an operator's question rather than for a tight loop. */
     public CompletableFuture<CopyReport> copies() {
-        return chains.readAll().thenApply(all -> CopyReport.of(all.stream().flatMap(chain -> chain.ledgers().stream()).toList(), tables.get()));
+        return chains.readAll()
+                .thenApply(all -> CopyReport.of(
+                        all.stream().flatMap(chain -> chain.ledgers().stream()).toList(), tables.get()));
     }
 
     @Override

@@ -18,15 +18,14 @@ record Budget(
         int tailBytes,
         int readsInFlight,
         int writeCacheMb,
-        int readCacheMb,
         int journalFileMb,
         int flushMillis,
         int threads,
         int chunkOrder) {
     private static final int MB = 1 << 20;
     private static final int PAGE_BYTES = 8192;
-    private static final Budget SMALL = new Budget(4 * MB, 4 * MB, 64, 8, 2, 16, 1_000, 1, 7);
-    private static final Budget NORMAL = new Budget(16 * MB, 64 * MB, 256, 64, 8, 128, 100, 2, 9);
+    private static final Budget SMALL = new Budget(4 * MB, 4 * MB, 64, 8, 16, 1_000, 1, 7);
+    private static final Budget NORMAL = new Budget(16 * MB, 64 * MB, 256, 64, 128, 100, 2, 9);
 
     static Budget of(Config config) {
         return config.flag(Setting.SMALL) ? SMALL : NORMAL;

@@ -50,7 +50,8 @@ final class ChainStore {
         return logIds().thenCompose(ids -> {
             List<CompletableFuture<Chain>> reads = ids.stream().map(this::read).toList();
             return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-                    .thenApply(done -> reads.stream().map(CompletableFuture::join).toList());
+                    .thenApply(
+                            done -> reads.stream().map(CompletableFuture::join).toList());
         });
     }
 

@@ -6,10 +6,10 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.LongStream;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.LongStream;
 
 /** Adds what one copy of an ended ledger lacks, a stretch at a time and no faster than a set pace. It blocks. */
 final class CopyFiller {
@@ -50,27 +50,32 @@ final class CopyFiller {
             whole = upTo;
         }
         Envelope.Stamp beganAt = new Envelope.Stamp(0, tableVersion);
-        boolean receipted = await(bookies.restore(target.id(), ledger.id(), EntryIds.receipt(whole), beganAt, new byte[0], false));
+        boolean receipted =
+                await(bookies.restore(target.id(), ledger.id(), EntryIds.receipt(whole), beganAt, new byte[0], false));
         return receipted ? Optional.of(new Copy(target.id(), whole, tableVersion, true)) : Optional.empty();
     }
 
     /** After a restart, one read shows whether the disk is the same, so most restarts cost next to nothing. */
-    private OptionalLong startingPoint(Ledger ledger, Member target) throws InterruptedException, ExecutionException, TimeoutException {
+    private OptionalLong startingPoint(Ledger ledger, Member target)
+            throws InterruptedException, ExecutionException, TimeoutException {
         Copy known = ledger.copyOn(target.id()).orElse(null);
         if (known == null || known.whole() == ledger.first()) {
             return OptionalLong.of(ledger.first());
         }
-        return switch (await(bookies.read(target.id(), ledger.id(), known.witness())).kind()) {
-case HAS -> OptionalLong.of(known.whole());
-case NEVER_HAD, MAY_HAVE_LOST -> OptionalLong.of(ledger.first());
-case SILENT -> OptionalLong.empty();
-};
+        return switch (await(bookies.read(target.id(), ledger.id(), known.witness()))
+                .kind()) {
+            case HAS -> OptionalLong.of(known.whole());
+            case NEVER_HAD, MAY_HAVE_LOST -> OptionalLong.of(ledger.first());
+            case SILENT -> OptionalLong.empty();
+        };
     }
 
     private boolean copy(long logId, long ledgerId, int node, long from, long upTo)
             throws InterruptedException, ExecutionException, TimeoutException {
         long began = System.nanoTime();
-        List<CompletableFuture<OptionalInt>> copied = LongStream.range(from, upTo).mapToObj(entry -> copy(logId, ledgerId, node, entry)).toList();
+        List<CompletableFuture<OptionalInt>> copied = LongStream.range(from, upTo)
+                .mapToObj(entry -> copy(logId, ledgerId, node, entry))
+                .toList();
         long charge = 0;
         for (CompletableFuture<OptionalInt> each : copied) {
             OptionalInt bytes = await(each);
@@ -85,10 +90,14 @@ case SILENT -> OptionalLong.empty();
 
     /** The entry's size once the node has a good copy. It is asked first, since a read is cheaper than an fsync. */
     private CompletableFuture<OptionalInt> copy(long logId, long ledgerId, int node, long entry) {
-        return bookies.read(node, ledgerId, entry).thenCompose(own -> own.has()
-                ? CompletableFuture.completedFuture(OptionalInt.of(own.payload().length))
-                : reader.read(logId, entry).thenCompose(payload -> bookies.restore(node, ledgerId, entry, Envelope.Stamp.NONE, payload, false)
-                        .thenApply(stored -> stored ? OptionalInt.of(payload.length) : OptionalInt.empty())));
+        return bookies.read(node, ledgerId, entry)
+                .thenCompose(own -> own.has()
+                        ? CompletableFuture.completedFuture(OptionalInt.of(own.payload().length))
+                        : reader.read(logId, entry)
+                                .thenCompose(payload -> bookies.restore(
+                                                node, ledgerId, entry, Envelope.Stamp.NONE, payload, false)
+                                        .thenApply(stored ->
+                                                stored ? OptionalInt.of(payload.length) : OptionalInt.empty())));
     }
 
     static <T> T await(CompletableFuture<T> future) throws InterruptedException, ExecutionException, TimeoutException {

@@ -17,10 +17,18 @@ import java.util.TreeMap;
  * @param awaited the nodes that are down and hold a copy of a short ledger
  * @param draining for each draining node, how many ledgers still count on it. At 0 it can be switched off
  */
-public record CopyReport(int ledgers, int shortLedgers, long shortEntries, int fewestCopies, List<Integer> awaited, Map<Integer, Integer> draining) {
+public record CopyReport(
+        int ledgers,
+        int shortLedgers,
+        long shortEntries,
+        int fewestCopies,
+        List<Integer> awaited,
+        Map<Integer, Integer> draining) {
     static CopyReport of(List<Ledger> ledgers, Table table) {
         int wanted = Math.min(Ledger.COPIES, table.members().size());
-        List<Ledger> lacking = ledgers.stream().filter(ledger -> RepairPlan.soundCopies(ledger, table) < wanted).toList();
+        List<Ledger> lacking = ledgers.stream()
+                .filter(ledger -> RepairPlan.soundCopies(ledger, table) < wanted)
+                .toList();
         List<Integer> awaited = new ArrayList<>();
         Map<Integer, Integer> draining = new TreeMap<>();
         for (Member member : table.members()) {
@@ -34,8 +42,14 @@ public record CopyReport(int ledgers, int shortLedgers, long shortEntries, int f
         return new CopyReport(
                 ledgers.size(),
                 lacking.size(),
-                lacking.stream().filter(ledger -> !ledger.isOpen()).mapToLong(ledger -> ledger.end() - ledger.first()).sum(),
-                lacking.stream().mapToInt(ledger -> RepairPlan.soundCopies(ledger, table)).min().orElse(wanted),
+                lacking.stream()
+                        .filter(ledger -> !ledger.isOpen())
+                        .mapToLong(ledger -> ledger.end() - ledger.first())
+                        .sum(),
+                lacking.stream()
+                        .mapToInt(ledger -> RepairPlan.soundCopies(ledger, table))
+                        .min()
+                        .orElse(wanted),
                 awaited,
                 draining);
     }
@@ -44,11 +58,16 @@ public record CopyReport(int ledgers, int shortLedgers, long shortEntries, int f
     public List<String> problems() {
         List<String> problems = new ArrayList<>();
         if (shortLedgers > 0) {
-            problems.add("%d of %d ledgers are short of copies (the worst has %d checked and whole); %s".formatted(
-                    shortLedgers, ledgers, fewestCopies,
-                    awaited.isEmpty()
-                            ? "repair is restoring them"
-                            : "nodes " + awaited + " are down, and after repair.delay their copies are made again if another machine is free"));
+            problems.add(
+                    "%d of %d ledgers are short of copies (the worst has %d checked and whole); %s"
+                            .formatted(
+                                    shortLedgers,
+                                    ledgers,
+                                    fewestCopies,
+                                    awaited.isEmpty()
+                                            ? "repair is restoring them"
+                                            : "nodes " + awaited
+                                                    + " are down, and after repair.delay their copies are made again if another machine is free"));
         }
         draining.forEach((node, held) -> {
             if (held > 0) {
@@ -59,6 +78,8 @@ public record CopyReport(int ledgers, int shortLedgers, long shortEntries, int f
     }
 
     private static int countOn(Member member, List<Ledger> ledgers) {
-        return (int) ledgers.stream().filter(ledger -> ledger.copyOn(member.id()).isPresent()).count();
+        return (int) ledgers.stream()
+                .filter(ledger -> ledger.copyOn(member.id()).isPresent())
+                .count();
     }
 }

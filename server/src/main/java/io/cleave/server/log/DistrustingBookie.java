@@ -3,6 +3,7 @@ package io.cleave.server.log;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.util.Set;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
@@ -18,6 +19,10 @@ import org.apache.bookkeeper.stats.NullStatsLogger;
  * serves what it has of such a ledger, but takes nothing more from the writer, and never says "no such entry".
  */
 final class DistrustingBookie extends BookieImpl {
+    /** BookKeeper's private names for a file that doesn't hold what its index says. Other read errors may pass. */
+    private static final Set<String> DAMAGE = Set.of(
+            "EntryLookupException", "MissingEntryException", "InvalidEntryLengthException", "WrongEntryException");
+
     private final RecordCutter records = new RecordCutter(super::readEntry);
     private volatile long admittedAt = Long.MAX_VALUE;
 
@@ -66,7 +71,18 @@ final class DistrustingBookie extends BookieImpl {
                 throw BookieException.create(BookieException.Code.DataUnknownException);
             }
             throw absent;
+        } catch (IOException e) {
+            if (e.getCause() != null && DAMAGE.contains(e.getCause().getClass().getSimpleName())) {
+                throw BookieException.create(BookieException.Code.DataUnknownException);
+            }
+            throw e;
         }
+    }
+
+    /** Keeps the journal's exit, during a shutdown, from starting a second one. */
+    @Override
+    public boolean isRunning() {
+        return super.isRunning() && !getStateManager().isShuttingDown();
     }
 
     /** BookKeeper looks this up for every read, and none of our readers wants it. */

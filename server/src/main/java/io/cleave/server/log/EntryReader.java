@@ -174,11 +174,14 @@ final class EntryReader {
 
     /** Repair doesn't read copies that it believes to be whole, so only a reader can tell it of damage. */
     private void reportIfUnexpected(Key key, Source source) {
-        boolean unexpected = chains.remembered(key.logId()).ledger(source.ledgerId())
+        boolean unexpected = chains.remembered(key.logId())
+                .ledger(source.ledgerId())
                 .filter(ledger -> ledger.vouchesFor(source.node(), EntryIds.entryOf(key.id())))
                 .isPresent();
         if (unexpected && reporting.add(source)) {
-            chains.update(key.logId(), chain -> chain.repair(source.ledgerId(), ledger -> ledger.doubting(source.node())))
+            chains.update(
+                            key.logId(),
+                            chain -> chain.repair(source.ledgerId(), ledger -> ledger.doubting(source.node())))
                     .whenCompleteAsync((chain, failure) -> reporting.remove(source), bookies.loop());
         }
     }

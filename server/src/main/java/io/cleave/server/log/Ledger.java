@@ -84,7 +84,9 @@ record Ledger(long id, long first, long end, List<Copy> copies) {
 
     /** Takes back what was known of a copy, so that repair goes through all of it. */
     Ledger doubting(int node) {
-        return copyOn(node).map(copy -> with(new Copy(node, first, copy.asOf(), false))).orElse(this);
+        return copyOn(node)
+                .map(copy -> with(new Copy(node, first, copy.asOf(), false)))
+                .orElse(this);
     }
 
     Ledger without(int node) {

@@ -16,7 +16,7 @@ import java.util.Set;
  */
 final class RepairPlan {
     sealed interface Step {
-int node();
+        int node();
 
         /** Checks a node's copy and adds what it lacks. */
         record Fill(int node) implements Step {}
@@ -38,17 +38,24 @@ int node();
     /** The node that repairs a log. Two nodes may disagree for a while, which only wastes some work. */
     static int keeperOf(long logId, List<Integer> liveNodes) {
         int writer = Incarnation.ofLog(logId).node();
-        return liveNodes.contains(writer) ? writer : liveNodes.get(Math.floorMod(logId * 31 + (logId >>> 16), liveNodes.size()));
+        return liveNodes.contains(writer)
+                ? writer
+                : liveNodes.get(Math.floorMod(logId * 31 + (logId >>> 16), liveNodes.size()));
     }
 
     /** Whole, on a node that is up, and checked since that node last joined. */
     static boolean isSound(Copy copy, Ledger ledger, Table table) {
         Member member = table.member(copy.node());
-        return member != null && member.live() && !copy.predates(member) && (ledger.isOpen() || copy.whole() == ledger.end());
+        return member != null
+                && member.live()
+                && !copy.predates(member)
+                && (ledger.isOpen() || copy.whole() == ledger.end());
     }
 
     static int soundCopies(Ledger ledger, Table table) {
-        return (int) ledger.copies().stream().filter(copy -> isSound(copy, ledger, table)).count();
+        return (int) ledger.copies().stream()
+                .filter(copy -> isSound(copy, ledger, table))
+                .count();
     }
 
     Optional<Step> next(Ledger ledger, Random random) {
@@ -62,8 +69,13 @@ int node();
             }
         }
         if (keepers.size() < Ledger.COPIES) {
-            List<Member> homes = table.members().stream().filter(member -> member.live() && mayJoin(member, keepers)).toList();
-            return homes.isEmpty() ? Optional.empty() : Optional.of(new Step.Fill(homes.get(random.nextInt(homes.size())).id()));
+            List<Member> homes = table.members().stream()
+                    .filter(member -> member.live() && mayJoin(member, keepers))
+                    .toList();
+            return homes.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(new Step.Fill(
+                            homes.get(random.nextInt(homes.size())).id()));
         }
         if (!keepers.stream().allMatch(Member::live)) {
             return Optional.empty();
@@ -76,7 +88,9 @@ int node();
 
     private List<Member> worthKeeping(Ledger ledger) {
         List<Copy> bestFirst = new ArrayList<>(ledger.copies());
-        bestFirst.sort(Comparator.comparing((Copy copy) -> isSound(copy, ledger, table)).thenComparingLong(Copy::whole).reversed());
+        bestFirst.sort(Comparator.comparing((Copy copy) -> isSound(copy, ledger, table))
+                .thenComparingLong(Copy::whole)
+                .reversed());
         List<Member> keepers = new ArrayList<>();
         for (Copy copy : bestFirst) {
             Member member = table.member(copy.node());
@@ -90,6 +104,8 @@ int node();
     private boolean mayJoin(Member member, List<Member> keepers) {
         return !member.draining()
                 && !lost.contains(member.id())
-                && keepers.stream().noneMatch(keeper -> oneToAMachine ? Placement.sameMachine(keeper, member) : keeper.id() == member.id());
+                && keepers.stream()
+                        .noneMatch(keeper ->
+                                oneToAMachine ? Placement.sameMachine(keeper, member) : keeper.id() == member.id());
     }
 }

@@ -1,6 +1,7 @@
 package io.cleave.server.log;
 
-import java.util.function.UnaryOperator;
+import static io.cleave.server.log.CopyFiller.await;
+
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
@@ -13,15 +14,14 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static io.cleave.server.log.CopyFiller.await;
-
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 
 /**
  * Restores missing copies, on a thread of its own. Every node has one, for its own logs past and present and for a share
@@ -88,9 +88,10 @@ final class Repairer implements AutoCloseable {
         Map<Integer, List<Job>> bySoundCopies = new TreeMap<>();
         for (long logId : kept) {
             for (Ledger ledger : chains.remembered(logId).ledgers()) {
-                plan.next(ledger, random).ifPresent(step -> bySoundCopies
-                        .computeIfAbsent(RepairPlan.soundCopies(ledger, table), copies -> new ArrayList<>())
-                        .add(new Job(logId, ledger, step)));
+                plan.next(ledger, random)
+                        .ifPresent(step -> bySoundCopies
+                                .computeIfAbsent(RepairPlan.soundCopies(ledger, table), copies -> new ArrayList<>())
+                                .add(new Job(logId, ledger, step)));
             }
         }
         for (List<Job> jobs : bySoundCopies.values()) {
@@ -110,11 +111,13 @@ final class Repairer implements AutoCloseable {
 
     /** Other nodes change these chains mostly when they close them, which shows in the table. */
     private void rescanIfDue(Table table) throws InterruptedException, ExecutionException, TimeoutException {
-        boolean same = table.members().equals(scannedWith.members()) && table.evicted().equals(scannedWith.evicted());
+        boolean same =
+                table.members().equals(scannedWith.members()) && table.evicted().equals(scannedWith.evicted());
         if (same && System.nanoTime() - scannedAt < RESCAN_NANOS) {
             return;
         }
-        List<Integer> live = table.members().stream().filter(Member::live).map(Member::id).toList();
+        List<Integer> live =
+                table.members().stream().filter(Member::live).map(Member::id).toList();
         List<Long> logIds = new ArrayList<>();
         if (live.contains(self)) {
             Incarnation own = Objects.requireNonNull(table.member(self)).incarnation();
@@ -137,17 +140,25 @@ final class Repairer implements AutoCloseable {
                 return fill(job, Objects.requireNonNull(table.member(fill.node())), table.version());
             }
             // Only if nobody has changed the copies since, or two repairers could each forget a different one.
-            change(job, ledger -> ledger.equals(job.ledger()) ? ledger.without(job.step().node()) : ledger);
+            change(
+                    job,
+                    ledger -> ledger.equals(job.ledger())
+                            ? ledger.without(job.step().node())
+                            : ledger);
             return true;
         } catch (ExecutionException | TimeoutException e) {
             if (complainedOf.add(job.ledger().id())) {
-                LOG.warn("can't repair ledger {} yet: {}", job.ledger().id(), Objects.requireNonNullElse(e.getCause(), e).toString());
+                LOG.warn(
+                        "can't repair ledger {} yet: {}",
+                        job.ledger().id(),
+                        Objects.requireNonNullElse(e.getCause(), e).toString());
             }
             return false;
         }
     }
 
-    private boolean fill(Job job, Member target, long tableVersion) throws InterruptedException, ExecutionException, TimeoutException {
+    private boolean fill(Job job, Member target, long tableVersion)
+            throws InterruptedException, ExecutionException, TimeoutException {
         Optional<Copy> filled = filler.fill(job.logId(), job.ledger(), target, tableVersion);
         if (filled.isEmpty()) {
             absences.refused(target.id(), System.nanoTime());
@@ -157,12 +168,17 @@ final class Repairer implements AutoCloseable {
         change(job, ledger -> ledger.with(filled.get()));
         if (filled.get().whole() == job.ledger().end()) {
             complainedOf.remove(job.ledger().id());
-            LOG.info("node {} has all of ledger {} of log {}", target.id(), job.ledger().id(), Incarnation.ofLog(job.logId()));
+            LOG.info(
+                    "node {} has all of ledger {} of log {}",
+                    target.id(),
+                    job.ledger().id(),
+                    Incarnation.ofLog(job.logId()));
         }
         return true;
     }
 
-    private void change(Job job, UnaryOperator<Ledger> change) throws InterruptedException, ExecutionException, TimeoutException {
+    private void change(Job job, UnaryOperator<Ledger> change)
+            throws InterruptedException, ExecutionException, TimeoutException {
         await(chains.update(job.logId(), chain -> chain.repair(job.ledger().id(), change)));
     }
 }

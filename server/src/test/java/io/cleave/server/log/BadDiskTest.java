@@ -1,7 +1,14 @@
 package io.cleave.server.log;
 
+import static io.cleave.server.log.LogCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.cleave.server.config.Config;
 import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -9,13 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static io.cleave.server.log.LogCluster.eventually;
-
-import java.io.RandomAccessFile;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Bookies that come back with empty, rolled-back and damaged disks. */
@@ -35,7 +35,8 @@ class BadDiskTest {
             cluster.gate(0).hold();
 
             BookieLogs heir = cluster.newLogs();
-            assertThatThrownBy(() -> heir.close(log.id).join()).hasMessageContaining("waiting for the bookie of node 0 ");
+            assertThatThrownBy(() -> heir.close(log.id).join())
+                    .hasMessageContaining("waiting for the bookie of node 0 ");
 
             cluster.gate(0).reset();
             eventually().ignoreExceptions().until(() -> heir.close(log.id).join() == 20);
@@ -130,7 +131,8 @@ class BadDiskTest {
             damage(cluster.disk(1), "MANIFEST", 0, 3);
             cluster.start(1);
 
-            assertThat(files(cluster.disk(1), ".log")).anyMatch(file -> file.toString().contains("damaged-"));
+            assertThat(files(cluster.disk(1), ".log"))
+                    .anyMatch(file -> file.toString().contains("damaged-"));
             assertThat(cluster.newLogs().close(log.id).join()).isEqualTo(20);
         }
     }
@@ -156,9 +158,11 @@ class BadDiskTest {
     void aPortInUseIsAClearErrorAndSetsNothingAside() throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 0);
                 ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            Config config = cluster.config(Map.of("data.dir", cluster.disk(0).toString(), "bookie.port", "" + taken.getLocalPort()));
+            Config config = cluster.config(
+                    Map.of("data.dir", cluster.disk(0).toString(), "bookie.port", "" + taken.getLocalPort()));
 
-            assertThatThrownBy(() -> BookieHost.start(config)).hasMessageContaining("can't start the bookie on 127.0.0.1:" + taken.getLocalPort());
+            assertThatThrownBy(() -> BookieHost.start(config))
+                    .hasMessageContaining("can't start the bookie on 127.0.0.1:" + taken.getLocalPort());
             assertThat(cluster.disk(0).resolve("bookie")).isDirectoryNotContaining("glob:**/damaged-*");
         }
     }
@@ -182,7 +186,8 @@ class BadDiskTest {
 
     private static List<Path> files(Path disk, String name) throws IOException {
         try (Stream<Path> all = Files.walk(disk)) {
-            return all.filter(file -> file.getFileName().toString().contains(name)).toList();
+            return all.filter(file -> file.getFileName().toString().contains(name))
+                    .toList();
         }
     }
 }

@@ -1,8 +1,9 @@
 package io.cleave.server.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class ChainTest {
     private final Ledger one = Ledger.on(1, List.of(0, 1, 2));
@@ -19,7 +20,8 @@ class ChainTest {
     @Test
     void theWriterCannotChangeAClosingChain() {
         Chain closing = rolling.closing();
-        assertThat(closing.switchFrom(oneEndingAt(10)).join(Ledger.on(3, List.of(0)))).isEqualTo(closing);
+        assertThat(closing.switchFrom(oneEndingAt(10)).join(Ledger.on(3, List.of(0))))
+                .isEqualTo(closing);
     }
 
     @Test
@@ -31,8 +33,12 @@ class ChainTest {
     @Test
     void readersLookInBothLedgersUntilTheSwitchIsRecorded() {
         assertThat(rolling.holding(10)).extracting(Ledger::id).containsExactly(2L, 1L);
-        assertThat(rolling.switchFrom(oneEndingAt(10)).holding(9)).extracting(Ledger::id).containsExactly(1L);
-        assertThat(rolling.switchFrom(oneEndingAt(10)).holding(10)).extracting(Ledger::id).containsExactly(2L);
+        assertThat(rolling.switchFrom(oneEndingAt(10)).holding(9))
+                .extracting(Ledger::id)
+                .containsExactly(1L);
+        assertThat(rolling.switchFrom(oneEndingAt(10)).holding(10))
+                .extracting(Ledger::id)
+                .containsExactly(2L);
     }
 
     @Test

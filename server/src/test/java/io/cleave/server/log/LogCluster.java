@@ -76,7 +76,8 @@ final class LogCluster implements AutoCloseable {
     }
 
     BookieLogs repairing(int node) {
-        BookieLogs logs = closedAtEnd(new BookieLogs(config(Map.of("node.id", "" + node, "repair.delay", "300ms")), session, members::table));
+        BookieLogs logs = closedAtEnd(
+                new BookieLogs(config(Map.of("node.id", "" + node, "repair.delay", "300ms")), session, members::table));
         logs.startRepair();
         return logs;
     }

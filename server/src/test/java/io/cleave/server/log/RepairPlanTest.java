@@ -1,16 +1,19 @@
 package io.cleave.server.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.server.log.RepairPlan.Step;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.cleave.server.log.RepairPlan.Step;
 
 class RepairPlanTest {
     private final Members members = Members.on("a", "b", "c", "c", "a");
-    private final Ledger whole = Ledger.on(Ledger.id(members.table().version(), 0, 0), List.of(0, 1, 2)).startingAt(0).endingAt(10, place -> 10);
+    private final Ledger whole = Ledger.on(Ledger.id(members.table().version(), 0, 0), List.of(0, 1, 2))
+            .startingAt(0)
+            .endingAt(10, place -> 10);
 
     @Test
     void aSoundLedgerIsLeftAloneAndARejoinedNodeIsChecked() {

@@ -1,12 +1,12 @@
 package io.cleave.server.log;
 
+import static io.cleave.server.log.LogCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.cleave.server.log.LogCluster.eventually;
-
 import org.junit.jupiter.api.io.TempDir;
 
 /** Each test ends by asking the bookies themselves for their copies, rather than believing the chain. */
@@ -22,7 +22,10 @@ class RepairTest {
             cluster.stop(2);
             cluster.members.evict(2);
             log.save(100);
-            assertThat(logs.copies().join().problems()).singleElement().asString().contains("short of copies", "nodes [2] are down");
+            assertThat(logs.copies().join().problems())
+                    .singleElement()
+                    .asString()
+                    .contains("short of copies", "nodes [2] are down");
 
             cluster.start(2);
             awaitThreeCopies(cluster, log);
@@ -95,14 +98,17 @@ class RepairTest {
     private static void awaitThreeCopies(LogCluster cluster, WrittenLog log) {
         eventually().until(() -> {
             Ledger ledger = cluster.chain(log).ledgers().get(0);
-            return !ledger.isOpen() && ledger.copies().size() == 3 && RepairPlan.soundCopies(ledger, cluster.members.table()) == 3;
+            return !ledger.isOpen()
+                    && ledger.copies().size() == 3
+                    && RepairPlan.soundCopies(ledger, cluster.members.table()) == 3;
         });
         Ledger ledger = cluster.chain(log).ledgers().get(0);
         assertThat(ledger.end()).isEqualTo(log.appended);
         Bookies bookies = cluster.newBookies();
         for (int node : ledger.nodes()) {
             for (long entry = 0; entry < ledger.end(); entry++) {
-                assertThat(bookies.read(node, ledger.id(), entry).join().payload()).isEqualTo(log.entry(entry));
+                assertThat(bookies.read(node, ledger.id(), entry).join().payload())
+                        .isEqualTo(log.entry(entry));
             }
         }
     }

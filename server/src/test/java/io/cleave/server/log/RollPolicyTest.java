@@ -1,9 +1,10 @@
 package io.cleave.server.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RollPolicyTest {
     @Test
@@ -19,7 +20,9 @@ class RollPolicyTest {
 
     @Test
     void smallerClustersDoAsWellAsTheyCan() {
-        assertThat(firstEnsemble(Members.on("a", "a", "a", "a", "b"), 3)).hasSize(3).contains(4);
+        assertThat(firstEnsemble(Members.on("a", "a", "a", "a", "b"), 3))
+                .hasSize(3)
+                .contains(4);
         assertThat(firstEnsemble(Members.on("a"), 1)).containsExactly(0);
     }
 
@@ -44,7 +47,8 @@ class RollPolicyTest {
         assertThat(policy.next(members.evict(2).table(), writing, 0, 0, 0)).isEmpty();
 
         long rejoinedAt = members.rejoin(2).joinedAt();
-        Ledger next = policy.next(members.table(), writing, 0, 0, 0).orElseThrow().next();
+        Ledger next =
+                policy.next(members.table(), writing, 0, 0, 0).orElseThrow().next();
         assertThat(Ledger.tableVersion(next.id())).isEqualTo(rejoinedAt);
     }
 
@@ -53,12 +57,19 @@ class RollPolicyTest {
         Members members = Members.on("a", "b", "c");
         RollPolicy policy = policy(members, 3);
         Ledger ledger = policy.first(members.table()).orElseThrow().next();
-        assertThat(policy.next(members.table(), new WriteQuorum(ledger.startingAt(0), 1), 1L << 40, 0, 0).orElseThrow().next().id())
+        assertThat(policy.next(members.table(), new WriteQuorum(ledger.startingAt(0), 1), 1L << 40, 0, 0)
+                        .orElseThrow()
+                        .next()
+                        .id())
                 .isGreaterThan(ledger.id());
     }
 
     private static List<Integer> firstEnsemble(Members members, int foundingNodes) {
-        return policy(members, foundingNodes).first(members.table()).orElseThrow().next().nodes();
+        return policy(members, foundingNodes)
+                .first(members.table())
+                .orElseThrow()
+                .next()
+                .nodes();
     }
 
     private static RollPolicy policy(Members members, int foundingNodes) {

@@ -1,12 +1,13 @@
 package io.cleave.server.log;
 
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.cleave.server.log.Answer.Kind.HAS;
 import static io.cleave.server.log.Answer.Kind.MAY_HAVE_LOST;
 import static io.cleave.server.log.Answer.Kind.NEVER_HAD;
 import static io.cleave.server.log.Answer.Kind.SILENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
 
 class VerdictTest {
     @Test
@@ -17,7 +18,8 @@ class VerdictTest {
     @Test
     void twoTrustedBookiesOrAllThreeProveAnEntryAbsent() {
         assertThat(Verdict.of(3, List.of(NEVER_HAD, NEVER_HAD))).isEqualTo(Verdict.ABSENT);
-        assertThat(Verdict.of(3, List.of(MAY_HAVE_LOST, MAY_HAVE_LOST, MAY_HAVE_LOST))).isEqualTo(Verdict.ABSENT);
+        assertThat(Verdict.of(3, List.of(MAY_HAVE_LOST, MAY_HAVE_LOST, MAY_HAVE_LOST)))
+                .isEqualTo(Verdict.ABSENT);
         assertThat(Verdict.of(2, List.of(NEVER_HAD))).isEqualTo(Verdict.ABSENT);
         assertThat(Verdict.of(1, List.of(MAY_HAVE_LOST))).isEqualTo(Verdict.ABSENT);
     }

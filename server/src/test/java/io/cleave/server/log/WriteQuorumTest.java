@@ -1,14 +1,16 @@
 package io.cleave.server.log;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class WriteQuorumTest {
     private static final int ENTRY = 10;
 
-    private final WriteQuorum quorum = new WriteQuorum(Ledger.on(1, List.of(0, 1, 2)).startingAt(100), 3 * ENTRY);
+    private final WriteQuorum quorum =
+            new WriteQuorum(Ledger.on(1, List.of(0, 1, 2)).startingAt(100), 3 * ENTRY);
 
     @Test
     void anEntryIsDurableOnceTwoBookiesHaveItAndAllBeforeIt() {

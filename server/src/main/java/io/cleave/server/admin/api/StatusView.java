@@ -1,6 +1,7 @@
 package io.cleave.server.admin.api;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The cluster as the lease holder sees it.
@@ -23,4 +24,23 @@ public record StatusView(
         long topics,
         double appendsPerSecond,
         int openSplits,
-        List<NodeView> nodes) {}
+        List<NodeView> nodes) {
+    public StatusView withProblems(List<String> more) {
+        List<String> all = Stream.concat(problems.stream(), more.stream()).toList();
+        return new StatusView(
+                clusterId,
+                serving,
+                all.isEmpty(),
+                all,
+                leaseHolder,
+                leaseHolderAdmin,
+                fence,
+                tableVersion,
+                ringVersion,
+                partitions,
+                topics,
+                appendsPerSecond,
+                openSplits,
+                nodes);
+    }
+}
