@@ -15,7 +15,11 @@ public enum Setting {
     KAFKA_PORT("kafka.port", Kind.NUMBER, "9092", "for clients"),
     BOOKIE_PORT("bookie.port", Kind.NUMBER, "9631", "for other nodes' logs"),
     LOG_LINGER("log.linger", Kind.DURATION, "1ms", "the least time between two log writes; more saves CPU"),
-    REPAIR_DELAY("repair.delay", Kind.DURATION, "60s", "how long a node may be away before its copies are made again"),
+    REPAIR_DELAY(
+            "repair.delay",
+            Kind.DURATION,
+            "60s",
+            "how long a node may be away or draining before its copies are made again"),
     REPAIR_RATE("repair.rate", Kind.NUMBER, "8", "the most MiB a second that one node copies or checks for repair"),
     GOSSIP_DELAY(
             "gossip.delay", Kind.DURATION, "0s", "holds gossip back for up to this long, to rehearse a slow network"),

@@ -29,7 +29,8 @@ final class Absences {
 
     Set<Integer> lost(Table table, long now) {
         for (Member member : table.members()) {
-            if (member.live()) {
+            // A node that is drained only for a restart is back before its copies start to move.
+            if (member.live() && !member.draining()) {
                 downSince.remove(member.id());
             } else {
                 downSince.putIfAbsent(member.id(), now);

@@ -28,7 +28,7 @@ final class RepairPlan {
     private final Set<Integer> lost;
     private final boolean oneToAMachine;
 
-    /** @param lost the nodes that have been away, or refusing copies, for too long to wait for */
+    /** @param lost the nodes that have been away, draining or refusing copies, for too long to wait for */
     RepairPlan(Table table, Set<Integer> lost) {
         this.table = table;
         this.lost = lost;
@@ -70,7 +70,7 @@ final class RepairPlan {
         }
         if (keepers.size() < Ledger.COPIES) {
             List<Member> homes = table.members().stream()
-                    .filter(member -> member.live() && mayJoin(member, keepers))
+                    .filter(member -> member.live() && !member.draining() && mayJoin(member, keepers))
                     .toList();
             return homes.isEmpty()
                     ? Optional.empty()
@@ -102,8 +102,7 @@ final class RepairPlan {
     }
 
     private boolean mayJoin(Member member, List<Member> keepers) {
-        return !member.draining()
-                && !lost.contains(member.id())
+        return !lost.contains(member.id())
                 && keepers.stream()
                         .noneMatch(keeper ->
                                 oneToAMachine ? Placement.sameMachine(keeper, member) : keeper.id() == member.id());

@@ -1,5 +1,6 @@
 package io.cleave.server.node;
 
+import io.cleave.core.Invariant;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.NodeSettings;
 import io.cleave.core.node.Surroundings;
@@ -67,6 +68,7 @@ public final class NodeRole implements AutoCloseable {
         process.peers().on(Handover.class, role::deliver);
         process.tables().onChange(table -> role.thread.post(node -> node.tableChanged(table)));
         role.front.start();
+        role.logs.startRepair();
         role.thread.start(role.node, role::afterTick);
         return role;
     }
@@ -81,6 +83,8 @@ public final class NodeRole implements AutoCloseable {
     }
 
     private void afterTick() {
+        // A node that lived on without its bookie would hide the loss of its copies from repair.
+        Invariant.check(bookie.isRunning(), "the bookie has stopped, most likely because its disk failed or is full");
         if (!bookieAdmitted) {
             node.incarnation().ifPresent(first -> {
                 bookie.admit(first.joinedAt());

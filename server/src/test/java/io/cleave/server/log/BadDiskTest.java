@@ -170,7 +170,7 @@ class BadDiskTest {
     /** Flips one byte in every so many, in the files whose names contain the given text. */
     static void damage(Path disk, String name, int from, int every) throws IOException {
         for (Path path : files(disk, name)) {
-            if (name.equals(".log") && !path.getParent().endsWith("current")) {
+            if (name.equals(".log") && !path.endsWith("current/" + path.getFileName())) {
                 continue; // The index has files with that ending too.
             }
             try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {

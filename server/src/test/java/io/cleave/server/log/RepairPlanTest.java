@@ -33,11 +33,11 @@ class RepairPlanTest {
     void aCopyIsForgottenOnlyOnceThreeOthersAreSound() {
         members.drain(2);
         long now = members.table().version();
-        assertThat(next(whole.with(new Copy(3, 9, now, true)))).contains(new Step.Fill(3));
-        assertThat(next(whole.with(new Copy(3, 10, now, true)))).contains(new Step.Forget(2));
+        assertThat(next(whole.with(new Copy(3, 9, now, true)), 2)).contains(new Step.Fill(3));
+        assertThat(next(whole.with(new Copy(3, 10, now, true)), 2)).contains(new Step.Forget(2));
 
         members.evict(0);
-        assertThat(next(whole.with(new Copy(3, 10, now, true)))).isEmpty();
+        assertThat(next(whole.with(new Copy(3, 10, now, true)), 2)).isEmpty();
     }
 
     private Optional<Step> next(Ledger ledger, Integer... lost) {
