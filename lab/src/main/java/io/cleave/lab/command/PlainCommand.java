@@ -22,6 +22,9 @@ abstract class PlainCommand implements ExtraCommand, Callable<Integer> {
 
     @Override
     public final Integer call() throws InterruptedException {
+        // The libraries' notes on connections would only get in the way of the story.
+        System.getProperties().putIfAbsent("org.slf4j.simpleLogger.defaultLogLevel", "warn");
+        System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.io.netty.util.internal.MacAddressUtil", "error");
         try {
             return run();
         } catch (LabException | WorkloadException e) {

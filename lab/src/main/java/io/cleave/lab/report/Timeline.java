@@ -46,7 +46,8 @@ final class Timeline {
 
     Timeline(Workload workload, RunRecord run, List<Findings> parts) {
         this.run = run;
-        splits = SplitStory.allOf(run);
+        // Moves that the coordinator started by itself are no part of the workload's figures.
+        splits = SplitStory.allOf(run).stream().filter(story -> run.splits().stream().anyMatch(command -> command.id() == story.id())).toList();
         watched = workload.topics().hot().isEmpty() ? ALL : List.of(Of.HOT);
         waits = new Waits(run);
         parts.forEach(part -> waits.add(part.seconds()));

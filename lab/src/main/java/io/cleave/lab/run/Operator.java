@@ -1,5 +1,6 @@
 package io.cleave.lab.run;
 
+import io.cleave.server.admin.api.Json;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
 import io.cleave.lab.history.LabClock;
@@ -45,6 +46,8 @@ final class Operator {
         this.admin = admin;
         this.history = history;
         this.hotPartitions = hotPartitions;
+        // Loads the classes now, so that the lab's own first steps don't count towards the time that a split takes.
+        Json.write(SplitOrder.of("busiest", 2, 0));
     }
 
     /** Makes the order the newest, but doesn't send it yet. */

@@ -39,9 +39,9 @@ class WorkloadsIT {
         }
         Path report = Path.of("target/lab-runs", name + ".json").toAbsolutePath();
 
-        Invocation.of("lab", "run", file.toString(), "--report", report.toString())
-                .succeeded();
+        Invocation run = Invocation.of("lab", "run", file.toString(), "--report", report.toString());
 
+assertThat(run.succeeded().output()).doesNotContain("ended by itself");
         assertThat(report).content().containsPattern("\"ok\" ?: ?true");
         assertThat(report.resolveSibling(name + ".html")).exists();
         assertThat(Invocation.runningIn(report.resolveSibling(name + ".run").toString()))
