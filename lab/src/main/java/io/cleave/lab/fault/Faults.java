@@ -94,7 +94,8 @@ public final class Faults {
     /** The clients live in this process, so another one stops and wakes it, after a moment to note the time. */
     private static Fault pauseClients(Duration length) {
         long self = ProcessHandle.current().pid();
-        String script = "sleep 0.05; kill -STOP %d; sleep %s; kill -CONT %d".formatted(self, length.toMillis() / 1e3, self);
+        String script =
+                "sleep 0.05; kill -STOP %d; sleep %s; kill -CONT %d".formatted(self, length.toMillis() / 1e3, self);
         return new Fault(
                 "the clients",
                 () -> Programs.startTied(new ProcessBuilder("sh", "-c", script)),

@@ -53,7 +53,9 @@ public final class Switchboard implements Hosts {
         set("ip_forward", 1);
         set("conf/all/rp_filter", 0);
         set("conf/default/rp_filter", 0);
+        // These two let the clients' own packets take the detour through the relay.
         set("conf/all/accept_local", 1);
+        set("ip_early_demux", 0);
         ip(List.of(), "link set lo up", "address add " + HUB + "/32 dev lo");
     }
 

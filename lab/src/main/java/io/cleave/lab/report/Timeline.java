@@ -47,7 +47,9 @@ final class Timeline {
     Timeline(Workload workload, RunRecord run, List<Findings> parts) {
         this.run = run;
         // Moves that the coordinator started by itself are no part of the workload's figures.
-        splits = SplitStory.allOf(run).stream().filter(story -> run.splits().stream().anyMatch(command -> command.id() == story.id())).toList();
+        splits = SplitStory.allOf(run).stream()
+                .filter(story -> run.splits().stream().anyMatch(command -> command.id() == story.id()))
+                .toList();
         watched = workload.topics().hot().isEmpty() ? ALL : List.of(Of.HOT);
         waits = new Waits(run);
         parts.forEach(part -> waits.add(part.seconds()));

@@ -1,6 +1,5 @@
 package io.cleave.lab.run;
 
-import io.cleave.server.admin.api.Json;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
 import io.cleave.lab.history.LabClock;
@@ -10,6 +9,7 @@ import io.cleave.lab.os.Threads;
 import io.cleave.lab.workload.Action;
 import io.cleave.server.admin.api.AdminClient;
 import io.cleave.server.admin.api.AdminException;
+import io.cleave.server.admin.api.Json;
 import io.cleave.server.admin.api.SplitOrder;
 import io.cleave.server.admin.api.SplitView;
 import java.time.Duration;

@@ -41,7 +41,7 @@ class WorkloadsIT {
 
         Invocation run = Invocation.of("lab", "run", file.toString(), "--report", report.toString());
 
-assertThat(run.succeeded().output()).doesNotContain("ended by itself");
+        assertThat(run.succeeded().output()).doesNotContain("ended by itself");
         assertThat(report).content().containsPattern("\"ok\" ?: ?true");
         assertThat(report.resolveSibling(name + ".html")).exists();
         assertThat(Invocation.runningIn(report.resolveSibling(name + ".run").toString()))
