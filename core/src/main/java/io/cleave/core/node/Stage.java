@@ -24,6 +24,11 @@ final class Stage {
         this.range = range;
         this.topics = topics;
         this.log = log;
+        discard();
+    }
+
+    /** Checkpoints leave out a stage that was given up, so a replay must not take what remains of it for the whole. */
+    void discard() {
         log.begin(RecordKind.STAGE_RESET).varint(partition);
         log.end();
     }

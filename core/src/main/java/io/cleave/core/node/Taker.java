@@ -56,6 +56,9 @@ final class Taker {
             }
         }
         tasks = next;
+        estate.stages.values().stream()
+                .filter(stage -> !next.containsKey(stage.partition))
+                .forEach(Stage::discard);
         estate.stages.keySet().retainAll(tasks.keySet());
         durableAdoptions
                 .keySet()

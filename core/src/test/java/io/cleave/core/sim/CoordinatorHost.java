@@ -27,6 +27,7 @@ final class CoordinatorHost extends FollowingHost {
 
     private @Nullable Coordinator coordinator;
     private @Nullable Commit writing;
+    private boolean hasInput;
 
     CoordinatorHost(Cluster cluster, int index) {
         super(cluster, "coordinator" + index);
@@ -59,7 +60,7 @@ final class CoordinatorHost extends FollowingHost {
         coordinator = null;
         writing = null;
         every(RENEWAL, this::tendLease);
-        every(TICK, () -> {});
+        every(TICK, () -> hasInput = true);
     }
 
     @Override
@@ -68,13 +69,16 @@ final class CoordinatorHost extends FollowingHost {
             follower().receive(from, gossip);
         } else if (message instanceof Control control && coordinator != null) {
             coordinator.receive(from, control);
+            // Otherwise it waits for company, as when the real thread takes a batch from its queue.
+            hasInput |= world.chance(0.5) || !(control instanceof Control.Heartbeat);
         }
     }
 
     @Override
     protected void afterTask() {
         Coordinator deciding = coordinator;
-        if (deciding != null && writing == null) {
+        if (deciding != null && writing == null && hasInput) {
+            hasInput = false;
             deciding.tick();
             deciding.decide()
                     .ifPresent(decision -> write(decision.commit(), decision.after(), () -> deciding.landed(decision)));
@@ -144,6 +148,7 @@ final class CoordinatorHost extends FollowingHost {
                 writing = null;
                 follower().committed(after, commit);
                 onLanding.run();
+                hasInput = true;
             } else if (writing == commit) {
                 resign();
             }

@@ -2,6 +2,7 @@ package io.cleave.core.sim;
 
 import io.cleave.core.ring.Address;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -19,6 +20,8 @@ final class Nemesis {
         FULL_RESTART
     }
 
+    private static final List<Moment> HOUNDED = List.copyOf(EnumSet.range(Moment.PROGRESS_RECORDED, Moment.INHERITED));
+
     private final Cluster cluster;
     private final World world;
     private final List<Fault> faults = new ArrayList<>(List.of(Fault.CRASH));
@@ -33,6 +36,9 @@ final class Nemesis {
     void start(long gap) {
         Stream.of(Fault.values()).filter(fault -> world.chance(0.5)).forEach(faults::add);
         repeat(gap);
+        if (world.chance(0.5)) {
+            hound(world.any(HOUNDED), world.any(faults), world.random.nextDouble(0.2, 0.9));
+        }
     }
 
     void stop() {
@@ -90,13 +96,36 @@ final class Nemesis {
         });
     }
 
+    /** The same fault at the same step again and again, which is how long lineages and repeated resumptions come about. */
+    private void hound(Moment moment, Fault fault, double keenness) {
+        cluster.moments.atNext(moment, concerned -> {
+            hound(moment, fault, keenness);
+            long duration = fault == Fault.CRASH ? world.between(World.MS, 2 * World.SECOND) : anyDuration();
+            world.after(anyDelay(), () -> {
+                if (striking && world.chance(keenness)) {
+                    strike(fault, world.any(concerned), duration);
+                }
+            });
+        });
+    }
+
+    private long anyDelay() {
+        return world.chance(0.4)
+                ? 0
+                : world.random.nextLong(8 * cluster.wire.weather().maxLatency());
+    }
+
+    /** Often long enough for an eviction, and often not. */
+    private long anyDuration() {
+        return world.chance(0.4)
+                ? world.between(10 * World.MS, World.SECOND)
+                : world.between(World.SECOND, 5 * World.SECOND);
+    }
+
     private void aimAt(Moment moment) {
         cluster.moments.atNext(moment, concerned -> {
             List<Host> victims = world.chance(0.2) ? List.of(cluster.leader()) : concerned;
-            long delay = world.chance(0.4)
-                    ? 0
-                    : world.random.nextLong(5 * cluster.wire.weather().maxLatency());
-            world.after(delay, () -> strikeOneOf(victims));
+            world.after(anyDelay(), () -> strikeOneOf(victims));
         });
     }
 
@@ -104,10 +133,7 @@ final class Nemesis {
         if (!striking) {
             return;
         }
-        long duration = world.chance(0.5)
-                ? world.between(10 * World.MS, World.SECOND)
-                : world.between(World.SECOND, 6 * World.SECOND);
-        strike(world.any(faults), world.any(victims), duration);
+        strike(world.any(faults), world.any(victims), anyDuration());
         if (world.chance(0.3)) {
             aimAt(Moment.INHERITED); // The heir, too.
         } else if (world.chance(0.2)) {
