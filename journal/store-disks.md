@@ -56,6 +56,10 @@ and with five members; the ranges cover all six.
 | one member restarted | 0.42 to 0.50 s |
 | the leader frozen (until another leads) | 2.33 to 2.36 s |
 
+The hard case was also played with real processes under 1,000 appends a second: the leader cut off for 12 s, and a
+follower restarted from an old disk meanwhile. The other two waited and said why, the store served again 2.6 s after the
+cut healed, and no append waited over 114 ms in that run.
+
 A frozen leader is given 2 s, because the same limit bounds a slow fsync.
 
 ## What we had wrong

@@ -115,11 +115,13 @@ final class Term implements AutoCloseable {
 
     private void putFenceToTheTest() throws InterruptedException {
         LOG.warn("may have lost the lease with fence {}; the store will say", fence);
+        // A write that is under way may turn out to have landed before the lease was lost, which proves nothing.
+        runUntil(() -> !writing, WAIT_FOR_STORE);
         if (!writing && !rejected) {
             Commit empty = Takeover.next(table, table.leader(), "checked its fence", List.of());
             write(empty, table.apply(empty), () -> {});
+            runUntil(() -> !writing, WAIT_FOR_STORE);
         }
-        runUntil(() -> !writing, WAIT_FOR_STORE);
         if (rejected && !refusedByNode) {
             tellEveryNode();
             runUntil(() -> refusedByNode, WAIT_FOR_NODES);
