@@ -1,0 +1,122 @@
+package io.cleave.lab.kafka;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.apache.kafka.common.record.internal.CompressionType;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import java.io.File;
+import java.io.Writer;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** kcat stands for librdkafka, and so for most languages' clients. */
+@Timeout(120)
+class KcatIT {
+    private static final List<Process> STARTED = new ArrayList<>();
+
+    private static Stock stock;
+    private static Path folder;
+
+    @BeforeAll
+    static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path temporary) {
+        assumeTrue(
+                Arrays.stream(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
+                        .anyMatch(directory -> Files.isExecutable(Path.of(directory, "kcat"))),
+                "kcat isn't installed, so librdkafka goes untested");
+        folder = temporary;
+        stock = Stock.start(folder.resolve("cluster"));
+    }
+
+    @AfterAll
+    static void stop() {
+        STARTED.forEach(Process::destroyForcibly);
+        if (stock != null) {
+            stock.close();
+        }
+    }
+
+    @Test
+    void everyCodecIsWrittenAndTailedThroughASplit() throws Exception {
+        List<String> topics = stock.topicsBeside("live", "kcat-", CompressionType.values().length);
+        List<Process> writers = new ArrayList<>();
+        for (CompressionType codec : CompressionType.values()) {
+            String topic = topics.get(codec.id);
+            writers.add(kcat(topic + ".in", "-P", "-t", topic, "-z", codec.name, "-X", "enable.idempotence=true"));
+        }
+        List<String> written = new ArrayList<>();
+        write(writers, written);
+        for (String topic : topics) {
+            await().atMost(Stock.PATIENCE).until(() -> finish("-L").contains('"' + topic + '"'));
+            kcat(topic, "-C", "-t", topic, "-o", "beginning", "-u", "-q");
+        }
+
+        var split = CompletableFuture.runAsync(() -> stock.cutOver(stock.splitUpToCutover(topics.get(0))));
+        while (!split.isDone()) {
+            write(writers, written);
+        }
+        split.get();
+        write(writers, written);
+        for (Process writer : writers) {
+            writer.outputWriter().close();
+            assertThat(writer.waitFor()).isZero();
+        }
+
+        assertThat(topics.stream().map(stock::ownerOf).distinct()).hasSize(2);
+        for (CompressionType codec : CompressionType.values()) {
+            String topic = topics.get(codec.id);
+            await().atMost(Stock.PATIENCE).until(() -> Files.readAllLines(folder.resolve(topic)).size() >= written.size());
+            assertThat(Files.readAllLines(folder.resolve(topic))).isEqualTo(written);
+            assertThat(finish("-Q", "-t", topic + ":0:-1")).contains("offset " + written.size() + "\n");
+            assertThat(storedCodecs(topic)).contains(codec);
+        }
+    }
+
+    /** librdkafka sends plain batches, without a word, if it doubts that the broker knows a codec. */
+    private static List<CompressionType> storedCodecs(String topic) throws IOException {
+        try (RawClient client = RawClient.toOwner(stock, topic)) {
+            List<CompressionType> codecs = new ArrayList<>();
+            client.fetch(topic).batches().forEach(batch -> codecs.add(batch.compressionType()));
+            return codecs;
+        }
+    }
+
+    private static void write(List<Process> writers, List<String> written) throws Exception {
+        for (int i = 0; i < 100; i++) {
+            String line = "a line that compresses well, and is number " + written.size();
+            written.add(line);
+            for (Process writer : writers) {
+                Writer input = writer.outputWriter();
+                input.write(line + "\n");
+                input.flush();
+            }
+            Thread.sleep(1);
+        }
+    }
+
+    private static String finish(String... arguments) throws Exception {
+        assertThat(kcat("output", arguments).waitFor()).isZero();
+        return Files.readString(folder.resolve("output"));
+    }
+
+    private static Process kcat(String output, String... arguments) throws IOException {
+        List<String> command = new ArrayList<>(List.of("kcat", "-b", stock.cluster().bootstrapServers()));
+        command.addAll(List.of(arguments));
+        Process process = new ProcessBuilder(command)
+                .redirectOutput(folder.resolve(output).toFile())
+                .redirectError(folder.resolve(output + ".errors").toFile())
+                .start();
+        STARTED.add(process);
+        return process;
+    }
+}

@@ -1,0 +1,111 @@
+package io.cleave.lab.kafka;
+
+import io.cleave.core.ring.Address;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.message.ResponseHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import java.io.DataInputStream;
+import java.net.Socket;
+import java.net.SocketException;
+import org.apache.kafka.common.requests.RequestUtils;
+
+/** A socket that sends whatever it is told to. */
+final class RawClient implements AutoCloseable {
+    /** Produce, Fetch and Metadata all have this version. */
+    static final short VERSION = 12;
+
+    private final Socket socket;
+
+    RawClient(Address node) throws IOException {
+        socket = new Socket(node.host(), node.port());
+        socket.setSoTimeout((int) Stock.PATIENCE.toMillis());
+    }
+
+    static RawClient toOwner(Stock stock, String topic) throws IOException {
+        return new RawClient(stock.cluster().kafkaAddresses().get(stock.ownerOf(topic)));
+    }
+
+    static ProduceRequestData produceRequest(String topic, MemoryRecords records) {
+        ProduceRequestData request = new ProduceRequestData().setAcks((short) -1);
+        request.topicData()
+                .add(new TopicProduceData()
+                        .setName(topic)
+                        .setPartitionData(List.of(new PartitionProduceData().setRecords(records))));
+        return request;
+    }
+
+    static FetchRequestData fetchRequest(List<String> topics, long offset) {
+        var partitions = List.of(new FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(1 << 20));
+        return new FetchRequestData()
+                .setTopics(topics.stream()
+                        .map(topic -> new FetchTopic().setTopic(topic).setPartitions(partitions))
+                        .toList());
+    }
+
+    static byte[] frame(ApiMessage request) {
+        RequestHeaderData header = new RequestHeaderData().setRequestApiKey(request.apiKey()).setRequestApiVersion(VERSION);
+        ByteBuffer body = RequestUtils.serialize(
+                header, ApiKeys.forId(request.apiKey()).requestHeaderVersion(VERSION), request, VERSION);
+        return ByteBuffer.allocate(Integer.BYTES + body.remaining()).putInt(body.remaining()).put(body).array();
+    }
+
+    Errors produce(ProduceRequestData request) throws IOException {
+        return Errors.forCode(onlyAnswer(call(request, new ProduceResponseData())).errorCode());
+    }
+
+    static PartitionProduceResponse onlyAnswer(ProduceResponseData response) {
+        return response.responses().iterator().next().partitionResponses().get(0);
+    }
+
+    MemoryRecords fetch(String topic) throws IOException {
+        FetchResponseData response = call(fetchRequest(List.of(topic), 0), new FetchResponseData());
+        return (MemoryRecords) response.responses().get(0).partitions().get(0).records();
+    }
+
+    <M extends ApiMessage> M call(ApiMessage request, M response) throws IOException {
+        send(frame(request));
+        return receive(response);
+    }
+
+    void send(byte[] bytes) throws IOException {
+        socket.getOutputStream().write(bytes);
+    }
+
+    <M extends ApiMessage> M receive(M response) throws IOException {
+        DataInputStream in = new DataInputStream(socket.getInputStream());
+        ByteBufferAccessor frame = new ByteBufferAccessor(ByteBuffer.wrap(in.readNBytes(in.readInt())));
+        new ResponseHeaderData(frame, ApiKeys.forId(response.apiKey()).responseHeaderVersion(VERSION));
+        response.read(frame, VERSION);
+        return response;
+    }
+
+    /** Waits for the node to say something or to hang up. */
+    boolean isClosedByNode() throws IOException {
+        try {
+            return socket.getInputStream().read() < 0;
+        } catch (SocketException reset) {
+            return true;
+        }
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}

@@ -1,0 +1,129 @@
+package io.cleave.lab.kafka;
+
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.TopicNames;
+import io.cleave.core.table.Phase;
+import io.cleave.server.admin.api.SplitOrder;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.cleave.lab.cluster.ClusterSpec;
+import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.server.admin.api.SplitView;
+import static org.awaitility.Awaitility.await;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** A small cluster, and Kafka's own Java clients for it with their default settings. */
+record Stock(LocalCluster cluster) implements AutoCloseable {
+    static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    static Stock start(Path folder) {
+        return new Stock(LocalCluster.start(folder, ClusterSpec.ofNodes(3).withStoreMembers(1).withPartitions(3)));
+    }
+
+    KafkaProducer<String, String> producer(Map<String, Object> settings) {
+        return new KafkaProducer<>(withServers(settings), new StringSerializer(), new StringSerializer());
+    }
+
+    KafkaConsumer<String, String> consumer(Map<String, Object> settings) {
+        return new KafkaConsumer<>(withServers(settings), new StringDeserializer(), new StringDeserializer());
+    }
+
+    /** At the topics' beginnings. It fails rather than reset its position. */
+    KafkaConsumer<String, String> consumerOf(List<String> topics) {
+        KafkaConsumer<String, String> consumer = consumer(Map.of("auto.offset.reset", "none"));
+        consumer.assign(topics.stream().map(Stock::partition).toList());
+        consumer.seekToBeginning(consumer.assignment());
+        return consumer;
+    }
+
+    Admin admin() {
+        return Admin.create(withServers(Map.of()));
+    }
+
+    static TopicPartition partition(String topic) {
+        return new TopicPartition(topic, 0);
+    }
+
+    /** Values by topic, each at the offset of its place in the list. */
+    static Map<String, List<String>> read(KafkaConsumer<String, String> consumer, Predicate<Integer> enough) {
+        Map<String, List<String>> values = new HashMap<>();
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        int count = 0;
+        while (!enough.test(count)) {
+            assertThat(deadline - System.nanoTime()).as("time left, with %d records read", count).isPositive();
+            for (ConsumerRecord<String, String> read : consumer.poll(Duration.ofMillis(100))) {
+                List<String> topic = values.computeIfAbsent(read.topic(), name -> new ArrayList<>());
+                assertThat(read.offset()).isEqualTo(topic.size());
+                topic.add(read.value());
+                count++;
+            }
+        }
+        return values;
+    }
+
+    /** Names that hash to the same partition as {@code neighbour}. */
+    List<String> topicsBeside(String neighbour, String prefix, int count) {
+        var home = cluster.admin().locate(neighbour).partition();
+        HashRange range = new HashRange(HashRange.parse(home.first()), HashRange.parse(home.last()));
+        return IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> prefix + i)
+                .filter(name -> range.contains(TopicNames.hash(name)))
+                .limit(count)
+                .toList();
+    }
+
+    int ownerOf(String topic) {
+        return cluster.admin().locate(topic).partition().owner();
+    }
+
+    /** Starts to split the topic's partition in two, and returns once only the cutover is left. */
+    long splitUpToCutover(String topic) {
+        String partition = Long.toString(cluster.admin().locate(topic).partition().id());
+        long split = cluster.admin()
+                .startSplit(new SplitOrder(partition, 2, "topics", null, null, null, null, 0, true, null, false))
+                .id();
+        awaitSplit(split, view -> view.progress() >= 1);
+        return split;
+    }
+
+    void cutOver(long split) {
+        cluster.admin().hold(split, false);
+        awaitSplit(split, view -> view.phase() == Phase.DONE);
+    }
+
+    void move(String topic) {
+        String partition = Long.toString(cluster.admin().locate(topic).partition().id());
+        long move = cluster.admin()
+                .startMove(new SplitOrder(partition, null, null, null, null, null, null, 0, false, null, false))
+                .id();
+        awaitSplit(move, view -> view.phase() == Phase.DONE);
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+    }
+
+    private void awaitSplit(long split, Predicate<SplitView> reached) {
+        await().atMost(PATIENCE).until(() -> cluster.admin().split(split), reached);
+    }
+
+    private Map<String, Object> withServers(Map<String, Object> settings) {
+        Map<String, Object> all = new HashMap<>(settings);
+        all.put("bootstrap.servers", cluster.bootstrapServers());
+        return all;
+    }
+}

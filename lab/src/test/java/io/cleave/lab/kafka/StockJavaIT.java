@@ -1,0 +1,218 @@
+package io.cleave.lab.kafka;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.concurrent.atomic.AtomicInteger;
+import static org.awaitility.Awaitility.await;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.errors.InvalidPartitionsException;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class StockJavaIT {
+    private static final List<String> CODECS = List.of("none", "gzip", "snappy", "lz4", "zstd");
+
+    private static Stock stock;
+
+    @BeforeAll
+    static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+        stock = Stock.start(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        stock.close();
+    }
+
+    @Test
+    void everyCodecIsWrittenAndTailedThroughASplit() throws Exception {
+        List<String> topics = stock.topicsBeside("live", "tenant/a:", 60);
+        AtomicBoolean splitDone = new AtomicBoolean();
+        AtomicInteger rounds = new AtomicInteger();
+        ExecutorService threads = Executors.newCachedThreadPool();
+        try (var consumer = stock.consumerOf(topics)) {
+            Future<?> writer = threads.submit(() -> writeUntil(splitDone, topics, rounds));
+            Future<Map<String, List<String>>> reader = threads.submit(
+                    () -> Stock.read(consumer, count -> writer.isDone() && count >= rounds.get() * topics.size()));
+
+            awaitMoreRounds(rounds);
+            stock.cutOver(stock.splitUpToCutover(topics.get(0)));
+            awaitMoreRounds(rounds);
+            splitDone.set(true);
+
+            writer.get();
+            List<String> written = IntStream.range(0, rounds.get()).mapToObj(StockJavaIT::value).toList();
+            assertThat(reader.get()).hasSize(topics.size()).allSatisfy((topic, values) -> assertThat(values).isEqualTo(written));
+            assertThat(consumer.endOffsets(consumer.assignment()).values()).containsOnly((long) written.size());
+            assertThat(topics.stream().map(stock::ownerOf).distinct()).hasSize(2);
+        } finally {
+            threads.shutdownNow();
+        }
+    }
+
+    @Test
+    void topicsDeletedInMidSplitStayDeleted() throws Exception {
+        List<String> topics = stock.topicsBeside("doomed", "doomed-", 40);
+        List<String> deleted = IntStream.range(0, 20).mapToObj(i -> topics.get(2 * i)).toList();
+        List<String> recreated = deleted.subList(0, 10);
+        try (Admin admin = stock.admin()) {
+            write(topics, "old");
+            long split = stock.splitUpToCutover(topics.get(0));
+            admin.deleteTopics(deleted).all().get();
+            write(recreated, "new");
+            stock.cutOver(split);
+
+            Set<String> left = admin.listTopics().names().get();
+            assertThat(left).doesNotContainAnyElementsOf(deleted.subList(10, 20));
+            List<String> kept = topics.stream().filter(left::contains).toList();
+            try (var consumer = stock.consumerOf(kept)) {
+                assertThat(Stock.read(consumer, count -> count >= 30))
+                        .hasSize(30)
+                        .allSatisfy((topic, values) ->
+                                assertThat(values).containsExactly(recreated.contains(topic) ? "new" : "old"));
+            }
+        }
+    }
+
+    @Test
+    void anAdminCreatesDescribesAndDeletesTopics() throws Exception {
+        try (Admin admin = stock.admin()) {
+            List<NewTopic> made = List.of(new NewTopic("made", 1, (short) 3));
+            admin.createTopics(made, new CreateTopicsOptions().validateOnly(true)).all().get();
+            admin.createTopics(made).all().get();
+
+            assertThat(admin.describeCluster().nodes().get()).hasSize(3);
+            var described = admin.describeTopics(List.of("made")).allTopicNames().get();
+            assertThat(described.values())
+                    .flatMap(topic -> topic.partitions())
+                    .extracting(partition -> partition.leader().id())
+                    .containsExactly(stock.ownerOf("made"));
+            assertFails(admin.createTopics(made).all(), TopicExistsException.class);
+            assertFails(
+                    admin.createTopics(List.of(new NewTopic("wide", 2, (short) 3))).all(),
+                    InvalidPartitionsException.class);
+            assertFails(
+                    admin.createTopics(List.of(new NewTopic("a b", 1, (short) 3))).all(), InvalidTopicException.class);
+
+            admin.deleteTopics(List.of("made")).all().get();
+            assertFails(admin.deleteTopics(List.of("made")).all(), UnknownTopicOrPartitionException.class);
+            assertFails(admin.describeTopics(List.of("made")).allTopicNames(), UnknownTopicOrPartitionException.class);
+        }
+    }
+
+    @Test
+    void offsetsAreFoundByTime() throws Exception {
+        try (var producer = stock.producer(Map.of("compression.type", "lz4", "linger.ms", 1000));
+                Admin admin = stock.admin()) {
+            for (long[] batch : new long[][] {{100, 300}, {200, 900, 500}, {600}}) {
+                LongStream.of(batch).forEach(time -> producer.send(new ProducerRecord<>("timed", 0, time, "k", "v")));
+                producer.flush();
+            }
+
+            assertThat(offset(admin, OffsetSpec.earliest())).isEqualTo(0);
+            assertThat(offset(admin, OffsetSpec.latest())).isEqualTo(6);
+            assertThat(offset(admin, OffsetSpec.forTimestamp(150))).isEqualTo(1);
+            assertThat(offset(admin, OffsetSpec.forTimestamp(301))).isEqualTo(3);
+            assertThat(offset(admin, OffsetSpec.forTimestamp(901))).isEqualTo(-1);
+            assertThat(offset(admin, OffsetSpec.maxTimestamp())).isEqualTo(3);
+        }
+    }
+
+    @Test
+    void weakerAcksAndTheLargestRecordsWork() {
+        String large = "x".repeat(1_000_000);
+        for (String acks : List.of("0", "1")) {
+            try (var producer = stock.producer(Map.of("acks", acks));
+                    var consumer = stock.consumerOf(List.of("acks" + acks))) {
+                IntStream.range(0, 5).forEach(i -> producer.send(new ProducerRecord<>("acks" + acks, large)));
+                assertThat(Stock.read(consumer, count -> count >= 5))
+                        .containsEntry("acks" + acks, Collections.nCopies(5, large));
+            }
+        }
+    }
+
+    @Test
+    void groupsAndTransactionsFailInsteadOfHanging() {
+        try (var consumer = stock.consumer(Map.of("group.id", "g"));
+                var producer = stock.producer(Map.of("transactional.id", "t"))) {
+            consumer.subscribe(List.of("grouped"));
+            assertThatThrownBy(() -> consumer.poll(Stock.PATIENCE)).isInstanceOf(UnsupportedVersionException.class);
+            assertThatThrownBy(producer::initTransactions).hasStackTraceContaining("no consumer groups or transactions");
+        }
+    }
+
+    /** Each round gives every topic a record, and each topic keeps to one codec's producer. */
+    private static Integer writeUntil(AtomicBoolean stop, List<String> topics, AtomicInteger rounds) throws Exception {
+        List<KafkaProducer<String, String>> producers = CODECS.stream()
+                .map(codec -> stock.producer(Map.of("compression.type", codec, "linger.ms", 0)))
+                .toList();
+        List<Future<RecordMetadata>> sent = new ArrayList<>();
+        try {
+            for (; !stop.get(); rounds.incrementAndGet()) {
+                for (int i = 0; i < topics.size(); i++) {
+                    sent.add(producers.get(i % CODECS.size()).send(new ProducerRecord<>(topics.get(i), value(rounds.get()))));
+                }
+                Thread.sleep(2);
+            }
+            for (int i = 0; i < sent.size(); i++) {
+                assertThat(sent.get(i).get().offset()).isEqualTo(i / topics.size());
+            }
+            return sent.size();
+        } finally {
+            producers.forEach(KafkaProducer::close);
+        }
+    }
+
+    private static void awaitMoreRounds(AtomicInteger rounds) {
+        int target = rounds.get() + 200;
+        await().atMost(Stock.PATIENCE).until(() -> rounds.get() >= target);
+    }
+
+    private static String value(int round) {
+        return "record " + round;
+    }
+
+    private static void write(List<String> topics, String value) throws Exception {
+        try (var producer = stock.producer(Map.of())) {
+            for (String topic : topics) {
+                producer.send(new ProducerRecord<>(topic, value)).get();
+            }
+        }
+    }
+
+    private static long offset(Admin admin, OffsetSpec spec) throws Exception {
+        var timed = Stock.partition("timed");
+        return admin.listOffsets(Map.of(timed, spec)).partitionResult(timed).get().offset();
+    }
+
+    private static void assertFails(Future<?> result, Class<? extends Throwable> cause) {
+        assertThatThrownBy(result::get).hasCauseInstanceOf(cause);
+    }
+}

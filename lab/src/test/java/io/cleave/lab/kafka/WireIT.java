@@ -1,0 +1,196 @@
+package io.cleave.lab.kafka;
+
+import io.cleave.core.bytes.Codec;
+import io.cleave.core.ring.Ring;
+import io.cleave.core.ring.RingUpdate;
+import io.cleave.core.ring.TopicNames;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.cleave.client.wire.Tags;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What well-behaved clients hide: bad input, retries, and the details of refusals and sessions. */
+@Timeout(120)
+class WireIT {
+    private static Stock stock;
+
+    @BeforeAll
+    static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+        stock = Stock.start(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        stock.close();
+    }
+
+    @Test
+    void aMalformedFrameClosesOnlyItsOwnConnection() throws IOException {
+        byte[] cutShort = RawClient.frame(append("framed"));
+        ByteBuffer.wrap(cutShort).putInt(cutShort.length - 30);
+        List<byte[]> frames = List.of(
+                "GET / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.US_ASCII),
+                new byte[] {-1, -1, -1, -1},
+                new byte[] {0, 0, 0, 8, 99, 99, 0, 0, 0, 0, 0, 0},
+                new byte[] {0, 0, 0, 10, 0, 1, 0, 99, 0, 0, 0, 0, 0, 0},
+                new byte[] {0, 0, 0, 14, 0, 3, 0, 1, 0, 0, 0, 0, 0, 0, 127, -1, -1, -1},
+                cutShort,
+                RawClient.frame(onRing(-5, append("framed"))));
+        try (RawClient bystander = RawClient.toOwner(stock, "framed")) {
+            for (byte[] frame : frames) {
+                try (RawClient vandal = RawClient.toOwner(stock, "framed")) {
+                    vandal.send(frame);
+                    assertThat(vandal.isClosedByNode()).isTrue();
+                }
+                assertThat(bystander.produce(append("framed"))).isEqualTo(Errors.NONE);
+            }
+            assertThat(bystander.fetch("framed").records()).hasSize(frames.size());
+        }
+    }
+
+    @Test
+    void aBadAppendGetsItsErrorAndStoresNothing() throws IOException {
+        MemoryRecords damaged = records(Compression.NONE, 100);
+        damaged.buffer().put(100, (byte) 1);
+        try (RawClient client = RawClient.toOwner(stock, "picky")) {
+            assertThat(client.produce(RawClient.produceRequest("picky", damaged))).isEqualTo(Errors.CORRUPT_MESSAGE);
+            assertThat(client.produce(RawClient.produceRequest("picky", records(Compression.NONE, 2 << 20))))
+                    .isEqualTo(Errors.MESSAGE_TOO_LARGE);
+            assertThat(client.produce(RawClient.produceRequest("picky", records(Compression.zstd().build(), 64 << 20))))
+                    .isEqualTo(Errors.MESSAGE_TOO_LARGE);
+            assertThat(client.produce(append("with space"))).isEqualTo(Errors.INVALID_TOPIC_EXCEPTION);
+            assertThat(client.produce(append("x".repeat(250)))).isEqualTo(Errors.INVALID_TOPIC_EXCEPTION);
+            assertThat(client.produce(append("picky").setAcks((short) 2))).isEqualTo(Errors.INVALID_REQUIRED_ACKS);
+            assertThat(client.produce(onRing(Long.MAX_VALUE, append("picky")))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+
+            assertThat(client.produce(append("picky"))).isEqualTo(Errors.NONE);
+            assertThat(client.fetch("picky").records()).hasSize(1);
+        }
+    }
+
+    @Test
+    void connectionsThatStallAreDroppedWhenOthersNeedTheirMemory() throws IOException {
+        byte[] neverFinished = ByteBuffer.allocate(64 << 10).putInt(8 << 20).array();
+        List<RawClient> stalled = new ArrayList<>();
+        try (RawClient honest = RawClient.toOwner(stock, "crowded")) {
+            for (int i = 0; i < 10; i++) {
+                stalled.add(RawClient.toOwner(stock, "crowded"));
+                stalled.get(i).send(neverFinished);
+            }
+            for (int i = 0; i < 20; i++) {
+                assertThat(honest.produce(append("crowded"))).isEqualTo(Errors.NONE);
+            }
+            assertThat(stalled.get(0).isClosedByNode()).isTrue();
+        } finally {
+            for (RawClient client : stalled) {
+                client.close();
+            }
+        }
+    }
+
+    @Test
+    void aRetryIsStoredOnceEvenByANewOwnerAndTheOldOneSaysWhereToGo() throws IOException {
+        try (RawClient before = RawClient.toOwner(stock, "retried")) {
+            assertThat(before.produce(numbered(1))).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+            assertThat(before.produce(numbered(0))).isEqualTo(Errors.NONE);
+            Ring old = Ring.UNKNOWN.apply(ringUpdate(before.call(onRing(0, new MetadataRequestData()), new MetadataResponseData())));
+            stock.move("retried");
+            int owner = stock.ownerOf("retried");
+
+            ProduceResponseData toStock = before.call(numbered(0), new ProduceResponseData());
+            assertThat(RawClient.onlyAnswer(toStock).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+            assertThat(RawClient.onlyAnswer(toStock).currentLeader().leaderId()).isEqualTo(owner);
+            Ring fresh = old.apply(ringUpdate(before.call(onRing(old.version(), numbered(0)), new ProduceResponseData())));
+            assertThat(fresh.routeOf(TopicNames.hash("retried")).node()).isEqualTo(owner);
+        }
+        try (RawClient after = RawClient.toOwner(stock, "retried")) {
+            assertThat(after.produce(numbered(0))).isEqualTo(Errors.NONE);
+            assertThat(after.fetch("retried").records()).hasSize(1);
+        }
+    }
+
+    @Test
+    void aSessionReportsOnlyWhatChangedAndWhatLeft() throws IOException {
+        List<String> topics = stock.topicsBeside("tailed", "tailed-", 3000);
+        try (RawClient reader = RawClient.toOwner(stock, "tailed");
+                RawClient writer = RawClient.toOwner(stock, "tailed")) {
+            FetchResponseData full = reader.call(RawClient.fetchRequest(topics, 0).setSessionEpoch(0), new FetchResponseData());
+            assertThat(full.responses()).hasSize(topics.size());
+            int session = full.sessionId();
+
+            reader.send(RawClient.frame(longPoll(session, 1, List.of())));
+            writer.produce(append(topics.get(7)));
+            assertThat(reader.receive(new FetchResponseData()).responses())
+                    .extracting(FetchableTopicResponse::topic)
+                    .containsExactly(topics.get(7));
+
+            reader.send(RawClient.frame(longPoll(session, 2, List.of(topics.get(7)))));
+            stock.move("tailed");
+            assertThat(reader.receive(new FetchResponseData()).responses())
+                    .isNotEmpty()
+                    .extracting(topic -> Errors.forCode(topic.partitions().get(0).errorCode()))
+                    .containsOnly(Errors.NOT_LEADER_OR_FOLLOWER);
+
+            assertThat(reader.call(longPoll(session, 9, List.of()), new FetchResponseData()).errorCode())
+                    .isEqualTo(Errors.INVALID_FETCH_SESSION_EPOCH.code());
+            assertThat(reader.call(longPoll(session, 3, List.of()), new FetchResponseData()).errorCode())
+                    .isEqualTo(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
+        }
+    }
+
+    private static FetchRequestData longPoll(int session, int epoch, List<String> advanced) {
+        return RawClient.fetchRequest(advanced, 1)
+                .setSessionId(session)
+                .setSessionEpoch(epoch)
+                .setMinBytes(1)
+                .setMaxWaitMs(Integer.MAX_VALUE);
+    }
+
+    private static ProduceRequestData append(String topic) {
+        return RawClient.produceRequest(topic, records(Compression.NONE, 100));
+    }
+
+    private static ProduceRequestData numbered(int sequence) {
+        return RawClient.produceRequest(
+                "retried",
+                MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, sequence, new SimpleRecord(new byte[1])));
+    }
+
+    private static MemoryRecords records(Compression codec, int bytes) {
+        return MemoryRecords.withRecords(codec, new SimpleRecord(new byte[bytes]));
+    }
+
+    private static <M extends ApiMessage> M onRing(long version, M request) {
+        request.unknownTaggedFields()
+                .add(new RawTaggedField(Tags.RING_VERSION, ByteBuffer.allocate(Long.BYTES).putLong(version).array()));
+        return request;
+    }
+
+    private static RingUpdate ringUpdate(ApiMessage response) {
+        assertThat(response.unknownTaggedFields()).extracting(RawTaggedField::tag).containsExactly(Tags.RING_UPDATE);
+        return Codec.decode(RingUpdate.class, response.unknownTaggedFields().get(0).data());
+    }
+}

@@ -1,0 +1,109 @@
+package io.cleave.server.kafka.fetch;
+
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.TopicNames;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.Sighting;
+import io.cleave.core.topic.Topic;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.atomic.AtomicInteger;
+
+class SessionTest {
+    private static final Sighting EMPTY_TOPIC = new Sighting(Outcome.OK, Topic.created("any").view());
+
+    private final Watches watches = new Watches();
+    private final Session session = new Session(1, watches, Runnable::run);
+
+    @Test
+    void onlyTopicsThatChangedAreDue() {
+        IntStream.range(0, 10_000).forEach(i -> session.follow("t" + i, 0, 1));
+        assertThat(poll(EMPTY_TOPIC)).hasSize(10_000);
+        assertThat(poll(EMPTY_TOPIC)).isEmpty();
+
+        change("t7", "t3", "t7", "unfollowed");
+
+        assertThat(poll(EMPTY_TOPIC)).containsExactly("t7", "t3");
+    }
+
+    @Test
+    void aReaderThatCaughtUpNeedsNoLookButOneThatMovedDoes() {
+        session.follow("a", 0, 1);
+        poll(EMPTY_TOPIC);
+
+        session.follow("a", 0, 1);
+        assertThat(poll(EMPTY_TOPIC)).isEmpty();
+        session.follow("a", 5, 1);
+        assertThat(poll(EMPTY_TOPIC)).containsExactly("a");
+    }
+
+    @Test
+    void aChangeWakesASleeperEvenIfItCameJustBeforeTheSleep() {
+        AtomicInteger wakes = new AtomicInteger();
+        session.follow("a", 0, 1);
+        poll(EMPTY_TOPIC);
+
+        session.sleep(wakes::incrementAndGet);
+        assertThat(wakes).hasValue(0);
+        change("a", "a");
+        assertThat(wakes).hasValue(1);
+        session.sleep(wakes::incrementAndGet);
+        assertThat(wakes).hasValue(2);
+    }
+
+    @Test
+    void aMissingTopicIsReportedOnceAndThenWatched() {
+        Sighting missing = new Sighting(Outcome.NO_SUCH_TOPIC, null);
+        session.follow("a", 0, 1);
+
+        assertThat(poll(missing)).containsExactly("a");
+        assertThat(poll(missing)).isEmpty();
+        change("a");
+        assertThat(poll(EMPTY_TOPIC)).containsExactly("a");
+    }
+
+    @Test
+    void aTopicThatLeftIsReportedUntilItIsForgotten() {
+        Sighting gone = new Sighting(Outcome.NOT_OWNER, null);
+        session.follow("leaves", 0, 1);
+        session.follow("stays", 0, 1);
+        poll(EMPTY_TOPIC);
+
+        watches.left(new HashRange(TopicNames.hash("leaves"), TopicNames.hash("leaves")));
+
+        assertThat(poll(gone)).containsExactly("leaves");
+        assertThat(poll(gone)).containsExactly("leaves");
+        session.forget("leaves");
+        assertThat(poll(gone)).isEmpty();
+    }
+
+    @Test
+    void closingASessionLeavesTheOthersWatching() {
+        Session other = new Session(2, watches, Runnable::run);
+        other.follow("a", 0, 1);
+        session.follow("a", 0, 1);
+        poll(EMPTY_TOPIC);
+
+        other.close();
+        change("a");
+
+        assertThat(poll(EMPTY_TOPIC)).containsExactly("a");
+        assertThat(watches.cursors()).isEqualTo(1);
+    }
+
+    private void change(String... topics) {
+        Arrays.stream(topics).map(TopicNames::hash).forEach(watches::changed);
+    }
+
+    private List<String> poll(Sighting sighting) {
+        List<Cursor> due = session.takeDue(Integer.MAX_VALUE);
+        for (Cursor cursor : due) {
+            cursor.reported(new Finding(cursor, sighting));
+            session.enqueue(cursor);
+        }
+        return due.stream().map(Cursor::topic).toList();
+    }
+}

@@ -1,0 +1,146 @@
+package io.cleave.server.kafka.wire;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import org.apache.kafka.common.message.ProduceResponseData;
+import io.netty.channel.embedded.EmbeddedChannel;
+
+class ConnectionTest {
+    private static final int KIB = 1024;
+    private static final Limits LIMITS = new Limits(1, 10, 400 * KIB, KIB, KIB, 10);
+
+    private final Budget requests = new Budget(LIMITS.requestBytes());
+    private final Budget responses = new Budget(LIMITS.responseBytes());
+
+    @Test
+    void responsesKeepTheOrderOfTheRequests() {
+        Client client = new Client();
+        client.send(3, 100);
+
+        client.answer(2);
+        client.answer(1);
+        assertThat(client.responses()).isEmpty();
+        client.answer(0);
+        assertThat(client.responses()).containsExactly(0, 1, 2);
+    }
+
+    @Test
+    void aFrameMayComeInAnyPieces() {
+        Client client = new Client();
+        ByteBuf frames = Unpooled.wrappedBuffer(frame(0, 50 * KIB), frame(1, 10));
+        while (frames.isReadable()) {
+            client.channel.writeInbound(frames.readRetainedSlice(Math.min(7, frames.readableBytes())));
+        }
+
+        assertThat(client.started).hasSize(2);
+    }
+
+    @Test
+    void aConnectionStopsReadingAtItsShareAndGoesOnWhenAnswered() {
+        Client greedy = new Client();
+        Client other = new Client();
+
+        greedy.send(5, 50 * KIB);
+        other.send(1, 50 * KIB);
+
+        assertThat(greedy.started).hasSize(2);
+        assertThat(greedy.channel.config().isAutoRead()).isFalse();
+        assertThat(other.started).hasSize(1);
+        greedy.answer(0);
+        assertThat(greedy.started).hasSize(3);
+    }
+
+    @Test
+    void aFullNodeAdmitsConnectionsInTurn() {
+        Client large = new Client();
+        Client first = new Client();
+        Client second = new Client();
+        large.send(2, 400 * KIB);
+        first.send(1, 400 * KIB);
+        second.send(1, 10);
+
+        large.answer(0);
+
+        assertThat(List.of(large.count(), first.count(), second.count())).containsExactly(1, 1, 0);
+        first.answer(0);
+        assertThat(List.of(large.count(), second.count())).containsExactly(2, 1);
+    }
+
+    @Test
+    void aLengthAloneReservesNothingAndAClosedConnectionGivesItsMemoryBack() {
+        Client bluffer = new Client();
+        Client quitter = new Client();
+        Client honest = new Client();
+        bluffer.channel.writeInbound(frame(0, 800 * KIB).writerIndex(100));
+        quitter.channel.writeInbound(frame(0, 800 * KIB).writerIndex(100 * KIB));
+        honest.send(1, 10);
+        assertThat(honest.count()).isZero();
+
+        quitter.channel.close();
+
+        assertThat(honest.count()).isOne();
+    }
+
+    @Test
+    void anImpossibleLengthClosesTheConnection() {
+        for (int length : new int[] {-1, 0, Limits.MAX_REQUEST_BYTES + 1}) {
+            Client client = new Client();
+            client.channel.writeInbound(Unpooled.copyInt(length));
+            assertThat(client.channel.isOpen()).isFalse();
+        }
+    }
+
+    /** A produce request, as far as the connection looks. */
+    private static ByteBuf frame(int correlationId, int padding) {
+        return Unpooled.buffer()
+                .writeInt(8 + padding)
+                .writeShort(0)
+                .writeShort(3)
+                .writeInt(correlationId)
+                .writeZero(padding);
+    }
+
+    private final class Client implements Conversation {
+        final EmbeddedChannel channel = new EmbeddedChannel();
+        final List<Request> started = new ArrayList<>();
+
+        Client() {
+            channel.pipeline().addLast(new Connection(channel, LIMITS, requests, responses, this));
+        }
+
+        @Override
+        public void handle(Request request) {
+            started.add(request);
+        }
+
+        @Override
+        public void end() {
+            started.forEach(Request::answerNothing);
+        }
+
+        void send(int count, int padding) {
+            IntStream.range(0, count).forEach(id -> channel.writeInbound(frame(id, padding)));
+        }
+
+        void answer(int id) {
+            started.get(id).answer(new ProduceResponseData());
+            channel.runPendingTasks();
+        }
+
+        int count() {
+            channel.runPendingTasks();
+            return started.size();
+        }
+
+        List<Integer> responses() {
+            return channel.outboundMessages().stream()
+                    .map(response -> ((ByteBuf) response).getInt(Integer.BYTES))
+                    .toList();
+        }
+    }
+}
