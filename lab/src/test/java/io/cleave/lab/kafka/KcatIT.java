@@ -1,21 +1,22 @@
 package io.cleave.lab.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
 import java.io.IOException;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.apache.kafka.common.record.internal.CompressionType;
-import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import java.io.File;
-import java.io.Writer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,7 +76,8 @@ class KcatIT {
         assertThat(topics.stream().map(stock::ownerOf).distinct()).hasSize(2);
         for (CompressionType codec : CompressionType.values()) {
             String topic = topics.get(codec.id);
-            await().atMost(Stock.PATIENCE).until(() -> Files.readAllLines(folder.resolve(topic)).size() >= written.size());
+            await().atMost(Stock.PATIENCE)
+                    .until(() -> Files.readAllLines(folder.resolve(topic)).size() >= written.size());
             assertThat(Files.readAllLines(folder.resolve(topic))).isEqualTo(written);
             assertThat(finish("-Q", "-t", topic + ":0:-1")).contains("offset " + written.size() + "\n");
             assertThat(storedCodecs(topic)).contains(codec);
@@ -110,7 +112,8 @@ class KcatIT {
     }
 
     private static Process kcat(String output, String... arguments) throws IOException {
-        List<String> command = new ArrayList<>(List.of("kcat", "-b", stock.cluster().bootstrapServers()));
+        List<String> command =
+                new ArrayList<>(List.of("kcat", "-b", stock.cluster().bootstrapServers()));
         command.addAll(List.of(arguments));
         Process process = new ProcessBuilder(command)
                 .redirectOutput(folder.resolve(output).toFile())

@@ -1,18 +1,21 @@
 package io.cleave.lab.kafka;
 
 import io.cleave.core.ring.Address;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
-import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import org.apache.kafka.common.message.ProduceRequestData;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -20,9 +23,6 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import java.io.DataInputStream;
-import java.net.Socket;
-import java.net.SocketException;
 import org.apache.kafka.common.requests.RequestUtils;
 
 /** A socket that sends whatever it is told to. */
@@ -59,14 +59,19 @@ final class RawClient implements AutoCloseable {
     }
 
     static byte[] frame(ApiMessage request) {
-        RequestHeaderData header = new RequestHeaderData().setRequestApiKey(request.apiKey()).setRequestApiVersion(VERSION);
+        RequestHeaderData header =
+                new RequestHeaderData().setRequestApiKey(request.apiKey()).setRequestApiVersion(VERSION);
         ByteBuffer body = RequestUtils.serialize(
                 header, ApiKeys.forId(request.apiKey()).requestHeaderVersion(VERSION), request, VERSION);
-        return ByteBuffer.allocate(Integer.BYTES + body.remaining()).putInt(body.remaining()).put(body).array();
+        return ByteBuffer.allocate(Integer.BYTES + body.remaining())
+                .putInt(body.remaining())
+                .put(body)
+                .array();
     }
 
     Errors produce(ProduceRequestData request) throws IOException {
-        return Errors.forCode(onlyAnswer(call(request, new ProduceResponseData())).errorCode());
+        return Errors.forCode(
+                onlyAnswer(call(request, new ProduceResponseData())).errorCode());
     }
 
     static PartitionProduceResponse onlyAnswer(ProduceResponseData response) {

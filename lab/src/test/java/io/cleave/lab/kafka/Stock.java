@@ -1,9 +1,15 @@
 package io.cleave.lab.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Phase;
+import io.cleave.lab.cluster.ClusterSpec;
+import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.server.admin.api.SplitOrder;
+import io.cleave.server.admin.api.SplitView;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -12,11 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.cleave.lab.cluster.ClusterSpec;
-import io.cleave.lab.cluster.LocalCluster;
-import io.cleave.server.admin.api.SplitView;
-import static org.awaitility.Awaitility.await;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -30,7 +31,8 @@ record Stock(LocalCluster cluster) implements AutoCloseable {
     static final Duration PATIENCE = Duration.ofSeconds(60);
 
     static Stock start(Path folder) {
-        return new Stock(LocalCluster.start(folder, ClusterSpec.ofNodes(3).withStoreMembers(1).withPartitions(3)));
+        return new Stock(LocalCluster.start(
+                folder, ClusterSpec.ofNodes(3).withStoreMembers(1).withPartitions(3)));
     }
 
     KafkaProducer<String, String> producer(Map<String, Object> settings) {
@@ -63,7 +65,9 @@ record Stock(LocalCluster cluster) implements AutoCloseable {
         long deadline = System.nanoTime() + PATIENCE.toNanos();
         int count = 0;
         while (!enough.test(count)) {
-            assertThat(deadline - System.nanoTime()).as("time left, with %d records read", count).isPositive();
+            assertThat(deadline - System.nanoTime())
+                    .as("time left, with %d records read", count)
+                    .isPositive();
             for (ConsumerRecord<String, String> read : consumer.poll(Duration.ofMillis(100))) {
                 List<String> topic = values.computeIfAbsent(read.topic(), name -> new ArrayList<>());
                 assertThat(read.offset()).isEqualTo(topic.size());
@@ -91,7 +95,8 @@ record Stock(LocalCluster cluster) implements AutoCloseable {
 
     /** Starts to split the topic's partition in two, and returns once only the cutover is left. */
     long splitUpToCutover(String topic) {
-        String partition = Long.toString(cluster.admin().locate(topic).partition().id());
+        String partition =
+                Long.toString(cluster.admin().locate(topic).partition().id());
         long split = cluster.admin()
                 .startSplit(new SplitOrder(partition, 2, "topics", null, null, null, null, 0, true, null, false))
                 .id();
@@ -105,7 +110,8 @@ record Stock(LocalCluster cluster) implements AutoCloseable {
     }
 
     void move(String topic) {
-        String partition = Long.toString(cluster.admin().locate(topic).partition().id());
+        String partition =
+                Long.toString(cluster.admin().locate(topic).partition().id());
         long move = cluster.admin()
                 .startMove(new SplitOrder(partition, null, null, null, null, null, null, 0, false, null, false))
                 .id();

@@ -1,5 +1,9 @@
 package io.cleave.lab.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -8,15 +12,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.concurrent.atomic.AtomicInteger;
-import static org.awaitility.Awaitility.await;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -31,6 +31,7 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -59,8 +60,8 @@ class StockJavaIT {
         ExecutorService threads = Executors.newCachedThreadPool();
         try (var consumer = stock.consumerOf(topics)) {
             Future<?> writer = threads.submit(() -> writeUntil(splitDone, topics, rounds));
-            Future<Map<String, List<String>>> reader = threads.submit(
-                    () -> Stock.read(consumer, count -> writer.isDone() && count >= rounds.get() * topics.size()));
+            Future<Map<String, List<String>>> reader = threads.submit(() ->
+                    Stock.read(consumer, count -> writer.isDone() && count >= rounds.get() * topics.size()));
 
             awaitMoreRounds(rounds);
             stock.cutOver(stock.splitUpToCutover(topics.get(0)));
@@ -68,8 +69,12 @@ class StockJavaIT {
             splitDone.set(true);
 
             writer.get();
-            List<String> written = IntStream.range(0, rounds.get()).mapToObj(StockJavaIT::value).toList();
-            assertThat(reader.get()).hasSize(topics.size()).allSatisfy((topic, values) -> assertThat(values).isEqualTo(written));
+            List<String> written = IntStream.range(0, rounds.get())
+                    .mapToObj(StockJavaIT::value)
+                    .toList();
+            assertThat(reader.get())
+                    .hasSize(topics.size())
+                    .allSatisfy((topic, values) -> assertThat(values).isEqualTo(written));
             assertThat(consumer.endOffsets(consumer.assignment()).values()).containsOnly((long) written.size());
             assertThat(topics.stream().map(stock::ownerOf).distinct()).hasSize(2);
         } finally {
@@ -80,7 +85,8 @@ class StockJavaIT {
     @Test
     void topicsDeletedInMidSplitStayDeleted() throws Exception {
         List<String> topics = stock.topicsBeside("doomed", "doomed-", 40);
-        List<String> deleted = IntStream.range(0, 20).mapToObj(i -> topics.get(2 * i)).toList();
+        List<String> deleted =
+                IntStream.range(0, 20).mapToObj(i -> topics.get(2 * i)).toList();
         List<String> recreated = deleted.subList(0, 10);
         try (Admin admin = stock.admin()) {
             write(topics, "old");
@@ -105,21 +111,27 @@ class StockJavaIT {
     void anAdminCreatesDescribesAndDeletesTopics() throws Exception {
         try (Admin admin = stock.admin()) {
             List<NewTopic> made = List.of(new NewTopic("made", 1, (short) 3));
-            admin.createTopics(made, new CreateTopicsOptions().validateOnly(true)).all().get();
+            admin.createTopics(made, new CreateTopicsOptions().validateOnly(true))
+                    .all()
+                    .get();
             admin.createTopics(made).all().get();
 
             assertThat(admin.describeCluster().nodes().get()).hasSize(3);
-            var described = admin.describeTopics(List.of("made")).allTopicNames().get();
+            var described =
+                    admin.describeTopics(List.of("made")).allTopicNames().get();
             assertThat(described.values())
                     .flatMap(topic -> topic.partitions())
                     .extracting(partition -> partition.leader().id())
                     .containsExactly(stock.ownerOf("made"));
             assertFails(admin.createTopics(made).all(), TopicExistsException.class);
             assertFails(
-                    admin.createTopics(List.of(new NewTopic("wide", 2, (short) 3))).all(),
+                    admin.createTopics(List.of(new NewTopic("wide", 2, (short) 3)))
+                            .all(),
                     InvalidPartitionsException.class);
             assertFails(
-                    admin.createTopics(List.of(new NewTopic("a b", 1, (short) 3))).all(), InvalidTopicException.class);
+                    admin.createTopics(List.of(new NewTopic("a b", 1, (short) 3)))
+                            .all(),
+                    InvalidTopicException.class);
 
             admin.deleteTopics(List.of("made")).all().get();
             assertFails(admin.deleteTopics(List.of("made")).all(), UnknownTopicOrPartitionException.class);
@@ -164,7 +176,8 @@ class StockJavaIT {
                 var producer = stock.producer(Map.of("transactional.id", "t"))) {
             consumer.subscribe(List.of("grouped"));
             assertThatThrownBy(() -> consumer.poll(Stock.PATIENCE)).isInstanceOf(UnsupportedVersionException.class);
-            assertThatThrownBy(producer::initTransactions).hasStackTraceContaining("no consumer groups or transactions");
+            assertThatThrownBy(producer::initTransactions)
+                    .hasStackTraceContaining("no consumer groups or transactions");
         }
     }
 
@@ -177,7 +190,9 @@ class StockJavaIT {
         try {
             for (; !stop.get(); rounds.incrementAndGet()) {
                 for (int i = 0; i < topics.size(); i++) {
-                    sent.add(producers.get(i % CODECS.size()).send(new ProducerRecord<>(topics.get(i), value(rounds.get()))));
+                    sent.add(producers
+                            .get(i % CODECS.size())
+                            .send(new ProducerRecord<>(topics.get(i), value(rounds.get()))));
                 }
                 Thread.sleep(2);
             }
@@ -209,7 +224,10 @@ class StockJavaIT {
 
     private static long offset(Admin admin, OffsetSpec spec) throws Exception {
         var timed = Stock.partition("timed");
-        return admin.listOffsets(Map.of(timed, spec)).partitionResult(timed).get().offset();
+        return admin.listOffsets(Map.of(timed, spec))
+                .partitionResult(timed)
+                .get()
+                .offset();
     }
 
     private static void assertFails(Future<?> result, Class<? extends Throwable> cause) {

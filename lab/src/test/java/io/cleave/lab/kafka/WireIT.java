@@ -1,5 +1,8 @@
 package io.cleave.lab.kafka;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.client.wire.Tags;
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.ring.Ring;
 import io.cleave.core.ring.RingUpdate;
@@ -10,13 +13,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.cleave.client.wire.Tags;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
@@ -28,6 +31,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,15 +80,18 @@ class WireIT {
         MemoryRecords damaged = records(Compression.NONE, 100);
         damaged.buffer().put(100, (byte) 1);
         try (RawClient client = RawClient.toOwner(stock, "picky")) {
-            assertThat(client.produce(RawClient.produceRequest("picky", damaged))).isEqualTo(Errors.CORRUPT_MESSAGE);
+            assertThat(client.produce(RawClient.produceRequest("picky", damaged)))
+                    .isEqualTo(Errors.CORRUPT_MESSAGE);
             assertThat(client.produce(RawClient.produceRequest("picky", records(Compression.NONE, 2 << 20))))
                     .isEqualTo(Errors.MESSAGE_TOO_LARGE);
-            assertThat(client.produce(RawClient.produceRequest("picky", records(Compression.zstd().build(), 64 << 20))))
+            assertThat(client.produce(RawClient.produceRequest(
+                            "picky", records(Compression.zstd().build(), 64 << 20))))
                     .isEqualTo(Errors.MESSAGE_TOO_LARGE);
             assertThat(client.produce(append("with space"))).isEqualTo(Errors.INVALID_TOPIC_EXCEPTION);
             assertThat(client.produce(append("x".repeat(250)))).isEqualTo(Errors.INVALID_TOPIC_EXCEPTION);
             assertThat(client.produce(append("picky").setAcks((short) 2))).isEqualTo(Errors.INVALID_REQUIRED_ACKS);
-            assertThat(client.produce(onRing(Long.MAX_VALUE, append("picky")))).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+            assertThat(client.produce(onRing(Long.MAX_VALUE, append("picky"))))
+                    .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
 
             assertThat(client.produce(append("picky"))).isEqualTo(Errors.NONE);
             assertThat(client.fetch("picky").records()).hasSize(1);
@@ -92,7 +99,8 @@ class WireIT {
     }
 
     @Test
-    void connectionsThatStallAreDroppedWhenOthersNeedTheirMemory() throws IOException {
+    void connectionsThatStallAreDroppedWhenOthersNeedTheirMemory() throws Exception {
+        ExecutorService threads = Executors.newCachedThreadPool();
         byte[] neverFinished = ByteBuffer.allocate(64 << 10).putInt(8 << 20).array();
         List<RawClient> stalled = new ArrayList<>();
         try (RawClient honest = RawClient.toOwner(stock, "crowded")) {
@@ -103,8 +111,15 @@ class WireIT {
             for (int i = 0; i < 20; i++) {
                 assertThat(honest.produce(append("crowded"))).isEqualTo(Errors.NONE);
             }
-            assertThat(stalled.get(0).isClosedByNode()).isTrue();
+            assertThat(honest.produce(RawClient.produceRequest("crowded", records(Compression.NONE, 1_000_000))))
+                    .isEqualTo(Errors.NONE);
+            // Only as many are dropped as it takes to end the wait, and it could be any of them.
+            assertThat(threads.invokeAny(stalled.stream()
+                            .<Callable<Boolean>>map(client -> client::isClosedByNode)
+                            .toList()))
+                    .isTrue();
         } finally {
+            threads.shutdown();
             for (RawClient client : stalled) {
                 client.close();
             }
@@ -116,14 +131,16 @@ class WireIT {
         try (RawClient before = RawClient.toOwner(stock, "retried")) {
             assertThat(before.produce(numbered(1))).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
             assertThat(before.produce(numbered(0))).isEqualTo(Errors.NONE);
-            Ring old = Ring.UNKNOWN.apply(ringUpdate(before.call(onRing(0, new MetadataRequestData()), new MetadataResponseData())));
+            Ring old = Ring.UNKNOWN.apply(
+                    ringUpdate(before.call(onRing(0, new MetadataRequestData()), new MetadataResponseData())));
             stock.move("retried");
             int owner = stock.ownerOf("retried");
 
             ProduceResponseData toStock = before.call(numbered(0), new ProduceResponseData());
             assertThat(RawClient.onlyAnswer(toStock).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
             assertThat(RawClient.onlyAnswer(toStock).currentLeader().leaderId()).isEqualTo(owner);
-            Ring fresh = old.apply(ringUpdate(before.call(onRing(old.version(), numbered(0)), new ProduceResponseData())));
+            Ring fresh =
+                    old.apply(ringUpdate(before.call(onRing(old.version(), numbered(0)), new ProduceResponseData())));
             assertThat(fresh.routeOf(TopicNames.hash("retried")).node()).isEqualTo(owner);
         }
         try (RawClient after = RawClient.toOwner(stock, "retried")) {
@@ -137,7 +154,8 @@ class WireIT {
         List<String> topics = stock.topicsBeside("tailed", "tailed-", 3000);
         try (RawClient reader = RawClient.toOwner(stock, "tailed");
                 RawClient writer = RawClient.toOwner(stock, "tailed")) {
-            FetchResponseData full = reader.call(RawClient.fetchRequest(topics, 0).setSessionEpoch(0), new FetchResponseData());
+            FetchResponseData full =
+                    reader.call(RawClient.fetchRequest(topics, 0).setSessionEpoch(0), new FetchResponseData());
             assertThat(full.responses()).hasSize(topics.size());
             int session = full.sessionId();
 
@@ -151,12 +169,15 @@ class WireIT {
             stock.move("tailed");
             assertThat(reader.receive(new FetchResponseData()).responses())
                     .isNotEmpty()
-                    .extracting(topic -> Errors.forCode(topic.partitions().get(0).errorCode()))
+                    .extracting(
+                            topic -> Errors.forCode(topic.partitions().get(0).errorCode()))
                     .containsOnly(Errors.NOT_LEADER_OR_FOLLOWER);
 
-            assertThat(reader.call(longPoll(session, 9, List.of()), new FetchResponseData()).errorCode())
+            assertThat(reader.call(longPoll(session, 9, List.of()), new FetchResponseData())
+                            .errorCode())
                     .isEqualTo(Errors.INVALID_FETCH_SESSION_EPOCH.code());
-            assertThat(reader.call(longPoll(session, 3, List.of()), new FetchResponseData()).errorCode())
+            assertThat(reader.call(longPoll(session, 3, List.of()), new FetchResponseData())
+                            .errorCode())
                     .isEqualTo(Errors.FETCH_SESSION_ID_NOT_FOUND.code());
         }
     }
@@ -176,7 +197,8 @@ class WireIT {
     private static ProduceRequestData numbered(int sequence) {
         return RawClient.produceRequest(
                 "retried",
-                MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, sequence, new SimpleRecord(new byte[1])));
+                MemoryRecords.withIdempotentRecords(
+                        Compression.NONE, 7, (short) 0, sequence, new SimpleRecord(new byte[1])));
     }
 
     private static MemoryRecords records(Compression codec, int bytes) {
@@ -185,12 +207,17 @@ class WireIT {
 
     private static <M extends ApiMessage> M onRing(long version, M request) {
         request.unknownTaggedFields()
-                .add(new RawTaggedField(Tags.RING_VERSION, ByteBuffer.allocate(Long.BYTES).putLong(version).array()));
+                .add(new RawTaggedField(
+                        Tags.RING_VERSION,
+                        ByteBuffer.allocate(Long.BYTES).putLong(version).array()));
         return request;
     }
 
     private static RingUpdate ringUpdate(ApiMessage response) {
-        assertThat(response.unknownTaggedFields()).extracting(RawTaggedField::tag).containsExactly(Tags.RING_UPDATE);
-        return Codec.decode(RingUpdate.class, response.unknownTaggedFields().get(0).data());
+        assertThat(response.unknownTaggedFields())
+                .extracting(RawTaggedField::tag)
+                .containsExactly(Tags.RING_UPDATE);
+        return Codec.decode(
+                RingUpdate.class, response.unknownTaggedFields().get(0).data());
     }
 }

@@ -19,7 +19,7 @@ import io.cleave.server.kafka.fetch.FetchApi;
 import io.cleave.server.kafka.fetch.Fetcher;
 import io.cleave.server.kafka.fetch.Watches;
 import io.cleave.server.kafka.wire.Api;
-import io.cleave.server.kafka.wire.Budget;
+import io.cleave.server.kafka.wire.Budgets;
 import io.cleave.server.kafka.wire.Conversation;
 import io.cleave.server.kafka.wire.KafkaPort;
 import io.cleave.server.kafka.wire.Limits;
@@ -57,14 +57,14 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         queryThreads = new DefaultEventExecutorGroup(limits.threads(), new DefaultThreadFactory("kafka-query", true));
         inflaters = new DefaultEventExecutorGroup(limits.threads(), new DefaultThreadFactory("kafka-inflate", true));
         RingUpdates ringUpdates = new RingUpdates(tables);
-        Budget responses = new Budget(limits.responseBytes());
+        Budgets budgets = Budgets.of(limits);
         directory = new TopicDirectory(broker, context.peers(), tables, queryThreads.next());
         produce = new ProduceApi(self.id(), broker, tables, ringUpdates, inflaters);
-        fetch = new FetchApi(broker, logs, watches, ringUpdates, responses, limits);
+        fetch = new FetchApi(broker, logs, watches, ringUpdates, budgets.responses(), limits);
         listOffsets = new ListOffsetsApi(broker, logs, ringUpdates);
         metadata = new MetadataApi(self, tables, context.tables()::refresh, directory, ringUpdates);
         topicAdmin = new TopicAdminApi(directory);
-        port = new KafkaPort(limits, responses, Dispatcher::new);
+        port = new KafkaPort(limits, budgets, Dispatcher::new);
         context.peers().on(Directory.class, directory::receive);
     }
 

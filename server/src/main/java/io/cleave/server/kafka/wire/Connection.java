@@ -39,20 +39,21 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     /** A request's place in the order of responses. */
     static final class Slot {
+        private final Budget budget;
         private final int cost;
-        private final long admittedAtNanos = System.nanoTime();
+        private long admittedAtNanos;
         private boolean query;
         private @Nullable ByteBuf response;
 
-        private Slot(int cost) {
+        private Slot(Budget budget, int cost) {
+            this.budget = budget;
             this.cost = cost;
         }
     }
 
     private final Channel channel;
     private final Limits limits;
-    private final Budget requests;
-    private final Budget responses;
+    private final Budgets budgets;
     private final Conversation conversation;
     private final Frames frames = new Frames();
     private final Queue<Slot> open = new ArrayDeque<>();
@@ -70,11 +71,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean closed;
     private long progressAtNanos = System.nanoTime();
 
-    Connection(Channel channel, Limits limits, Budget requests, Budget responses, Conversation conversation) {
+    Connection(Channel channel, Limits limits, Budgets budgets, Conversation conversation) {
         this.channel = channel;
         this.limits = limits;
-        this.requests = requests;
-        this.responses = responses;
+        this.budgets = budgets;
         this.conversation = conversation;
         watchdog = channel.eventLoop().scheduleWithFixedDelay(this::dropIfStalled, 1, 1, TimeUnit.SECONDS);
     }
@@ -100,12 +100,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         watchdog.cancel(false);
         frames.discard();
         if (arriving != null) {
-            requests.giveBack(arriving.cost);
+            arriving.budget.giveBack(arriving.cost);
             arriving = null;
         }
         for (Slot slot : open) {
             if (slot.response != null) {
-                responses.giveBack(slot.response.readableBytes());
+                budgets.responses().giveBack(slot.response.readableBytes());
                 slot.response.release();
             }
         }
@@ -176,27 +176,29 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (length < 0) {
             return false;
         }
-        int cost = length + REQUEST_OVERHEAD_BYTES;
-        awaitingBudget = !requests.take(cost, () -> post(() -> admitAfterWait(cost)));
+        Budget budget = frames.isWhole(length) ? budgets.arrived() : budgets.arriving();
+        Slot slot = new Slot(budget, length + REQUEST_OVERHEAD_BYTES);
+        awaitingBudget = !budget.take(slot.cost, () -> post(() -> admitAfterWait(slot)));
         if (!awaitingBudget) {
-            admit(cost);
+            admit(slot);
         }
         return !awaitingBudget;
     }
 
-    private void admitAfterWait(int cost) {
+    private void admitAfterWait(Slot slot) {
         awaitingBudget = false;
         if (closed) {
-            requests.giveBack(cost);
+            slot.budget.giveBack(slot.cost);
         } else {
-            admit(cost);
+            admit(slot);
             startRequests();
         }
     }
 
-    private void admit(int cost) {
-        requestBytes += cost;
-        arriving = new Slot(cost);
+    private void admit(Slot slot) {
+        requestBytes += slot.cost;
+        slot.admittedAtNanos = System.nanoTime();
+        arriving = slot;
         frames.admit();
     }
 
@@ -215,7 +217,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return;
         }
         slot.response = response;
-        requests.giveBack(slot.cost);
+        slot.budget.giveBack(slot.cost);
         if (closed) {
             response.release();
             return;
@@ -224,7 +226,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             progressAtNanos = System.nanoTime();
         }
         unsentBytes += response.readableBytes();
-        responses.charge(response.readableBytes());
+        budgets.responses().charge(response.readableBytes());
         if (!flushDue) {
             // Behind the answers that are already queued, so that they share one system call.
             flushDue = post(this::flush);
@@ -250,16 +252,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
         boolean wasFull = unsentBytes >= MAX_UNSENT_BYTES;
         unsentBytes -= bytes;
         progressAtNanos = System.nanoTime();
-        responses.giveBack(bytes);
+        budgets.responses().giveBack(bytes);
         if (wasFull) {
             post(this::startRequests);
         }
     }
 
     private void dropIfStalled() {
-        if (arriving != null && isOlder(arriving.admittedAtNanos, patience(requests))) {
+        if (arriving != null && isOlder(arriving.admittedAtNanos, patience(arriving.budget))) {
             hangUp("its request is arriving too slowly");
-        } else if (unsentBytes > 0 && isOlder(progressAtNanos, patience(responses))) {
+        } else if (unsentBytes > 0 && isOlder(progressAtNanos, patience(budgets.responses()))) {
             hangUp("it isn't taking its responses");
         } else if (requestBytes == 0 && !awaitingBudget && isOlder(progressAtNanos, IDLE)) {
             channel.close();

@@ -36,6 +36,10 @@ final class Frames {
         return unread.readableBytes() - Integer.BYTES >= Math.min(length, EARNEST_BYTES) ? length : -1;
     }
 
+    boolean isWhole(int waitingLength) {
+        return unread.readableBytes() - Integer.BYTES >= waitingLength;
+    }
+
     void admit() {
         filling = ByteBuffer.allocate(unread.readInt());
     }

@@ -22,16 +22,14 @@ public final class KafkaPort implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(KafkaPort.class);
 
     private final Limits limits;
-    private final Budget requests;
-    private final Budget responses;
+    private final Budgets budgets;
     private final Supplier<Conversation> conversations;
     private final EventLoopGroup threads;
     private final AtomicInteger connections = new AtomicInteger();
 
-    public KafkaPort(Limits limits, Budget responses, Supplier<Conversation> conversations) {
+    public KafkaPort(Limits limits, Budgets budgets, Supplier<Conversation> conversations) {
         this.limits = limits;
-        this.requests = new Budget(limits.requestBytes());
-        this.responses = responses;
+        this.budgets = budgets;
         this.conversations = conversations;
         threads = new MultiThreadIoEventLoopGroup(
                 limits.threads(), new DefaultThreadFactory("kafka-io", true), NioIoHandler.newFactory());
@@ -68,7 +66,7 @@ public final class KafkaPort implements AutoCloseable {
             LOG.warn("Refusing {}: {} clients are connected already", channel.remoteAddress(), limits.connections());
             channel.close();
         } else {
-            channel.pipeline().addLast(new Connection(channel, limits, requests, responses, conversations.get()));
+            channel.pipeline().addLast(new Connection(channel, limits, budgets, conversations.get()));
         }
     }
 }

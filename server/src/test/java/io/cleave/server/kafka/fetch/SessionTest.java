@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.fetch;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.topic.Outcome;
@@ -7,13 +9,13 @@ import io.cleave.core.topic.Sighting;
 import io.cleave.core.topic.Topic;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.atomic.AtomicInteger;
 
 class SessionTest {
-    private static final Sighting EMPTY_TOPIC = new Sighting(Outcome.OK, Topic.created("any").view());
+    private static final Sighting EMPTY_TOPIC =
+            new Sighting(Outcome.OK, Topic.created("any").view());
 
     private final Watches watches = new Watches();
     private final Session session = new Session(1, watches, Runnable::run);

@@ -1,21 +1,21 @@
 package io.cleave.server.kafka.wire;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import org.apache.kafka.common.message.ProduceResponseData;
-import io.netty.channel.embedded.EmbeddedChannel;
+import org.junit.jupiter.api.Test;
 
 class ConnectionTest {
     private static final int KIB = 1024;
     private static final Limits LIMITS = new Limits(1, 10, 400 * KIB, KIB, KIB, 10);
 
-    private final Budget requests = new Budget(LIMITS.requestBytes());
-    private final Budget responses = new Budget(LIMITS.responseBytes());
+    private final Budgets budgets = Budgets.of(LIMITS);
 
     @Test
     void responsesKeepTheOrderOfTheRequests() {
@@ -72,18 +72,20 @@ class ConnectionTest {
     }
 
     @Test
-    void aLengthAloneReservesNothingAndAClosedConnectionGivesItsMemoryBack() {
+    void aStalledRequestHoldsUpOnlyOthersThatAreStillArriving() {
         Client bluffer = new Client();
         Client quitter = new Client();
         Client honest = new Client();
         bluffer.channel.writeInbound(frame(0, 800 * KIB).writerIndex(100));
         quitter.channel.writeInbound(frame(0, 800 * KIB).writerIndex(100 * KIB));
+        ByteBuf large = frame(1, 100 * KIB);
+
         honest.send(1, 10);
-        assertThat(honest.count()).isZero();
+        honest.channel.writeInbound(large.readRetainedSlice(50 * KIB), large);
+        assertThat(honest.count()).isOne();
 
         quitter.channel.close();
-
-        assertThat(honest.count()).isOne();
+        assertThat(honest.count()).isEqualTo(2);
     }
 
     @Test
@@ -110,7 +112,7 @@ class ConnectionTest {
         final List<Request> started = new ArrayList<>();
 
         Client() {
-            channel.pipeline().addLast(new Connection(channel, LIMITS, requests, responses, this));
+            channel.pipeline().addLast(new Connection(channel, LIMITS, budgets, this));
         }
 
         @Override
