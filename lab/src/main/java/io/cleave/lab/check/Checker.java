@@ -36,7 +36,7 @@ public final class Checker {
         this.history = history;
         this.run = run;
         ownership = new Ownership(run.commits(), skew);
-        children = SplitStory.allOf(run).stream()
+        children = SplitStory.commandedIn(run).stream()
                 .flatMap(split -> split.offspring(run.trafficEnd()).stream())
                 .toList();
         livesCutShort = IntStream.range(0, history.lives())

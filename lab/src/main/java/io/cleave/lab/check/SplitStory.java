@@ -23,6 +23,13 @@ public record SplitStory(long id, List<Step> steps) {
     /** A child of a finished split, whose traffic is counted from {@code since} on. */
     record Offspring(long split, long partition, HashRange range, long since) {}
 
+    /** Those that the workload asked for, without the moves that a coordinator starts by itself. */
+    public static List<SplitStory> commandedIn(RunRecord run) {
+        return allOf(run).stream()
+                .filter(story -> run.splits().stream().anyMatch(command -> command.id() == story.id()))
+                .toList();
+    }
+
     public static List<SplitStory> allOf(RunRecord run) {
         Map<Long, List<Step>> steps = new LinkedHashMap<>();
         for (SeenCommit seen : run.commits()) {

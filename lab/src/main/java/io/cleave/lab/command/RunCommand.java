@@ -4,6 +4,7 @@ import io.cleave.cli.Cleave;
 import io.cleave.lab.history.RunRecord;
 import io.cleave.lab.net.Sandbox;
 import io.cleave.lab.os.Folders;
+import io.cleave.lab.report.Figure;
 import io.cleave.lab.report.Report;
 import io.cleave.lab.run.LabRun;
 import io.cleave.lab.run.Stage;
@@ -42,6 +43,7 @@ final class RunCommand extends PlainCommand {
     @Override
     int run() throws IOException, InterruptedException {
         Workload workload = Workload.read(file);
+        Figure.checkLimitsOf(workload);
         Path json = (report != null ? report : Path.of("lab-runs", workload.name() + ".json")).toAbsolutePath();
         if (Stage.needsSandbox(workload) && !Sandbox.isInside()) {
             return Sandbox.run(Cleave.class, List.of("lab", "run", file.toString(), "--report", json.toString()));

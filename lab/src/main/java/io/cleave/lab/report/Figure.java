@@ -40,6 +40,8 @@ public enum Figure {
     /** The longest hand-over, as the destination measured it. */
     SPLIT_PAUSE_MS,
     SPLITS_OPEN,
+    /** Moves that the coordinator started by itself, such as giving a restarted node its partitions back. */
+    MOVES,
     EVENTS_NOT_FIRED,
     /** Incarnations that ended after the clock started. Without a fault, each is a false suspicion. */
     EVICTIONS,

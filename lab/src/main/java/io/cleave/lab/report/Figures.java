@@ -5,6 +5,7 @@ import static io.cleave.lab.report.Timeline.ALL;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Phase;
 import io.cleave.lab.check.Findings;
+import io.cleave.lab.check.SplitStory;
 import io.cleave.lab.check.Waits.Of;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.history.RunRecord;
@@ -86,6 +87,7 @@ final class Figures {
                 highest(timeline.splits.stream()
                         .mapToDouble(story ->
                                 (double) story.last().split().timeline().pauseMicros() / LabClock.MILLISECOND)));
+        put(Figure.MOVES, SplitStory.allOf(run).size() - timeline.splits.size());
         put(Figure.TOPICS_COPIED_TWICE, run.topicsCopiedTwice());
         Map<Long, Map<Long, Long>> bySplitAndChild = parts.stream()
                 .flatMap(part -> part.childTraffic().stream())

@@ -47,7 +47,7 @@ final class Timeline {
     Timeline(Workload workload, RunRecord run, List<Findings> parts) {
         this.run = run;
         // Moves that the coordinator started by itself are no part of the workload's figures.
-        splits = SplitStory.allOf(run).stream()
+        splits = SplitStory.commandedIn(run).stream()
                 .filter(story -> run.splits().stream().anyMatch(command -> command.id() == story.id()))
                 .toList();
         watched = workload.topics().hot().isEmpty() ? ALL : List.of(Of.HOT);
@@ -129,6 +129,13 @@ final class Timeline {
                 run.splits().stream().mapToLong(SplitCommand::askedAt).min().orElseThrow();
         long ended = run.splits().stream().mapToLong(this::endOf).max().orElseThrow();
         return new Span((int) secondsAt(asked), (int) secondsAt(ended) + 1);
+    }
+
+    SplitCommand commandOf(SplitStory split) {
+        return run.splits().stream()
+                .filter(command -> command.id() == split.id())
+                .findFirst()
+                .orElseThrow();
     }
 
     /** A refused command ends at once, and a split that was left open lasts at least to the end of traffic. */

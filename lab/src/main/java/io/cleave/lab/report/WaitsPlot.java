@@ -101,17 +101,15 @@ final class WaitsPlot {
 
     private void drawMarks() {
         for (SplitStory split : timeline.splits) {
-            long from = split.steps().get(0).seenAt();
-            long until = split.phase().isOpen()
-                    ? timeline.run.trafficEnd()
-                    : split.last().seenAt();
+            long from = timeline.commandOf(split).askedAt();
+            long until = timeline.endOf(timeline.commandOf(split));
             String ending =
                     split.phase().isOpen() ? "left open" : split.phase().name().toLowerCase(Locale.ROOT);
             drawBand(
                     from,
                     until,
                     SPLIT,
-                    "split, %s after %s s".formatted(ending, Numbers.text((until - from) / 10_000 / 100.0)));
+                    "split, %s after %s s".formatted(ending, Numbers.text(Math.round((until - from) / 1e4) / 100.0)));
             split.firstSeenIn(Phase.CUTOVER)
                     .ifPresent(at -> add(
                             "<path d='M%.1f %dV%d' stroke='%s' stroke-dasharray='4 3'/>",
