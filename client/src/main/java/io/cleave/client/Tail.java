@@ -7,6 +7,7 @@ public interface Tail extends AutoCloseable {
 
     void unfollow(String topic);
 
+    /** Like the other calls, it takes effect a moment later, so the handler may still get a few records. */
     @Override
     void close();
 }

@@ -4,6 +4,7 @@ import io.cleave.client.CleaveException;
 import io.cleave.client.RecordHandler;
 import io.cleave.client.TopicRecord;
 import io.cleave.client.wire.Activity;
+import io.cleave.core.ring.TopicNames;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.Objects;
@@ -78,7 +79,11 @@ public final class BulkReads implements Activity {
                 if (done.isDone() || !topics.hasNext()) {
                     return false;
                 }
-                fetches.add(new WholeTopic(topics.next(), this));
+                String topic = topics.next();
+                if (!TopicNames.isLegal(topic)) {
+                    throw new IllegalArgumentException("'" + topic + "' is illegal: " + TopicNames.RULE);
+                }
+                fetches.add(new WholeTopic(topic, this));
                 holds++;
                 return true;
             } catch (RuntimeException e) {

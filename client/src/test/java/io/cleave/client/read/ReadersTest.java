@@ -124,6 +124,17 @@ class ReadersTest implements RecordHandler {
     }
 
     @Test
+    void anIllegalNameEndsABulkRead() {
+        ModelNetwork network = bulk();
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        network.activity(BulkReads.class).add(List.of("a", "not legal").iterator(), this, done);
+
+        network.heal();
+
+        assertThat(done).isCompletedExceptionally();
+    }
+
+    @Test
     void aReadThatIsNeverAnsweredFails() {
         BulkReads reads = bulk().activity(BulkReads.class);
         Page page = new Page("a", 0);
