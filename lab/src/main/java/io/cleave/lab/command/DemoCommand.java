@@ -8,6 +8,7 @@ import io.cleave.lab.cluster.StandingCluster;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.os.Folders;
 import io.cleave.lab.os.Programs;
+import io.cleave.lab.report.Figure;
 import io.cleave.lab.report.Report;
 import io.cleave.lab.run.LabRun;
 import io.cleave.lab.run.Stage;
@@ -60,11 +61,13 @@ public final class DemoCommand extends PlainCommand {
                     .formatted(hot.topics(), 100 * hot.share()));
             LabRun run = new LabRun(workload, stage, narrator, folder.resolve("history"));
             report = run.check(run.record());
-            System.out.println("\n" + report.waitsAroundSplit().stripTrailing());
             if (report.exitCode() != 0) {
                 System.out.println(report.summary().stripTrailing() + "\nThe logs are in " + folder);
                 return report.exitCode();
             }
+            System.out.printf(
+                    "%n%s%n%nEvery promise was kept: all %,.0f acknowledged appends were read back, in order.%n",
+                    report.waitsAroundSplit().stripTrailing(), report.figure(Figure.READ_BACK));
             if (keptIn != null) {
                 keepBusy(stage, folder);
             }
