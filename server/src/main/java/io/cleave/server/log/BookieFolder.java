@@ -15,7 +15,11 @@ final class BookieFolder implements AutoCloseable {
     private static final String MARK = "ledgers/current/lastMark";
     private static final long MB = 1 << 20;
     private static final long LEAST_FREE_BYTES_TO_START = 16 * MB;
+    private static final long ENTRY_LOG_BYTES = 256 * MB;
     private static final long RESERVE_BYTES = 1024 * MB;
+
+    /** Deleting a file stalls every fsync on the disk for a time that grows with its size. */
+    private static final int JOURNAL_FILE_MB = 8;
 
     /** Left to itself, RocksDB starts 40 threads and reserves hundreds of megabytes. */
     private static final String INDEX_OPTIONS = """
@@ -62,7 +66,7 @@ final class BookieFolder implements AutoCloseable {
         listen(settings, address, budget);
         journal(settings, budget);
         storage(settings, budget);
-        // Journal files come and go, and BookKeeper syncs only their contents. Its folders at least must be durable.
+        // BookKeeper syncs its files, but not the folders that lead to them.
         for (String part : List.of("journal/current", "ledgers/current", "journal", "ledgers", ".", "..")) {
             try (FileChannel folder =
                     FileChannel.open(Files.createDirectories(root.resolve(part).normalize()))) {
@@ -128,8 +132,8 @@ final class BookieFolder implements AutoCloseable {
         settings.setJournalSyncData(true);
         settings.setJournalFlushWhenQueueEmpty(true);
         settings.setJournalRemovePagesFromCache(false);
-        settings.setMaxJournalSizeMB(budget.journalFileMb());
-        settings.setProperty("journalPreAllocSizeMB", budget.journalFileMb() / 8);
+        settings.setMaxJournalSizeMB(JOURNAL_FILE_MB);
+        settings.setProperty("journalPreAllocSizeMB", JOURNAL_FILE_MB);
         settings.setMaxBackupJournals(1);
         settings.setJournalWriteBufferSizeKB(256);
         settings.setJournalMaxMemorySizeMb(budget.writeCacheMb());
@@ -143,8 +147,8 @@ final class BookieFolder implements AutoCloseable {
         // The page cache does this job, and BookKeeper's own would go on serving a damaged entry after its repair.
         settings.setProperty("dbStorage_readAheadCacheMaxSizeMb", 0);
         settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);
-        settings.setFlushInterval(budget.flushMillis());
-        settings.setEntryLogSizeLimit(8 * budget.journalFileMb() * MB);
+        settings.setFlushInterval(1_000);
+        settings.setEntryLogSizeLimit(ENTRY_LOG_BYTES);
         settings.setEntryLogFilePreAllocationEnabled(false);
         settings.setReadBufferBytes(32 * 1024);
         String options =

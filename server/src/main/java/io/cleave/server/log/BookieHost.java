@@ -10,7 +10,6 @@ import java.nio.BufferUnderflowException;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.LedgerStorage;
 import org.apache.bookkeeper.bookie.UncleanShutdownDetection;
-import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.proto.BookieServer;
 import org.apache.bookkeeper.stats.NullStatsLogger;
@@ -89,7 +88,7 @@ public final class BookieHost implements AutoCloseable {
                 settings,
                 settings.getLedgerDirs(),
                 new DiskChecker(settings.getDiskUsageThreshold(), settings.getDiskUsageWarnThreshold()));
-        LedgerStorage storage = new UncollectedStorage();
+        LedgerStorage storage = new SmoothStorage();
         try {
             storage.initialize(settings, null, folders, folders, NullStatsLogger.INSTANCE, allocator);
         } catch (IOException e) {
@@ -144,12 +143,6 @@ public final class BookieHost implements AutoCloseable {
             }
         }
         return false;
-    }
-
-    /** BookKeeper's collector deletes every ledger that its own metadata doesn't list, and we keep none. */
-    private static final class UncollectedStorage extends DbLedgerStorage {
-        @Override
-        public void start() {}
     }
 
     /** Every start is distrusted, so there is nothing to detect. */

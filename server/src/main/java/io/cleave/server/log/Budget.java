@@ -10,22 +10,13 @@ import io.netty.buffer.PooledByteBufAllocator;
  *
  * @param windowBytes how much may be on its way to one bookie
  * @param tailBytes how much of its own acknowledged log a node keeps, for live readers and for a bookie that lags
- * @param flushMillis how often a bookie moves entries to their final place. On a shared disk each flush holds up the
- *     journal's fsyncs, so many small ones are better than a few large ones
  */
-record Budget(
-        int windowBytes,
-        int tailBytes,
-        int readsInFlight,
-        int writeCacheMb,
-        int journalFileMb,
-        int flushMillis,
-        int threads,
-        int chunkOrder) {
+record Budget(int windowBytes, int tailBytes, int readsInFlight, int writeCacheMb, int threads, int chunkOrder) {
+
     private static final int MB = 1 << 20;
     private static final int PAGE_BYTES = 8192;
-    private static final Budget SMALL = new Budget(4 * MB, 4 * MB, 64, 8, 16, 1_000, 1, 7);
-    private static final Budget NORMAL = new Budget(16 * MB, 64 * MB, 256, 64, 128, 100, 2, 9);
+    private static final Budget SMALL = new Budget(4 * MB, 4 * MB, 64, 8, 1, 7);
+    private static final Budget NORMAL = new Budget(16 * MB, 64 * MB, 256, 64, 2, 9);
 
     static Budget of(Config config) {
         return config.flag(Setting.SMALL) ? SMALL : NORMAL;

@@ -1,0 +1,71 @@
+package io.cleave.server.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.bookkeeper.bookie.BookieException;
+import org.apache.bookkeeper.bookie.CheckpointSource;
+import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * BookKeeper's ledger storage, flushed a little at a time. On a disk that the journal shares, every flush holds up the
+ * fsyncs that appends wait for, so its size should not grow with the load as it does with a timer alone.
+ */
+final class SmoothStorage extends DbLedgerStorage {
+    private static final Logger LOG = LoggerFactory.getLogger(SmoothStorage.class);
+    private static final long FLUSH_BYTES = 2 << 20;
+
+    private final ExecutorService flusher =
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("bookie-flush", true));
+    private final AtomicLong unflushedBytes = new AtomicLong();
+    private final AtomicBoolean flushQueued = new AtomicBoolean();
+    private volatile boolean started;
+
+    /** Leaves out BookKeeper's collector, which deletes every ledger that its own metadata doesn't list. We keep none. */
+    @Override
+    public void start() {
+        started = true;
+    }
+
+    @Override
+    public long addEntry(ByteBuf entry) throws IOException, BookieException {
+        long id = super.addEntry(entry);
+        if (unflushedBytes.addAndGet(entry.readableBytes()) >= FLUSH_BYTES
+                && started
+                && flushQueued.compareAndSet(false, true)) {
+            flusher.execute(this::flushSome);
+        }
+        return id;
+    }
+
+    @Override
+    public void checkpoint(CheckpointSource.Checkpoint checkpoint) throws IOException {
+        unflushedBytes.set(0);
+        super.checkpoint(checkpoint);
+    }
+
+    @Override
+    public void shutdown() throws InterruptedException {
+        started = false;
+        flusher.shutdown();
+        flusher.awaitTermination(30, TimeUnit.SECONDS);
+        super.shutdown();
+    }
+
+    private void flushSome() {
+        unflushedBytes.set(0);
+        flushQueued.set(false);
+        try {
+            flush();
+        } catch (IOException e) {
+            LOG.error("can't flush the bookie's ledgers; the journal still has their entries", e);
+        }
+    }
+}
