@@ -147,10 +147,11 @@ public final class Coordinator {
     }
 
     public void landed(Decision decision) {
-        Table before = holdings.table();
-        Invariant.check(decision.commit().version() == before.version() + 1, "a decision landed out of turn");
-        notices.landed(decision.commit(), before, decision.after());
+        Holdings before = holdings;
+        Invariant.check(decision.commit().version() == before.table().version() + 1, "a decision landed out of turn");
+        notices.landed(decision.commit(), before.table(), decision.after());
         holdings = new Holdings(decision.after());
+        loads.landed(decision.commit(), before, holdings);
         followTable();
         decision.onLanding().forEach(Runnable::run);
     }
@@ -170,7 +171,6 @@ public final class Coordinator {
         liveness.follow(holdings.table());
         membership.follow(holdings.table());
         closings.follow(holdings.table());
-        loads.follow(holdings);
         progress.follow(holdings);
         settlement.follow(holdings);
     }

@@ -11,6 +11,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.List;
+import io.cleave.core.table.Change;
+import io.cleave.core.table.Commit;
 
 /** Each partition's last measured load. It outlives the owner that measured it, which is when it matters most. */
 final class Loads {
@@ -18,25 +23,47 @@ final class Loads {
 
     private final Map<Long, PartitionLoad> byPartition = new HashMap<>();
 
+    /** Partitions whose next report covers only the moments around a hand-over, and is passed over. */
+    private final Set<Long> justChanged = new HashSet<>();
+
     void heard(Heartbeat heartbeat, Holdings holdings) {
         for (PartitionLoad load : heartbeat.loads()) {
             Partition partition = holdings.partition(load.partition());
-            if (partition != null && partition.owner().equals(heartbeat.from())) {
-                byPartition.put(load.partition(), load);
+            if (partition != null && partition.owner().equals(heartbeat.from()) && !justChanged.remove(partition.id())) {
+                byPartition.put(partition.id(), load);
             }
         }
     }
 
-    /** A new child is taken to carry what was planned for it, until its owner says otherwise. */
-    void follow(Holdings holdings) {
-        for (Split split : holdings.openSplits()) {
-            for (Child child : split.children()) {
-                byPartition.putIfAbsent(
-                        child.partition(),
-                        new PartitionLoad(child.partition(), child.topics(), child.load(), 0, NO_TOPIC));
+    /** Until its owner has measured it, a child carries what was planned, and a merged partition the sum of its parts. */
+    void landed(Commit commit, Holdings before, Holdings after) {
+        for (Change change : commit.changes()) {
+            if (change instanceof Change.PutPartition put) {
+                Partition partition = put.partition();
+                Partition was = before.partition(partition.id());
+                if (was == null) {
+                    byPartition.put(partition.id(), estimate(partition, before));
+                }
+                if (byPartition.containsKey(partition.id()) && (was == null || was.epoch() != partition.epoch())) {
+                    justChanged.add(partition.id());
+                }
             }
         }
-        byPartition.keySet().removeIf(id -> holdings.partition(id) == null);
+        byPartition.keySet().removeIf(id -> after.partition(id) == null);
+        justChanged.retainAll(byPartition.keySet());
+    }
+
+    private PartitionLoad estimate(Partition fresh, Holdings before) {
+        Split split = before.busyWith(fresh.id());
+        for (Child child : split == null ? List.<Child>of() : split.children()) {
+            if (child.partition() == fresh.id()) {
+                return new PartitionLoad(fresh.id(), child.topics(), child.load(), 0, NO_TOPIC);
+            }
+        }
+        PartitionLoad lower = of(before.table().partitionOf(fresh.range().first()));
+        PartitionLoad upper = of(before.table().partitionOf(fresh.range().last()));
+        return new PartitionLoad(
+                fresh.id(), lower.topics() + upper.topics(), lower.appendsPerSecond() + upper.appendsPerSecond(), 0, NO_TOPIC);
     }
 
     PartitionLoad of(Partition partition) {

@@ -137,7 +137,7 @@ final class SplitPlanner {
                         100 * Math.min(1, topic.appendsPerSecond() / whole.appendsPerSecond())));
     }
 
-    /** From the pace, or else from the biggest split that this cluster remembers having run without one. */
+    /** From the pace, or else from the split nearest in size that this cluster remembers having run without one. */
     private Optional<String> expectedTime(Split split) {
         int pace = split.terms().topicsPerSecond();
         Optional<Double> seconds = pace > 0
@@ -145,8 +145,8 @@ final class SplitPlanner {
                 : holdings.table().splits().stream()
                         .filter(past ->
                                 past.phase() == Phase.DONE && past.terms().topicsPerSecond() == 0)
-                        .filter(past -> movingTopics(past) > 0)
-                        .max(Comparator.comparingLong(SplitPlanner::movingTopics))
+                        .filter(past -> movingTopics(past) > movingTopics(split) / 4)
+                        .min(Comparator.comparingLong(past -> Math.abs(movingTopics(past) - movingTopics(split))))
                         .map(past ->
                                 (past.timeline().endedAtMs() - past.timeline().intentAtMs())
                                         / 1000.0

@@ -8,6 +8,7 @@ import io.cleave.core.table.Child;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class RequestsTest {
@@ -77,6 +78,17 @@ class RequestsTest {
         List<Child> halves = stage.await(stage.split(0), Phase.DONE).children();
         stage.await(stage.granted(merge(halves.get(0).partition(), halves.get(1).partition())), Phase.DONE);
         assertThat(stage.table.partitionOf(range.first()).range()).isEqualTo(range);
+    }
+
+    @Test
+    void aPartitionIsKnownToBeBusyBeforeItsNewOwnerHasMeasuredIt() {
+        stage.heat.putAll(Map.of(0L, 5000.0, 7L, 3000.0));
+        stage.run(200);
+        List<Child> halves = stage.await(stage.split(0), Phase.DONE).children();
+        halves.forEach(half -> stage.heat.put(half.partition(), 2500.0));
+        stage.run(300);
+        stage.await(stage.granted(merge(halves.get(0).partition(), halves.get(1).partition())), Phase.DONE);
+        assertThat(stage.split(Request.BUSIEST).parent()).isEqualTo(stage.table.partitions().get(0).id());
     }
 
     @Test
