@@ -9,6 +9,8 @@ import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
+import io.cleave.core.table.Tenure;
+import io.cleave.core.protocol.Control.CopyProgress;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,10 +28,14 @@ final class Settlement {
     /** Reading a dead node's log can take long in a busy cluster, and an eviction would only start it again. */
     private static final int RECOVERY_IN_DEADLINES = 4;
 
+    private static final int CUT_OFF_IN_TIMEOUTS = 3;
+
     /** One tenure of an unsettled partition. */
     private static final class Wait {
         final Partition partition;
         long waitedMs;
+        long steps = -1;
+        long steppedAtMs;
         long adoptedAt;
 
         @Nullable
@@ -41,6 +47,7 @@ final class Settlement {
     }
 
     private final long deadlineMs;
+    private final long cutOffMs;
     private final Attention time;
     private final Liveness liveness;
     private final SplitProgress progress;
@@ -48,6 +55,7 @@ final class Settlement {
 
     Settlement(Settings settings, Attention time, Liveness liveness, SplitProgress progress) {
         this.deadlineMs = settings.splitDeadline().toMillis();
+        this.cutOffMs = CUT_OFF_IN_TIMEOUTS * settings.nodeTimeout().toMillis();
         this.time = time;
         this.liveness = liveness;
         this.progress = progress;
@@ -67,6 +75,13 @@ final class Settlement {
     }
 
     void heard(Heartbeat heartbeat, Holdings holdings) {
+        for (CopyProgress copy : heartbeat.copies()) {
+            Wait wait = waits.get(copy.partition());
+            if (wait != null && wait.partition.owner().equals(heartbeat.from()) && isMoving(wait, copy)) {
+                wait.steps = copy.steps();
+                wait.steppedAtMs = wait.waitedMs;
+            }
+        }
         for (Adoption adoption : heartbeat.adoptions()) {
             Wait wait = waits.get(adoption.partition());
             if (wait != null
@@ -102,12 +117,11 @@ final class Settlement {
         draft.because(Commit.NOTED + "the adoption of " + settled + " partitions");
     }
 
-    /** For hand-overs that no open split's deadline covers. Each new owner is given longer than the last. */
+    /** Doesn't wait for a split's deadline if the two ends can't talk, and covers hand-overs that have no deadline. */
     void unstick(Draft draft, Holdings holdings) {
         List<Partition> stuck = waits.values().stream()
-                .filter(wait -> wait.adoption == null && wait.waitedMs > patienceMs(wait.partition, holdings.table()))
+                .filter(wait -> wait.adoption == null && (isCutOff(wait) || isOverdue(wait, holdings)))
                 .map(wait -> wait.partition)
-                .filter(partition -> movingIn(partition, holdings).isEmpty())
                 .limit(1)
                 .toList();
         evictStuck(stuck, draft, holdings);
@@ -131,11 +145,28 @@ final class Settlement {
                 .forEach(incarnation -> draft.evict(holdings.memberOf(incarnation), "a hand-over is stuck"));
     }
 
-    private long patienceMs(Partition partition, Table table) {
-        boolean giverLives = table.isLive(partition.lineage().get(0).holder());
-        return giverLives
-                ? deadlineMs
-                : deadlineMs * RECOVERY_IN_DEADLINES * partition.lineage().size();
+    /** A giver answers only with what is durable, so time in which either log is stalled doesn't count. */
+    private boolean isMoving(Wait wait, CopyProgress copy) {
+        return copy.steps() != wait.steps || !areBothFit(wait.partition);
+    }
+
+    private boolean areBothFit(Partition partition) {
+        return liveness.isFit(partition.owner()) && liveness.isFit(partition.lineage().get(0).holder());
+    }
+
+    /** Both ends answer the coordinator, yet the taker gets nothing from the giver. Appends are waiting meanwhile. */
+    private boolean isCutOff(Wait wait) {
+        return wait.steps >= 0
+                && wait.waitedMs - wait.steppedAtMs > cutOffMs
+                && areBothFit(wait.partition);
+    }
+
+    /** Each new heir of a dead giver is given longer than the last. */
+    private boolean isOverdue(Wait wait, Holdings holdings) {
+        List<Tenure> lineage = wait.partition.lineage();
+        boolean giverLives = holdings.table().isLive(lineage.get(0).holder());
+        return wait.waitedMs > (giverLives ? deadlineMs : deadlineMs * RECOVERY_IN_DEADLINES * lineage.size())
+                && movingIn(wait.partition, holdings).isEmpty();
     }
 
     private static Optional<Split> movingIn(Partition partition, Holdings holdings) {

@@ -165,6 +165,20 @@ class SplitLifeTest {
     }
 
     @Test
+    void aTakerThatCannotReachItsGiverIsReplacedLongBeforeTheDeadline() {
+        stage.nodes.forEach(node -> node.adopts = false);
+        Split split = stage.await(stage.split(0), Phase.CUTOVER);
+        stage.cutFromSource.add(destination(split));
+        stage.run(2800);
+        assertThat(stage.table.isLive(destination(split))).isTrue();
+        stage.run(600);
+        assertThat(stage.table.isLive(destination(split))).isFalse();
+        stage.nodes.forEach(node -> node.adopts = true);
+        assertThat(stage.await(split, Phase.DONE).timeline().ending()).isEqualTo("completed");
+        assertThat(stage.table.isLive(split.source())).isTrue();
+    }
+
+    @Test
     void theDeadlineAddsUpAcrossTerms() {
         stage.copied = 0;
         Split split = stage.split(0);

@@ -19,6 +19,7 @@ import io.cleave.core.protocol.Message;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Change;
+import io.cleave.core.table.Child;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Leader;
@@ -72,6 +73,7 @@ final class Stage implements Clock {
     final List<Commit> commits = new ArrayList<>();
     final Map<Long, Double> heat = new HashMap<>();
     final Set<Long> closedLogs = new HashSet<>();
+    final Set<Incarnation> cutFromSource = new HashSet<>();
     Table table = Table.UNSEEDED;
     boolean bookiesAnswer = true;
     boolean storeAccepts = true;
@@ -271,8 +273,13 @@ final class Stage implements Clock {
                         .flatMap(split -> split.moving().stream())
                         .filter(child -> child.destination().equals(self))
                         .map(child ->
-                                new CopyProgress(child.partition(), (long) (copied * child.topics()), 0, copied >= 1))
+                                new CopyProgress(child.partition(), (long) (copied * child.topics()), steps(child), copied >= 1))
                         .toList());
+    }
+
+    /** Once caught up, a destination keeps pulling what changes, for as long as it can reach the source. */
+    private long steps(Child child) {
+        return copied >= 1 && !cutFromSource.contains(child.destination()) ? nowMs : 0;
     }
 
     private void deliver(Address to, Message message) {
