@@ -103,7 +103,8 @@ final class CutPlanner {
                 .longValue();
         if (step == 0) {
             throw Refusal.conflict(
-                    "the partition is too narrow to split %d ways, and a topic can't be divided; move it instead".formatted(ways));
+                    "the partition is too narrow to split %d ways, and a topic can't be divided; move it instead"
+                            .formatted(ways));
         }
         return IntStream.range(1, ways).mapToObj(i -> range.first() + step * i).toList();
     }

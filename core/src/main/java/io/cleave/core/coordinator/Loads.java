@@ -3,19 +3,19 @@ package io.cleave.core.coordinator;
 import io.cleave.core.protocol.Control.Heartbeat;
 import io.cleave.core.protocol.Control.PartitionLoad;
 import io.cleave.core.protocol.Control.TopicLoad;
+import io.cleave.core.table.Change;
 import io.cleave.core.table.Child;
+import io.cleave.core.table.Commit;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.Map;
-import java.util.Set;
 import java.util.HashSet;
 import java.util.List;
-import io.cleave.core.table.Change;
-import io.cleave.core.table.Commit;
+import java.util.Map;
+import java.util.Set;
 
 /** Each partition's last measured load. It outlives the owner that measured it, which is when it matters most. */
 final class Loads {
@@ -29,7 +29,9 @@ final class Loads {
     void heard(Heartbeat heartbeat, Holdings holdings) {
         for (PartitionLoad load : heartbeat.loads()) {
             Partition partition = holdings.partition(load.partition());
-            if (partition != null && partition.owner().equals(heartbeat.from()) && !justChanged.remove(partition.id())) {
+            if (partition != null
+                    && partition.owner().equals(heartbeat.from())
+                    && !justChanged.remove(partition.id())) {
                 byPartition.put(partition.id(), load);
             }
         }
@@ -63,7 +65,11 @@ final class Loads {
         PartitionLoad lower = of(before.table().partitionOf(fresh.range().first()));
         PartitionLoad upper = of(before.table().partitionOf(fresh.range().last()));
         return new PartitionLoad(
-                fresh.id(), lower.topics() + upper.topics(), lower.appendsPerSecond() + upper.appendsPerSecond(), 0, NO_TOPIC);
+                fresh.id(),
+                lower.topics() + upper.topics(),
+                lower.appendsPerSecond() + upper.appendsPerSecond(),
+                0,
+                NO_TOPIC);
     }
 
     PartitionLoad of(Partition partition) {

@@ -78,7 +78,8 @@ final class Rebalancer {
             return;
         }
         drain(draft, holdings);
-        boolean calm = open == holdings.openSplits().size() && table.evicted().isEmpty()
+        boolean calm = open == holdings.openSplits().size()
+                && table.evicted().isEmpty()
                 && holdings.unsettled().stream().allMatch(partition -> holdings.busyWith(partition.id()) != null);
         if (draft.isEmpty() && calm && !filling.isEmpty()) {
             fill(draft, holdings);

@@ -1,6 +1,7 @@
 package io.cleave.core.coordinator;
 
 import io.cleave.core.protocol.Control.Adoption;
+import io.cleave.core.protocol.Control.CopyProgress;
 import io.cleave.core.protocol.Control.Heartbeat;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
@@ -10,7 +11,6 @@ import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import io.cleave.core.table.Tenure;
-import io.cleave.core.protocol.Control.CopyProgress;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -151,14 +151,13 @@ final class Settlement {
     }
 
     private boolean areBothFit(Partition partition) {
-        return liveness.isFit(partition.owner()) && liveness.isFit(partition.lineage().get(0).holder());
+        return liveness.isFit(partition.owner())
+                && liveness.isFit(partition.lineage().get(0).holder());
     }
 
     /** Both ends answer the coordinator, yet the taker gets nothing from the giver. Appends are waiting meanwhile. */
     private boolean isCutOff(Wait wait) {
-        return wait.steps >= 0
-                && wait.waitedMs - wait.steppedAtMs > cutOffMs
-                && areBothFit(wait.partition);
+        return wait.steps >= 0 && wait.waitedMs - wait.steppedAtMs > cutOffMs && areBothFit(wait.partition);
     }
 
     /** Each new heir of a dead giver is given longer than the last. */

@@ -88,7 +88,8 @@ class RequestsTest {
         halves.forEach(half -> stage.heat.put(half.partition(), 2500.0));
         stage.run(300);
         stage.await(stage.granted(merge(halves.get(0).partition(), halves.get(1).partition())), Phase.DONE);
-        assertThat(stage.split(Request.BUSIEST).parent()).isEqualTo(stage.table.partitions().get(0).id());
+        assertThat(stage.split(Request.BUSIEST).parent())
+                .isEqualTo(stage.table.partitions().get(0).id());
     }
 
     @Test

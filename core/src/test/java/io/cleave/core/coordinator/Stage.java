@@ -272,8 +272,8 @@ final class Stage implements Clock {
                 table.openSplits().stream()
                         .flatMap(split -> split.moving().stream())
                         .filter(child -> child.destination().equals(self))
-                        .map(child ->
-                                new CopyProgress(child.partition(), (long) (copied * child.topics()), steps(child), copied >= 1))
+                        .map(child -> new CopyProgress(
+                                child.partition(), (long) (copied * child.topics()), steps(child), copied >= 1))
                         .toList());
     }
 

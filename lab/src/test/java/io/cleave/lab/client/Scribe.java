@@ -20,7 +20,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.awaitility.Awaitility;
 
 /** Writes each topic's own count to it at a steady rate while a tail follows, and then checks that all agree. */
-final class Scribe implements AutoCloseable {
+public final class Scribe implements AutoCloseable {
     private static final int APPENDS_PER_MILLI = 5;
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -36,7 +36,7 @@ final class Scribe implements AutoCloseable {
     private volatile boolean stopped;
 
     /** None of the topics may exist yet. */
-    Scribe(CleaveClient client, List<String> topics) {
+    public Scribe(CleaveClient client, List<String> topics) {
         this.client = client;
         this.topics = topics;
         tail = client.tail(counter(tailed));
@@ -77,12 +77,12 @@ final class Scribe implements AutoCloseable {
     }
 
     /** Waits until as many appends are answered as have been made by now, and some thousands more. */
-    void awaitProgress() {
+    public void awaitProgress() {
         long target = acknowledged.get() + unanswered.get() + 3000;
         Awaitility.await().atMost(PATIENCE).until(() -> acknowledged.get() >= target);
     }
 
-    void finishAndCheck() throws Exception {
+    public void finishAndCheck() throws Exception {
         stopped = true;
         writer.join();
         Awaitility.await().atMost(PATIENCE).until(() -> unanswered.get() == 0);

@@ -1,0 +1,66 @@
+# Failure detection
+
+## The problem
+
+When a node dies at peak, no append may wait over 3 s. That has to cover noticing, closing its log, an heir's replay
+and the clients' finding the heir. Yet a full restart of 400 nodes, or a coordinator frozen for 8 s, must not be taken
+for 400 deaths, and a saturated node must not be evicted in a loop (oxia-db/oxia#1233).
+
+A wrong eviction costs time and never a record, since the log is fenced before any route changes. So this is only a
+question of waits.
+
+## Options
+
+These were weighed by argument, and only the last was built.
+
+- **A store session for each node.** A node that loses only the store would be evicted though it serves, and every
+  election in the store would put all 400 sessions at risk.
+- **An adaptive detector.** It lengthens its timeout under load, which is when the 3 s apply.
+- **Heartbeats to the lease holder, with a fixed timeout and a grace.** They come every 200 ms, and 1 s of silence
+  evicts. They also carry loads, adoptions and progress, so nothing else needs polling.
+
+## The rules
+
+| what the coordinator sees | what it does |
+| --- | --- |
+| one machine silent for `node.timeout` | evicts its nodes |
+| several silent at once (two, or a tenth of all if that is more) | waits `coordinator.grace`, and then evicts |
+| nodes on several machines restarting | waits a grace from the latest, so that each gets its own partitions back |
+| its term has just begun | waits two timeouts, and then goes by the rules above |
+| a log stalled for 2.5 timeouts, while most others work | evicts that node |
+| nobody who could inherit | evicts nobody |
+| a taker gets nothing from a live giver for three timeouts after cutover | evicts the taker; if its heir fares no better, the giver |
+
+However it is prolonged, a grace ends after six times its length, and another can't start for one more. Splits'
+deadlines stand still in a grace, so that is part of their bound.
+
+**The coordinator's own pauses need no rule.** All its timeouts run on a clock that moves by at most 200 ms between two
+ticks (`Attention`). After 8 s frozen, it believes that 200 ms have passed, and reads the waiting heartbeats before
+anyone is overdue.
+
+**A new term doesn't get the whole grace.** Where every node is a candidate, one dead machine can take the lease holder
+with it. Its partitions already wait for the lease to lapse, and 10 s more would buy nothing.
+
+**The grace is not earned by a hiccup.** If one machine is dead and another node is half a second late, the eviction is
+put off by half a timeout at most. Only two that are both past the timeout count as several.
+
+**There are three heirs at most**, since each replays the whole dead log. The hottest partition goes first, to the
+least loaded. A node that comes back later, or is added, is filled by ordinary moves once it has been well for five
+timeouts. Those wait while an operator's split is open, and give way if an operator wants the same partition.
+
+## Measured
+
+Small runs with real processes, of 4 or 5 nodes, on a 32-core machine that was also running other clusters:
+
+- In five evictions, the silence at the decision was 1,001 to 1,020 ms.
+- From the eviction's commit to the heirs' took 0.24 to 0.91 s. That is the closing of the log, and one write.
+- After a full restart, three of four nodes had their own partitions back within 2.7 s of the first join. The fourth
+  couldn't reach the store, and its partitions went to an heir when the grace ended, 10 s after the last join.
+
+## Known gaps
+
+- A node that the coordinator hears but clients can't reach is not evicted.
+- A lease holder that reaches the store but no node keeps the lease, and repairs nothing until the cut heals.
+- At first, a hand-over between two live nodes that couldn't reach each other waited out the split's deadline, 30 s
+  in which that child's appends were held. The last rule in the table was added for it.
+- Rebalancing once began 80 ms after a failover, while the heirs were still replaying. It now waits for them.
