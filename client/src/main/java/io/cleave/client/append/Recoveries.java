@@ -24,13 +24,17 @@ final class Recoveries {
     void ringChanged() {
         Set<Route> recovering = new HashSet<>();
         for (Route route : transport.ring().routes()) {
-            Route old = ring.routeOf(route.range().first());
-            if (routes.contains(old) || (old.node() != route.node() && transport.isSilent(old.node()))) {
+            if (route.epoch() > ring.version() ? isInherited(route) : !routes.isEmpty() && routes.contains(route)) {
                 recovering.add(route);
             }
         }
         ring = transport.ring();
         routes = recovering;
+    }
+
+    private boolean isInherited(Route route) {
+        Route old = ring.routeOf(route.range().first());
+        return routes.contains(old) || (old.node() != route.node() && transport.isSilent(old.node()));
     }
 
     boolean covers(long hash) {

@@ -2,10 +2,10 @@ package io.cleave.core.ring;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -17,14 +17,14 @@ public final class Ring {
     private final long version;
     private final List<Route> routes;
     private final long[] firsts;
-    private final Map<Integer, Address> endpoints;
+    private final SortedMap<Integer, Address> endpoints;
 
     public Ring(long version, List<Route> routes, Map<Integer, Address> endpoints) {
         HashRange.checkCoverage(routes, Route::range);
         this.version = version;
         this.routes = List.copyOf(routes);
         this.firsts = routes.stream().mapToLong(route -> route.range().first()).toArray();
-        this.endpoints = Collections.unmodifiableMap(new TreeMap<>(endpoints));
+        this.endpoints = Collections.unmodifiableSortedMap(new TreeMap<>(endpoints));
     }
 
     public long version() {
@@ -41,7 +41,7 @@ public final class Ring {
     }
 
     public Route routeOf(long hash) {
-        return routes.get(HashRange.floorIndex(firsts, hash));
+        return routes.get(indexOf(hash));
     }
 
     public RingUpdate updateSince(long since) {
@@ -60,26 +60,53 @@ public final class Ring {
         if (update.version() <= version || update.since() > version) {
             return this;
         }
-        TreeMap<Long, Route> byFirst = new TreeMap<>();
-        routes.forEach(route -> byFirst.put(route.range().first(), route));
-        for (Route route : update.routes()) {
-            cutAt(byFirst, route.range().first());
-            cutAt(byFirst, route.range().last() + 1);
-            byFirst.subMap(route.range().first(), true, route.range().last(), true)
-                    .clear();
-            byFirst.put(route.range().first(), route);
-        }
-        Map<Integer, Address> addresses = new HashMap<>(endpoints);
-        update.endpoints().forEach(endpoint -> addresses.put(endpoint.node(), endpoint.address()));
-        return new Ring(update.version(), new ArrayList<>(byFirst.values()), addresses);
+        return new Ring(update.version(), overlaidWith(update.routes()), endpointsWith(update.endpoints()));
     }
 
-    private static void cutAt(TreeMap<Long, Route> byFirst, long hash) {
-        Route route = byFirst.floorEntry(hash).getValue();
-        HashRange range = route.range();
-        if (range.first() < hash) {
-            byFirst.put(range.first(), new Route(new HashRange(range.first(), hash - 1), route.node(), route.epoch()));
-            byFirst.put(hash, new Route(new HashRange(hash, range.last()), route.node(), route.epoch()));
+    /** Appends wait while a client applies a split, so the stretches between the changes are copied whole. */
+    private List<Route> overlaidWith(List<Route> changes) {
+        List<Route> merged = new ArrayList<>(routes.size() + 2 * changes.size());
+        long next = Long.MIN_VALUE;
+        for (Route change : changes) {
+            if (change.range().first() > next) {
+                copyRoutes(next, change.range().first() - 1, merged);
+            }
+            merged.add(change);
+            next = change.range().last() + 1;
         }
+        // After a change that reaches the ring's end, next has wrapped around.
+        if (changes.isEmpty() || next != Long.MIN_VALUE) {
+            copyRoutes(next, Long.MAX_VALUE, merged);
+        }
+        return merged;
+    }
+
+    private Map<Integer, Address> endpointsWith(List<RingUpdate.Endpoint> changes) {
+        SortedMap<Integer, Address> merged = new TreeMap<>(endpoints);
+        changes.forEach(endpoint -> merged.put(endpoint.node(), endpoint.address()));
+        return merged;
+    }
+
+    private int indexOf(long hash) {
+        return HashRange.floorIndex(firsts, hash);
+    }
+
+    /** Adds this ring's routes for the hashes from {@code first} to {@code last}, trimming those at either end. */
+    private void copyRoutes(long first, long last, List<Route> into) {
+        int from = indexOf(first);
+        int to = indexOf(last);
+        into.add(trimmed(routes.get(from), first, last));
+        if (to > from) {
+            into.addAll(routes.subList(from + 1, to));
+            into.add(trimmed(routes.get(to), first, last));
+        }
+    }
+
+    private static Route trimmed(Route route, long first, long last) {
+        HashRange range = route.range();
+        return new Route(
+                new HashRange(Math.max(first, range.first()), Math.min(last, range.last())),
+                route.node(),
+                route.epoch());
     }
 }

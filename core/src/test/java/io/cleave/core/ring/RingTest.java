@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.core.bytes.Codec;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class RingTest {
@@ -32,5 +35,35 @@ class RingTest {
     void aRingWithAGapIsRefused() {
         assertThatThrownBy(() -> new Ring(1, List.of(new Route(HIGH, 0, 1)), NODES))
                 .hasMessageContaining("gap");
+    }
+
+    @Test
+    void updatesMayCutRoutesAnywhere() {
+        Random random = new Random(1);
+        int[] owners = new int[16];
+        Arrays.fill(owners, -1);
+        Ring ring = Ring.UNKNOWN;
+        for (int version = 1; version < 500; version++) {
+            List<Route> changes = new ArrayList<>();
+            for (int from = random.nextInt(18); from < owners.length; from += random.nextInt(8)) {
+                int until = Math.min(owners.length, from + 1 + random.nextInt(5));
+                HashRange range =
+                        new HashRange(share(from).first(), share(until - 1).last());
+                changes.add(new Route(range, random.nextInt(100), version));
+                Arrays.fill(owners, from, until, changes.get(changes.size() - 1).node());
+                from = until;
+            }
+
+            ring = ring.apply(new RingUpdate(version - 1, version, changes, List.of()));
+
+            for (int i = 0; i < owners.length; i++) {
+                assertThat(ring.routeOf(share(i).first()).node()).isEqualTo(owners[i]);
+                assertThat(ring.routeOf(share(i).last()).node()).isEqualTo(owners[i]);
+            }
+        }
+    }
+
+    private static HashRange share(int index) {
+        return HashRange.evenShare(index, 16);
     }
 }
