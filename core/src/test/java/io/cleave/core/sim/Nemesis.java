@@ -26,6 +26,8 @@ final class Nemesis {
     private final World world;
     private final List<Fault> faults = new ArrayList<>(List.of(Fault.CRASH));
     private boolean striking = true;
+    private int mostAtOnce;
+    private int underWay;
 
     Nemesis(Cluster cluster) {
         this.cluster = cluster;
@@ -35,9 +37,11 @@ final class Nemesis {
     /** @param gap the mean time between faults */
     void start(long gap) {
         Stream.of(Fault.values()).filter(fault -> world.chance(0.5)).forEach(faults::add);
+        // A cluster with everything broken at once only waits. It is while it is recovering that it can go wrong.
+        mostAtOnce = (int) world.between(1, 8);
         repeat(gap);
-        if (world.chance(0.5)) {
-            hound(world.any(HOUNDED), world.any(faults), world.random.nextDouble(0.2, 0.9));
+        while (world.chance(0.5)) {
+            hound(world.any(HOUNDED), world.chance(0.5) ? Fault.CRASH : world.any(faults), world.random.nextDouble(0.2, 0.9));
         }
     }
 
@@ -80,6 +84,8 @@ final class Nemesis {
                     world.after(world.random.nextLong(duration), host::start);
                 });
         }
+        underWay++;
+        remedies.add(() -> underWay--);
         world.after(duration, () -> remedies.forEach(Runnable::run));
     }
 
@@ -102,11 +108,15 @@ final class Nemesis {
             hound(moment, fault, keenness);
             long duration = fault == Fault.CRASH ? world.between(World.MS, 2 * World.SECOND) : anyDuration();
             world.after(anyDelay(), () -> {
-                if (striking && world.chance(keenness)) {
+                if (mayStrike() && world.chance(keenness)) {
                     strike(fault, world.any(concerned), duration);
                 }
             });
         });
+    }
+
+    private boolean mayStrike() {
+        return striking && underWay < mostAtOnce;
     }
 
     private long anyDelay() {
@@ -130,7 +140,7 @@ final class Nemesis {
     }
 
     private void strikeOneOf(List<Host> victims) {
-        if (!striking) {
+        if (!mayStrike()) {
             return;
         }
         strike(world.any(faults), world.any(victims), anyDuration());

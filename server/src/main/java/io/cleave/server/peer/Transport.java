@@ -29,6 +29,9 @@ final class Transport {
      */
     static final int PATIENCE_MS = 1000;
 
+    /** Less than the second that TCP waits before it repeats a lost opening packet. */
+    private static final int CONNECT_PATIENCE_MS = 400;
+
     private Transport() {}
 
     static EventLoopGroup oneThread() {
@@ -49,7 +52,7 @@ final class Transport {
         Bootstrap dialer = new Bootstrap()
                 .group(thread)
                 .option(ChannelOption.TCP_NODELAY, true)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, PATIENCE_MS);
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_PATIENCE_MS);
         return Epoll.isAvailable()
                 ? dialer.channel(EpollSocketChannel.class)
                         .option(EpollChannelOption.TCP_USER_TIMEOUT, PATIENCE_MS)
