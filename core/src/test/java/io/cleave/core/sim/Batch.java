@@ -9,13 +9,13 @@ import java.nio.ByteBuffer;
  * What a simulated client appends. Each attempt to send it has a number of its own in the payload, so that a read shows
  * which attempt was stored.
  *
- * @param producer {@link Append#NO_PRODUCER} for a batch that is sent only once
  * @param id different for every batch in a run
+ * @param producer {@link Append#NO_PRODUCER} for a batch that is sent only once
  */
-record Batch(int id, String topic, long producer, int sequence, int records) {
+record Batch(int id, String topic, long producer, int sequence, int records, int padding) {
     Append attempt(int attempt) {
         ByteBuffer payload =
-                ByteBuffer.allocate(2 * Integer.BYTES + id % 24).putInt(0, id).putInt(Integer.BYTES, attempt);
+                ByteBuffer.allocate(2 * Integer.BYTES + padding).putInt(0, id).putInt(Integer.BYTES, attempt);
         return new Append(topic, TopicNames.hash(topic), producer, 0, sequence, records, id, payload);
     }
 

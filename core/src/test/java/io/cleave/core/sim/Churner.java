@@ -1,8 +1,11 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.node.Broker;
+import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Creates and deletes one topic over and over, and checks in between that it stays as it was left. It has one request
@@ -11,12 +14,21 @@ import java.util.List;
 final class Churner {
     private static final long POLL = 200 * World.MS;
 
+    private enum Step {
+        CHECK,
+        CREATE,
+        /** Creates it too. The record must get offset 0, whatever the topic held before it was deleted. */
+        APPEND,
+        DELETE
+    }
+
     private final World world;
     private final Client client;
     private final String topic;
     private boolean exists;
-    private boolean inDoubt;
     private boolean changing = true;
+    private Step step = Step.CHECK;
+    private boolean inDoubt;
     private int confirmations;
     private int asked;
 
@@ -42,20 +54,33 @@ final class Churner {
     }
 
     private void ask() {
-        TopicAction change = exists ? TopicAction.DELETE : TopicAction.CREATE;
-        TopicAction action = inDoubt || (changing && world.chance(0.4)) ? change : TopicAction.CHECK;
+        boolean wasInDoubt = inDoubt;
+        if (!inDoubt) {
+            Step change = exists ? Step.DELETE : world.any(List.of(Step.CREATE, Step.APPEND));
+            step = changing && world.chance(0.4) ? change : Step.CHECK;
+            inDoubt = step != Step.CHECK;
+        }
         client.refreshRing();
         NodeHost node = client.route(topic);
-        int request = asked;
-        boolean wasInDoubt = inDoubt;
-        inDoubt = action != TopicAction.CHECK;
-        int life = node.life();
-        node.call(broker -> broker.manage(action, List.of(topic), outcomes -> {
-            world.trace(() -> node + " answers " + outcomes + " to " + action + " " + topic);
-            answered(action, outcomes.get(0), wasInDoubt);
+        node.call(broker -> request(broker, outcome -> {
+            world.trace(() -> node + " answers " + outcome + " to " + step + " " + topic);
+            answered(outcome, wasInDoubt);
             pauseThenAsk();
         }));
-        watchForCrash(node, life, request);
+        watchForCrash(node, node.life(), asked);
+    }
+
+    private void request(Broker broker, Consumer<Outcome> answer) {
+        if (step != Step.APPEND) {
+            broker.manage(TopicAction.valueOf(step.name()), List.of(topic), outcomes -> answer.accept(outcomes.get(0)));
+            return;
+        }
+        // A new producer for each life of the topic, and the same one for each retry.
+        Append append = new Batch(0, topic, confirmations, 0, 1, 0).attempt(0);
+        broker.append(Broker.NO_RING, List.of(append), answers -> {
+            world.require(answers.get(0).offset() <= 0, () -> "the records of deleted " + topic + " came back");
+            answer.accept(answers.get(0).outcome());
+        });
     }
 
     private void watchForCrash(NodeHost node, int life, int request) {
@@ -68,17 +93,17 @@ final class Churner {
         });
     }
 
-    private void answered(TopicAction action, Outcome outcome, boolean wasInDoubt) {
+    private void answered(Outcome outcome, boolean wasInDoubt) {
         if (outcome == Outcome.NOT_OWNER) {
             inDoubt = wasInDoubt;
         } else if (outcome != Outcome.UNKNOWN) {
-            boolean found =
-                    action == TopicAction.CREATE ? outcome == Outcome.ALREADY_EXISTS : outcome != Outcome.NO_SUCH_TOPIC;
+            Outcome expected = step == Step.CHECK && !exists ? Outcome.NO_SUCH_TOPIC : Outcome.OK;
+            Outcome ifRepeated = step == Step.DELETE ? Outcome.NO_SUCH_TOPIC : Outcome.ALREADY_EXISTS;
             world.require(
-                    found == exists || wasInDoubt,
+                    outcome == expected || (wasInDoubt && outcome == ifRepeated),
                     () -> "%s was left %s, but %s gave %s"
-                            .formatted(topic, exists ? "there" : "deleted", action, outcome));
-            exists = action == TopicAction.CHECK ? exists : action == TopicAction.CREATE;
+                            .formatted(topic, exists ? "there" : "deleted", step, outcome));
+            exists = step == Step.CHECK ? exists : step != Step.DELETE;
             inDoubt = false;
             confirmations++;
         }

@@ -27,7 +27,9 @@ final class History {
     }
 
     Batch newBatch(String topic, long producer, int sequence, int records) {
-        Batch batch = new Batch(batches.size(), topic, producer, sequence, records);
+        // Now and then one fills a log entry by itself, which cuts the entry in the middle of a request.
+        int padding = world.chance(0.001) ? 260 << 10 : world.random.nextInt(24);
+        Batch batch = new Batch(batches.size(), topic, producer, sequence, records, padding);
         batches.add(batch);
         placesIn(topic);
         return batch;

@@ -41,7 +41,10 @@ final class Nemesis {
         mostAtOnce = (int) world.between(1, 8);
         repeat(gap);
         while (world.chance(0.5)) {
-            hound(world.any(HOUNDED), world.chance(0.5) ? Fault.CRASH : world.any(faults), world.random.nextDouble(0.2, 0.9));
+            hound(
+                    world.any(HOUNDED),
+                    world.chance(0.5) ? Fault.CRASH : world.any(faults),
+                    world.random.nextDouble(0.2, 0.9));
         }
     }
 
