@@ -31,6 +31,7 @@ final class Rebalancer {
     private final Liveness liveness;
     private final Loads loads;
     private final Set<Incarnation> filling = new HashSet<>();
+    private int share;
     private long lookedAt;
     private boolean due;
 
@@ -51,7 +52,7 @@ final class Rebalancer {
                 .filter(member -> !member.draining() && liveness.writableForMs(member.incarnation()) >= 0)
                 .map(Member::incarnation)
                 .toList();
-        int share = holdings.table().partitions().size() / Math.max(1, takers.size());
+        share = holdings.table().partitions().size() / Math.max(1, takers.size());
         filling.retainAll(new HashSet<>(takers));
         for (Incarnation taker : takers) {
             int owned = holdings.ownedBy(taker).size();
@@ -114,7 +115,7 @@ final class Rebalancer {
         }
         Member to = taker.get();
         Member from = Collections.max(free, Comparator.comparingInt(member -> count(member, holdings)));
-        if (count(from, holdings) > count(to, holdings) + 1) {
+        if (count(from, holdings) > share && count(to, holdings) < share) {
             // The heaviest that doesn't just carry the heat elsewhere, or else the lightest.
             double room = (placement.weightOf(from) - placement.weightOf(to)) / 2;
             Comparator<Partition> byWeight = Comparator.comparingDouble(loads::weightOf);
