@@ -4,6 +4,11 @@ package io.cleave.lab.cluster;
 public interface Hosts extends AutoCloseable {
     Host claim(String process);
 
+    /** Whether it is for this process to run what lives there, as opposed to another machine's part of the lab. */
+    default boolean isHere(Host host) {
+        return true;
+    }
+
     @Override
     void close();
 }

@@ -34,12 +34,12 @@ public final class LocalCluster implements AutoCloseable {
     private final List<ServerProcess> processes = new CopyOnWriteArrayList<>();
     private boolean closed;
 
-    private LocalCluster(Path folder, ClusterSpec spec, Hosts hosts) {
+    private LocalCluster(Path folder, ClusterSpec spec, Hosts hosts, Sizing sizing, boolean founding) {
         this.folder = folder;
         this.hosts = hosts;
-        this.sizing = Sizing.ofThisMachine(spec.nodes());
+        this.sizing = sizing;
         this.layout = new Layout(spec, sizing, hosts);
-        layout.founders().forEach(place -> processes.add(new ServerProcess(folder, place, sizing)));
+        layout.founders().forEach(place -> processes.add(processAt(place, founding)));
     }
 
     /** Founds a new cluster on the loopback address, and returns once it serves. */
@@ -48,7 +48,7 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public static LocalCluster start(Path folder, ClusterSpec spec, Hosts hosts) {
-        LocalCluster cluster = new LocalCluster(folder, spec, hosts);
+        LocalCluster cluster = new LocalCluster(folder, spec, hosts, Sizing.ofThisMachine(spec.nodes()), true);
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "lab-clean-up"));
         try {
             cluster.processes.forEach(ServerProcess::start);
@@ -58,6 +58,24 @@ public final class LocalCluster implements AutoCloseable {
             cluster.close();
             throw e;
         }
+    }
+
+    /**
+     * Starts this machine's share of a cluster that spans a fleet, and doesn't wait for the rest. If this process is
+     * ended before it closes the cluster, the data stays, and a later call that isn't {@code founding} carries on.
+     */
+    public static LocalCluster startPart(Path folder, ClusterSpec spec, Fleet fleet, boolean founding) {
+        Sizing sizing = Sizing.ofThisMachine((spec.nodes() + fleet.nodeHosts() - 1) / fleet.nodeHosts());
+        LocalCluster cluster =
+                new LocalCluster(folder, spec.withMachines(fleet.nodeHosts()), fleet.places(), sizing, founding);
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(() -> cluster.processes.forEach(ServerProcess::retire), "lab-clean-up"));
+        cluster.processes.forEach(ServerProcess::start);
+        return cluster;
+    }
+
+    private ServerProcess processAt(Layout.Place place, boolean founding) {
+        return new ServerProcess(folder, place, sizing, hosts.isHere(place.host()), founding);
     }
 
     /** Waits until every partition is served and every running node has joined. Throws if a process has crashed. */
@@ -102,7 +120,7 @@ public final class LocalCluster implements AutoCloseable {
     public synchronized ServerProcess addNode() {
         Invariant.check(!closed, "the cluster is closed");
         int id = nodes().size();
-        ServerProcess node = new ServerProcess(folder, layout.node(id, hosts.claim("node-" + id)), sizing);
+        ServerProcess node = processAt(layout.node(id, hosts.claim("node-" + id)), false);
         processes.add(node);
         node.start();
         return node;

@@ -12,10 +12,17 @@ import io.cleave.server.config.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A node, coordinator or store member of a {@link LocalCluster}, through all its lives. Any thread may use it. */
+/**
+ * A node, coordinator or store member of a {@link LocalCluster}, through all its lives. Any thread may use it.
+ *
+ * <p>One that lives on another machine is only a stand-in. It notes what is done to it, which that machine's part of
+ * the lab is doing to the real one at the same time, so that all parts go on choosing the same victims.
+ */
 public final class ServerProcess {
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
@@ -23,6 +30,8 @@ public final class ServerProcess {
     private final Host host;
     private final Sizing sizing;
     private final Config config;
+    private final boolean here;
+    private final boolean founding;
 
     private @Nullable Process process;
     private boolean killed;
@@ -32,11 +41,19 @@ public final class ServerProcess {
     private double cpuOfEarlierLives;
     private double cpuOfThisLife;
 
-    ServerProcess(Path cluster, Layout.Place place, Sizing sizing) {
-        this.folder = ServerFolder.create(cluster, place.name(), place.settings());
+    /** @param founding whether its first start is also the cluster's */
+    ServerProcess(Path cluster, Layout.Place place, Sizing sizing, boolean here, boolean founding) {
+        this.here = here;
+        this.founding = founding;
+        this.folder = here
+                ? ServerFolder.create(cluster, place.name(), place.settings())
+                : new ServerFolder(cluster.resolve(place.name()));
         this.host = place.host();
         this.sizing = sizing;
-        this.config = folder.config();
+        this.config = here
+                ? folder.config()
+                : new Config(place.settings().entrySet().stream()
+                        .collect(Collectors.toMap(setting -> setting.getKey().key(), Map.Entry::getValue)));
     }
 
     public String name() {
@@ -55,6 +72,10 @@ public final class ServerProcess {
         return config;
     }
 
+    public boolean isHere() {
+        return here;
+    }
+
     public boolean has(Role role) {
         return config.roles().contains(role);
     }
@@ -65,7 +86,9 @@ public final class ServerProcess {
             return;
         }
         awaitExit();
-        process = Programs.startTied(folder.command(host.enter(), sizing, lives == 0));
+        if (here) {
+            process = Programs.startTied(folder.command(host.enter(), sizing, founding && lives == 0));
+        }
         killed = false;
         pauses = 0;
         lives++;
@@ -75,7 +98,7 @@ public final class ServerProcess {
 
     /** SIGKILL. Returns at once; whatever needs the process gone waits for that. */
     public synchronized void kill() {
-        killed |= signal(Signal.KILL);
+        killed |= signal(Signal.KILL) || !here;
     }
 
     /** SIGSTOP. Pauses may overlap, and it runs again when each has been resumed. */
@@ -92,7 +115,7 @@ public final class ServerProcess {
 
     /** Whether it has been started and is neither killed nor dead. It may be paused. */
     public synchronized boolean isRunning() {
-        return process != null && !killed && process.isAlive();
+        return !killed && (here ? process != null && process.isAlive() : lives > 0);
     }
 
     public synchronized boolean isPaused() {
@@ -111,6 +134,9 @@ public final class ServerProcess {
 
     /** Copies its disk as a crash would leave it, which stops it for a moment. */
     public void saveDisk() {
+        if (!here) {
+            return;
+        }
         pause();
         try {
             if (!Threads.await(PATIENCE, Duration.ofMillis(1), this::isStill)) {

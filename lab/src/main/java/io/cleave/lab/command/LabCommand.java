@@ -7,6 +7,6 @@ import picocli.CommandLine.Command;
 @Command(
         name = "lab",
         mixinStandardHelpOptions = true,
-        description = "Run workloads against a local cluster, with faults, and check every append.",
-        subcommands = RunCommand.class)
+        description = "Run workloads on one machine or several, with faults, and check every append.",
+        subcommands = {RunCommand.class, PartCommand.class, CheckCommand.class})
 public final class LabCommand implements ExtraCommand {}

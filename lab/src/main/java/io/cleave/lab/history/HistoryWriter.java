@@ -73,6 +73,30 @@ public final class HistoryWriter implements AutoCloseable {
         }
     }
 
+    /**
+     * Sends what has gathered on its way to the files, and makes durable what has arrived there. So if it is called
+     * every second, a power loss costs the last two.
+     */
+    public synchronized void save() throws IOException {
+        if (closing) {
+            return;
+        }
+        handOverAll();
+        for (Shard shard : shards) {
+            shard.file().getFD().sync();
+        }
+    }
+
+    private void handOverAll() {
+        for (Shard shard : shards) {
+            synchronized (shard.encoder()) {
+                if (shard.encoder().size() > 0) {
+                    handOver(shard);
+                }
+            }
+        }
+    }
+
     private void handOver(Shard shard) {
         Full full = new Full(shard.file(), shard.encoder().take());
         while (!waiting.offer(full)) {
@@ -98,18 +122,12 @@ public final class HistoryWriter implements AutoCloseable {
 
     /** Throws if any entry couldn't be written, because such a history proves nothing. */
     @Override
-    public void close() {
+    public synchronized void close() {
         if (closing) {
             return;
         }
         closing = true;
-        for (Shard shard : shards) {
-            synchronized (shard.encoder()) {
-                if (shard.encoder().size() > 0) {
-                    handOver(shard);
-                }
-            }
-        }
+        handOverAll();
         flushed = true;
         try {
             thread.join();

@@ -31,6 +31,12 @@ final class Cue {
         detail = "no answer yet";
     }
 
+    synchronized void restore(Happening earlier) {
+        detail = earlier.detail();
+        firedAt = earlier.firedAt();
+        endedAt = earlier.endedAt();
+    }
+
     synchronized long firedAt() {
         return firedAt;
     }

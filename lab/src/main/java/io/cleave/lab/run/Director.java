@@ -4,6 +4,7 @@ import io.cleave.core.table.Split;
 import io.cleave.lab.fault.Cast;
 import io.cleave.lab.fault.Fault;
 import io.cleave.lab.history.LabClock;
+import io.cleave.lab.history.RunRecord;
 import io.cleave.lab.history.RunRecord.Happening;
 import io.cleave.lab.os.Threads;
 import io.cleave.lab.workload.Action;
@@ -28,13 +29,15 @@ final class Director implements AutoCloseable {
     private final Stage stage;
     private final Operator operator;
     private final Narrator narrator;
+    private final Duty duty;
     private final List<Cue> cues;
     private final long seed;
     private final long clockStart;
     private final long trafficEnd;
     private final ExecutorService background = Executors.newCachedThreadPool(Threads.named("event"));
 
-    Director(Workload workload, Stage stage, Operator operator, Narrator narrator, long clockStart) {
+    Director(Workload workload, Stage stage, Operator operator, Narrator narrator, long clockStart, Duty duty) {
+        this.duty = duty;
         this.stage = stage;
         this.operator = operator;
         this.narrator = narrator;
@@ -44,12 +47,29 @@ final class Director implements AutoCloseable {
         this.trafficEnd = clockStart + LabClock.micros(workload.traffic().duration());
     }
 
+    /** Takes over from a part that died: what it had fired stays fired, and its splits are followed again. */
+    void resume(List<Happening> earlier) {
+        for (int i = 0; i < earlier.size() && earlier.get(i).fired(); i++) {
+            Cue cue = cues.get(i);
+            cue.restore(earlier.get(i));
+            if (cue.event().action() instanceof Action.Split) {
+                Operator.Order order = operator.draft(keyOf(cue), cue.firedAt());
+                if (duty.operates()) {
+                    inBackground(cue, () -> operator.awaitEnd(order, trafficEnd + OVERTIME));
+                }
+            } else if (cue.event().action() instanceof Action.AddNode) {
+                stage.cluster().addNode();
+            }
+        }
+    }
+
     /** Returns when the last event has fired, or when one no longer can. */
     void play() throws InterruptedException {
         long previous = clockStart;
         for (int i = 0; i < cues.size(); i++) {
             Cue cue = cues.get(i);
-            if (!play(cue, seed * 1000 + i, Triggers.dueAt(cue.event().trigger(), clockStart, previous))) {
+            long dueAt = Triggers.dueAt(cue.event().trigger(), clockStart, previous) - duty.lagOf(cue.event());
+            if (cue.firedAt() == RunRecord.NEVER && !play(cue, seed * 1000 + i, dueAt)) {
                 return;
             }
             previous = cue.firedAt();
@@ -80,7 +100,7 @@ final class Director implements AutoCloseable {
             TableHistory.View view = stage.history().view();
             Optional<Operator.Order> order = operator.newest();
             Optional<Split> newest = order.flatMap(asked -> asked.in(view));
-            Triggers.Verdict verdict = Triggers.judge(cue.event().trigger(), newest, now >= dueAt);
+            Triggers.Verdict verdict = duty.verdictOn(cue.event(), newest, now >= dueAt);
             boolean fire = verdict == Triggers.Verdict.FIRE;
             Cast cast = Cast.of(view.table(), newest);
             boolean aimed = fire && fault.isPresent() && cast.equals(aimedAt);
@@ -89,6 +109,7 @@ final class Director implements AutoCloseable {
                 aimedAt = cast;
             }
             if (fire && fault.isPresent()) {
+                LabClock.sleepUntil(now + duty.lagOf(cue.event()));
                 strike(cue, fault.get(), newest);
                 return true;
             }
@@ -126,21 +147,29 @@ final class Director implements AutoCloseable {
 
     private void operate(Cue cue, Optional<Split> newest, long draw) {
         cue.fired(LabClock.now(), -1);
-        if (cue.event().action() instanceof Action.Split split) {
-            Operator.Order order = operator.draft(split, draw);
-            inBackground(cue, () -> {
-                tell(cue, operator.send(order));
-                operator.awaitEnd(order, trafficEnd + OVERTIME);
-                order.in(stage.history().view()).ifPresent(last -> say("split " + last.id() + " is " + last.phase()));
-            });
-        } else if (cue.event().action() instanceof Action.Abort) {
+        if (cue.event().action() instanceof Action.AddNode) {
+            tell(cue, stage.cluster().addNode().name());
+        } else if (cue.event().action() instanceof Action.Split split) {
+            Operator.Order order = operator.draft(keyOf(cue), cue.firedAt());
+            if (duty.operates()) {
+                inBackground(cue, () -> {
+                    tell(cue, operator.send(order, split, draw));
+                    operator.awaitEnd(order, trafficEnd + OVERTIME);
+                    order.in(stage.history().view())
+                            .ifPresent(last -> say("split " + last.id() + " is " + last.phase()));
+                });
+            }
+        } else if (duty.operates()) {
             inBackground(
                     cue,
                     () -> tell(
                             cue, newest.map(split -> operator.abort(split.id())).orElse("there is no split")));
-        } else {
-            tell(cue, stage.cluster().addNode().name());
         }
+    }
+
+    /** The same in every part of a run, so that each can find the split in the table. */
+    private String keyOf(Cue cue) {
+        return "lab-%d-event-%d".formatted(clockStart, cues.indexOf(cue));
     }
 
     private void giveUp(Cue cue, boolean triggered, Optional<Split> newest) {

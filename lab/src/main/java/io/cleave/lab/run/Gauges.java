@@ -39,13 +39,15 @@ final class Gauges implements AutoCloseable {
     private final Future<List<ProcessUse>> use;
     private long fence;
 
-    Gauges(LocalCluster cluster, Narrator narrator, long clockStart, long trafficEnd) {
+    Gauges(LocalCluster cluster, Narrator narrator, long clockStart, long trafficEnd, Duty duty) {
         this.cluster = cluster;
         this.narrator = narrator;
         this.admin = new AdminClient(cluster.adminAddresses(), Duration.ofMillis(500));
         timer.schedule(this::zeroCpu, clockStart - LabClock.now(), TimeUnit.MICROSECONDS);
         use = timer.schedule(this::measureUse, trafficEnd - LabClock.now(), TimeUnit.MICROSECONDS);
-        timer.scheduleWithFixedDelay(this::sampleRings, 0, PERIOD_MS, TimeUnit.MILLISECONDS);
+        if (duty.operates()) {
+            timer.scheduleWithFixedDelay(this::sampleRings, 0, PERIOD_MS, TimeUnit.MILLISECONDS);
+        }
         timer.scheduleWithFixedDelay(this::sampleProcesses, 0, PERIOD_MS, TimeUnit.MILLISECONDS);
     }
 
@@ -66,8 +68,9 @@ final class Gauges implements AutoCloseable {
         cluster.processes().forEach(process -> cpuAtStart.put(process, process.cpuSeconds()));
     }
 
-    private List<ProcessUse> measureUse() {
+    List<ProcessUse> measureUse() {
         return cluster.processes().stream()
+                .filter(ServerProcess::isHere)
                 .map(process -> new ProcessUse(
                         process.name(),
                         process.has(Role.NODE),

@@ -12,16 +12,15 @@ import io.cleave.lab.traffic.Share;
 import io.cleave.lab.workload.Event;
 import io.cleave.lab.workload.Workload;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** One workload on a cluster that serves: its traffic, its events, and the check of all that was recorded. */
 public final class LabRun {
-    private static final String STALE_WRITE = "rejected by the store: lower fence";
+    static final String STALE_WRITE = "rejected by the store: lower fence";
     /** Copying a disk stops its process, so that is done as the warm-up ends, before waits are timed. */
-    private static final long DISK_COPY_LEAD = 1500 * LabClock.MILLISECOND;
+    static final long DISK_COPY_LEAD = 1500 * LabClock.MILLISECOND;
 
     private final Workload workload;
     private final Stage stage;
@@ -64,8 +63,8 @@ public final class LabRun {
         long clockStart = LabClock.now() + LabClock.micros(traffic.warmup()) + 200 * LabClock.MILLISECOND;
         long trafficEnd = clockStart + LabClock.micros(traffic.duration());
         ScheduledExecutorService ticker = Executors.newSingleThreadScheduledExecutor(Threads.named("progress"));
-        try (Gauges gauges = new Gauges(stage.cluster(), narrator, clockStart, trafficEnd);
-                Director director = new Director(workload, stage, operator, narrator, clockStart)) {
+        try (Gauges gauges = new Gauges(stage.cluster(), narrator, clockStart, trafficEnd, Duty.ALONE);
+                Director director = new Director(workload, stage, operator, narrator, clockStart, Duty.ALONE)) {
             ticker.scheduleWithFixedDelay(() -> showProgress(operator), 0, 100, TimeUnit.MILLISECONDS);
             load.start(clockStart);
             LabClock.sleepUntil(clockStart - DISK_COPY_LEAD);
@@ -86,8 +85,8 @@ public final class LabRun {
                     stage.history().readAfresh(),
                     gauges.rings(),
                     gauges.use(),
-                    FirstCopies.repeated(logged(FirstCopies.MARK)),
-                    logged(STALE_WRITE).size());
+                    FirstCopies.repeated(stage.logged(FirstCopies.MARK)),
+                    stage.logged(STALE_WRITE).size());
         } finally {
             ticker.shutdownNow();
         }
@@ -97,11 +96,5 @@ public final class LabRun {
         operator.newest()
                 .flatMap(order -> order.in(stage.history().view()))
                 .ifPresent(split -> narrator.progress(split, Triggers.progress(split)));
-    }
-
-    private List<String> logged(String text) {
-        return stage.cluster().processes().stream()
-                .flatMap(process -> process.folder().logged(text).stream())
-                .toList();
     }
 }

@@ -21,19 +21,28 @@ import java.util.function.Predicate;
 
 /** Asks for splits and aborts through the admin API, as a person would, and notes when each split is seen to end. */
 final class Operator {
+    /** Only the part that sent an order hears of its refusal. The others take it so when no intent comes for this long. */
+    private static final long PRESUMED_REFUSED_AFTER = 10 * LabClock.SECOND;
+
     /** One request for a split. Its key finds the split in the table, even before the answer has come. */
     static final class Order {
-        private final SplitOrder body;
-        private final long askedAt = LabClock.now();
+        private final String key;
+        private final long askedAt;
+        private volatile boolean sent;
         private volatile boolean refused;
         private volatile long endedAt = RunRecord.NEVER;
 
-        private Order(SplitOrder body) {
-            this.body = body;
+        private Order(String key, long askedAt) {
+            this.key = key;
+            this.askedAt = askedAt;
         }
 
         Optional<Split> in(TableHistory.View view) {
-            return Optional.ofNullable(view.splits().get(body.key()));
+            return Optional.ofNullable(view.splits().get(key));
+        }
+
+        private boolean isRefused(TableHistory.View view) {
+            return refused || (!sent && in(view).isEmpty() && LabClock.now() - askedAt > PRESUMED_REFUSED_AFTER);
         }
     }
 
@@ -51,9 +60,15 @@ final class Operator {
     }
 
     /** Makes the order the newest, but doesn't send it yet. */
-    Order draft(Action.Split split, long seed) {
+    Order draft(String key, long askedAt) {
+        Order order = new Order(key, askedAt);
+        orders.add(order);
+        return order;
+    }
+
+    private String partitionFor(Action.Split split, long seed) {
         List<Partition> partitions = history.view().table().partitions();
-        String partition = switch (split.partition()) {
+        return switch (split.partition()) {
             case "busiest" -> "busiest";
             case "random" ->
                 Long.toString(partitions
@@ -64,15 +79,15 @@ final class Operator {
                         .get(Integer.parseInt(split.partition().substring("hot".length())))
                         .toString();
         };
-        Order order = new Order(SplitOrder.of(partition, split.ways(), split.topicsPerSecond()));
-        orders.add(order);
-        return order;
     }
 
     /** Says what the answer was. Throws {@link AdminException} if there was none. */
-    String send(Order order) {
+    String send(Order order, Action.Split what, long seed) {
+        order.sent = true;
+        SplitOrder body = SplitOrder.of(partitionFor(what, seed), what.ways(), what.topicsPerSecond())
+                .withKey(order.key);
         try {
-            SplitView split = admin.startSplit(order.body);
+            SplitView split = admin.startSplit(body);
             return "partition %d, as split %d".formatted(split.parent(), split.id());
         } catch (AdminException e) {
             order.refused = e.isRefusal();
@@ -108,7 +123,7 @@ final class Operator {
     /** The last order that wasn't refused. Moves that the coordinator starts by itself don't count. */
     Optional<Order> newest() {
         for (int i = orders.size() - 1; i >= 0; i--) {
-            if (!orders.get(i).refused) {
+            if (!orders.get(i).isRefused(history.view())) {
                 return Optional.of(orders.get(i));
             }
         }

@@ -1,6 +1,5 @@
 package io.cleave.lab.run;
 
-import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Table;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
@@ -13,7 +12,7 @@ import io.cleave.lab.workload.Event;
 import io.cleave.lab.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.function.Predicate;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A workload's cluster while it runs, with the means to watch it and to break it. */
@@ -46,20 +45,27 @@ public final class Stage implements AutoCloseable {
         return new Stage(LocalCluster.start(folder, ClusterSpec.of(workload.cluster()), hosts), null);
     }
 
+    /** For one machine's part of a run, which can't disturb the network. */
+    static Stage of(LocalCluster part) {
+        return new Stage(part, null);
+    }
+
     public LocalCluster cluster() {
         return cluster;
     }
 
-    /** The newest table, once every partition in it has an owner. */
+    /** The first table in which every partition had an owner. */
     public Table dealtTable() throws InterruptedException {
-        Predicate<TableHistory.View> dealt = view -> view.table().version() > 0
-                && view.table().partitions().stream()
-                        .noneMatch(partition -> partition.owner().equals(Incarnation.NONE));
-        TableHistory.View view = history.await(dealt, LabClock.now() + 60 * LabClock.SECOND);
-        if (!dealt.test(view)) {
-            throw new LabException("the cluster serves, but the lab can't read its table from the store");
-        }
-        return view.table();
+        return history.awaitDealt(LabClock.now() + 60 * LabClock.SECOND)
+                .orElseThrow(
+                        () -> new LabException("the cluster serves, but the lab can't read its table from the store"));
+    }
+
+    /** The lines of all the servers' logs that contain {@code text}. */
+    List<String> logged(String text) {
+        return cluster.processes().stream()
+                .flatMap(process -> process.folder().logged(text).stream())
+                .toList();
     }
 
     Faults faults() {

@@ -2,6 +2,7 @@ package io.cleave.lab.run;
 
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import io.cleave.lab.history.LabClock;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
@@ -33,6 +35,7 @@ final class TableHistory implements AutoCloseable {
     private final TableReader reader;
     private final List<SeenCommit> seen = new ArrayList<>();
     private View view = new View(Table.UNSEEDED, Map.of());
+    private Optional<Table> dealt = Optional.empty();
     private volatile boolean closed;
 
     TableHistory(Config store) {
@@ -55,6 +58,12 @@ final class TableHistory implements AutoCloseable {
             TimeUnit.MICROSECONDS.timedWait(this, deadline - LabClock.now());
         }
         return view;
+    }
+
+    /** The first table in which every partition had an owner, which is the same one whoever asks, and whenever. */
+    synchronized Optional<Table> awaitDealt(long deadline) throws InterruptedException {
+        await(unused -> dealt.isPresent(), deadline);
+        return dealt;
     }
 
     /** The whole history as the store tells it now, or nothing if it can't be read. */
@@ -86,6 +95,11 @@ final class TableHistory implements AutoCloseable {
             seen.add(new SeenCommit(commit, now));
             try {
                 view = after(commit);
+                if (dealt.isEmpty()
+                        && view.table().partitions().stream()
+                                .noneMatch(partition -> partition.owner().equals(Incarnation.NONE))) {
+                    dealt = Optional.of(view.table());
+                }
             } catch (IllegalStateException illegal) {
                 // The view ends here, but the record goes on, so that the checker can say what was wrong.
             }

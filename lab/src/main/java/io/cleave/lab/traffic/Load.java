@@ -7,6 +7,7 @@ import io.cleave.core.table.Table;
 import io.cleave.lab.history.HistoryWriter;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.workload.Workload;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -127,6 +128,11 @@ public final class Load implements AutoCloseable {
     /** Reads every topic back. Call it when all faults are over. */
     public void readBack() throws InterruptedException {
         ReadBack.run(plan, nodes, witness);
+    }
+
+    /** Makes the history so far outlast a power loss. Any thread may call it, at any time. */
+    public void saveHistory() throws IOException {
+        history.save();
     }
 
     private void inEachLane(Consumer<Lane> work) {

@@ -35,4 +35,8 @@ public record SplitOrder(
         String key = java.util.UUID.randomUUID().toString();
         return new SplitOrder(partition, ways, null, null, null, null, null, topicsPerSecond, false, key, false);
     }
+
+    public SplitOrder withKey(String newKey) {
+        return new SplitOrder(partition, ways, by, at, isolate, with, to, topicsPerSecond, hold, newKey, dryRun);
+    }
 }

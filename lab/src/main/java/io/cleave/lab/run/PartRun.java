@@ -1,0 +1,249 @@
+package io.cleave.lab.run;
+
+import io.cleave.core.table.Table;
+import io.cleave.lab.check.Checker;
+import io.cleave.lab.check.Findings;
+import io.cleave.lab.cluster.ClusterSpec;
+import io.cleave.lab.cluster.Fleet;
+import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.lab.history.LabClock;
+import io.cleave.lab.history.RunRecord;
+import io.cleave.lab.history.RunRecord.SeenCommit;
+import io.cleave.lab.os.LabException;
+import io.cleave.lab.os.Threads;
+import io.cleave.lab.traffic.Load;
+import io.cleave.lab.traffic.Share;
+import io.cleave.lab.workload.Event;
+import io.cleave.lab.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One machine's part of a run across several: its servers, its share of the load, and its share of the events. Parts
+ * never talk to each other. Started again with the same arguments, a part carries on where it died.
+ */
+public final class PartRun {
+    /**
+     * @param startAt when the warm-up begins, by the {@link LabClock}
+     * @param linger how long servers stay up after the traffic, for the read-back
+     * @param skew how far apart two machines' clocks may be
+     */
+    public record Terms(
+            Fleet fleet, ClusterSpec spec, Path folder, Path result, long startAt, Duration linger, Duration skew) {}
+
+    private final Workload workload;
+    private final Terms terms;
+    private final Narrator narrator;
+    private final Duty duty;
+    private final long clockStart;
+    private final long trafficEnd;
+    private final boolean fresh;
+    private final PartDiary earlier;
+    private volatile @Nullable Load load;
+
+    public PartRun(Workload workload, Terms terms, Narrator narrator) {
+        if (Stage.needsSandbox(workload)) {
+            throw new LabException("a part doesn't change its machine's network or pause its clients: take cut, slow,"
+                    + " cut_from_store and such pauses out of the workload, and do them from outside");
+        }
+        this.workload = workload;
+        this.terms = terms;
+        this.narrator = narrator;
+        duty = new Duty(terms.fleet().loadIndex() == 0, false);
+        clockStart = terms.startAt() + LabClock.micros(workload.traffic().warmup());
+        trafficEnd = clockStart + LabClock.micros(workload.traffic().duration());
+        fresh = !Files.exists(diaryFile());
+        earlier = fresh
+                ? PartDiary.blank(clockStart)
+                : PartFiles.read(diaryFile(), PartDiary.class).reopened();
+        if (earlier.clockStart() != clockStart) {
+            throw new LabException(terms.folder() + " holds a run that started at another time; give an empty folder");
+        }
+        if (fresh && LabClock.now() > terms.startAt()) {
+            throw new LabException("the time to start has passed, and " + terms.folder() + " holds no run to carry on");
+        }
+    }
+
+    private Path diaryFile() {
+        return terms.folder().resolve("diary");
+    }
+
+    private Path historyFolder() {
+        return terms.folder().resolve("history");
+    }
+
+    /** Writes the result as soon as it has one, and returns when its servers are no longer needed. */
+    public void run() throws IOException, InterruptedException {
+        if (fresh) {
+            Files.deleteIfExists(terms.result());
+        }
+        PartFiles.write(diaryFile(), PartDiary.class, earlier);
+        try (Stage stage = Stage.of(
+                LocalCluster.startPart(terms.folder().resolve("cluster"), terms.spec(), terms.fleet(), fresh))) {
+            List<ServerProcess> own = stage.cluster().processes().stream()
+                    .filter(ServerProcess::isHere)
+                    .toList();
+            narrator.say("%s %s; the clock starts in %d s"
+                    .formatted(
+                            fresh ? "running" : "carrying on with",
+                            own.isEmpty() ? "load only" : own,
+                            (clockStart - LabClock.now()) / LabClock.SECOND));
+            if (!Files.exists(terms.result())) {
+                PartFiles.write(terms.result(), PartResult.class, resultOf(play(stage), stage));
+                narrator.say("wrote " + terms.result());
+            }
+            if (!own.isEmpty()) {
+                LabClock.sleepUntil(trafficEnd + LabClock.micros(terms.linger()));
+            }
+        }
+    }
+
+    private RunRecord play(Stage stage) throws InterruptedException {
+        ScheduledExecutorService helpers = Executors.newScheduledThreadPool(2, Threads.named("part"));
+        List<Long> hot = duty.operates() ? Load.hotPartitions(workload, awaitDealt(stage)) : List.of();
+        Operator operator = new Operator(stage.cluster().admin(), stage.history(), hot);
+        try (Gauges gauges = new Gauges(stage.cluster(), narrator, clockStart, trafficEnd, duty);
+                Director director = new Director(workload, stage, operator, narrator, clockStart, duty)) {
+            director.resume(earlier.events());
+            helpers.scheduleWithFixedDelay(() -> keepDiary(stage, director, operator, gauges), 1, 1, TimeUnit.SECONDS);
+            Future<Optional<Load>> sending = helpers.submit(() -> sendLoad(stage));
+            failEarly(sending, clockStart - LabRun.DISK_COPY_LEAD);
+            if (LabClock.now() < clockStart) {
+                stage.faults()
+                        .saveDisks(workload.events().stream().map(Event::action).toList());
+            }
+            LabClock.sleepUntil(clockStart);
+            director.play();
+            director.finish();
+            if (outcomeOf(sending).isPresent()) {
+                narrator.say("reading this part's topics back");
+                outcomeOf(sending).orElseThrow().readBack();
+            }
+            List<RunRecord.ProcessUse> use = earlier.completeUse(gauges.use());
+            return new RunRecord(
+                    clockStart,
+                    trafficEnd,
+                    director.happenings(),
+                    earlier.completeSplits(operator.commands()),
+                    earlier.complete(stage.history().commits()),
+                    duty.operates() ? stage.history().readAfresh() : List.of(),
+                    gauges.rings(),
+                    use,
+                    0,
+                    stage.logged(LabRun.STALE_WRITE).size());
+        } finally {
+            helpers.shutdown();
+            Optional.ofNullable(load).ifPresent(Load::close);
+        }
+    }
+
+    private Table awaitDealt(Stage stage) throws InterruptedException {
+        return stage.history()
+                .awaitDealt(fresh ? clockStart : trafficEnd + LabClock.micros(terms.linger()))
+                .orElseThrow(() ->
+                        new LabException("the cluster didn't come up in time; see the servers' logs, or start later"));
+    }
+
+    /** Returns when the traffic is over and answered; empty at once on a machine that carries none. */
+    private Optional<Load> sendLoad(Stage stage) throws InterruptedException {
+        Fleet fleet = terms.fleet();
+        if (fleet.loadIndex() < 0) {
+            return Optional.empty();
+        }
+        Share share = new Share(fleet.loadIndex(), fleet.loadParts());
+        Load own =
+                Load.connect(workload, share, awaitDealt(stage), stage.cluster().kafkaAddresses(), historyFolder());
+        load = own;
+        narrator.say("the cluster is up; writing the topics' history");
+        own.preload();
+        narrator.say("ready %d s before the warm-up".formatted((terms.startAt() - LabClock.now()) / LabClock.SECOND));
+        if (fresh && LabClock.now() > clockStart) {
+            throw new LabException("the topics' history wasn't written until after the clock had started; start later");
+        }
+        own.start(clockStart);
+        own.drain();
+        return Optional.of(own);
+    }
+
+    /** Waits for a moment to come, but not beyond the load's failure. */
+    private static void failEarly(Future<Optional<Load>> sending, long until) throws InterruptedException {
+        while (LabClock.now() < until) {
+            if (sending.isDone()) {
+                outcomeOf(sending);
+            }
+            LabClock.sleepUntil(Math.min(until, LabClock.now() + LabClock.SECOND));
+        }
+    }
+
+    private static Optional<Load> outcomeOf(Future<Optional<Load>> sending) throws InterruptedException {
+        try {
+            return sending.get();
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+        }
+    }
+
+    private void keepDiary(Stage stage, Director director, Operator operator, Gauges gauges) {
+        long now = LabClock.now();
+        List<Long> seenAt = earlier.complete(stage.history().commits()).stream()
+                .map(SeenCommit::seenAt)
+                .toList();
+        PartDiary diary = new PartDiary(
+                clockStart,
+                now,
+                director.happenings(),
+                earlier.completeSplits(operator.commands()),
+                seenAt.size() < earlier.commitsSeenAt().size() ? earlier.commitsSeenAt() : seenAt,
+                now < clockStart ? List.of() : earlier.completeUse(gauges.measureUse()),
+                earlier.outages());
+        try {
+            PartFiles.write(diaryFile(), PartDiary.class, diary);
+            Load own = load;
+            if (own != null) {
+                own.saveHistory();
+            }
+        } catch (IOException e) {
+            narrator.say("WARNING: can't save this part's state: " + e);
+        }
+    }
+
+    private PartResult resultOf(RunRecord run, Stage stage) {
+        Fleet fleet = terms.fleet();
+        List<Findings> findings =
+                fleet.loadIndex() < 0 ? List.of() : List.of(Checker.check(historyFolder(), run, terms.skew()));
+        RunRecord shipped = duty.operates()
+                ? run
+                : new RunRecord(
+                        clockStart,
+                        trafficEnd,
+                        run.events(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        run.processes(),
+                        0,
+                        run.staleWritesRejected());
+        return new PartResult(
+                PartResult.fingerprintOf(workload),
+                fleet.index(),
+                fleet.hosts().size(),
+                fleet.loadParts(),
+                duty.operates(),
+                shipped,
+                findings,
+                stage.logged(FirstCopies.MARK),
+                earlier.outages());
+    }
+}
