@@ -94,11 +94,11 @@ public final class PartRun {
             List<ServerProcess> own = stage.cluster().processes().stream()
                     .filter(ServerProcess::isHere)
                     .toList();
-            narrator.say("%s %s; the clock starts in %d s"
+            narrator.say("%s %s, at %d s by the run's clock"
                     .formatted(
                             fresh ? "running" : "carrying on with",
                             own.isEmpty() ? "load only" : own,
-                            (clockStart - LabClock.now()) / LabClock.SECOND));
+                            (LabClock.now() - clockStart) / LabClock.SECOND));
             if (!Files.exists(terms.result())) {
                 PartFiles.write(terms.result(), PartResult.class, resultOf(play(stage), stage));
                 narrator.say("wrote " + terms.result());
@@ -167,7 +167,7 @@ public final class PartRun {
         load = own;
         narrator.say("the cluster is up; writing the topics' history");
         own.preload();
-        narrator.say("ready %d s before the warm-up".formatted((terms.startAt() - LabClock.now()) / LabClock.SECOND));
+        narrator.say("ready at %d s by the run's clock".formatted((LabClock.now() - clockStart) / LabClock.SECOND));
         if (fresh && LabClock.now() > clockStart) {
             throw new LabException("the topics' history wasn't written until after the clock had started; start later");
         }

@@ -9,7 +9,7 @@ import java.util.stream.LongStream;
 /** Turns a workload's {@code topics.name} and a number into a name, and finds numbers whose names hash into a range. */
 final class NamePattern {
     private static final int CHUNK = 1 << 16;
-    private static final int CHUNKS_PER_ROUND = 128;
+    private static final int MAX_CHUNKS_PER_ROUND = 128;
     private static final String NUMBER = "{n}";
     private static final String HEX = "{hex}";
 
@@ -29,8 +29,8 @@ final class NamePattern {
     long[] search(LongPredicate wanted, int count) {
         long[] found = new long[count];
         int have = 0;
-        for (long first = 0; have < count; first += CHUNKS_PER_ROUND) {
-            List<long[]> chunks = LongStream.range(first, first + CHUNKS_PER_ROUND)
+        for (long first = 0, end = 1; have < count; first = end, end += Math.min(end, MAX_CHUNKS_PER_ROUND)) {
+            List<long[]> chunks = LongStream.range(first, end)
                     .parallel()
                     .mapToObj(chunk -> searchChunk(chunk * CHUNK, wanted, count))
                     .toList();

@@ -66,7 +66,7 @@ final class Readers implements AutoCloseable {
         tailed = plan.sample(workload.traffic().tailedTopics())
                 .mapToObj(plan::nameOf)
                 .toList();
-        replayer = connect(otherThreads, witness.newListener());
+        replayer = connect(otherThreads, witness.newBystanderListener());
     }
 
     private CleaveClient connect(ClientThreads threads, ClientListener listener) {
@@ -121,7 +121,7 @@ final class Readers implements AutoCloseable {
         Deque<String> busy = new ArrayDeque<>();
         timer.scheduleWithFixedDelay(() -> remember(busyTopic.getAsInt(), busy), 0, 10, TimeUnit.MILLISECONDS);
         for (int period : PROBE_PERIODS_MS) {
-            CleaveClient prober = connect(otherThreads, witness.newListener());
+            CleaveClient prober = connect(otherThreads, witness.newBystanderListener());
             Semaphore room = new Semaphore(1);
             timer.scheduleWithFixedDelay(() -> probe(prober, busy, room), delay / 1000, period, TimeUnit.MILLISECONDS);
         }

@@ -38,6 +38,14 @@ final class Witness {
         return new Listener();
     }
 
+    /** For a client that is kept on an old ring on purpose, or seldom used: its ring isn't one "in use". */
+    ClientListener newBystanderListener() {
+        return new Listener() {
+            @Override
+            public void ringChanged(Ring ring) {}
+        };
+    }
+
     ClientListener newTailListener() {
         return new Listener() {
             private final Map<String, Long> keptAt = new HashMap<>();
