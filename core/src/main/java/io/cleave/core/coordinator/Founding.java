@@ -10,6 +10,9 @@ import java.util.List;
 final class Founding {
     private static final int PATIENCE_IN_GRACES = 3;
 
+    /** A node that keeps restarting always looks like a newcomer, and must not hold up the rest for ever. */
+    private static final int LONGEST_IN_PATIENCES = 6;
+
     private final Settings settings;
     private final Liveness liveness;
 
@@ -26,7 +29,9 @@ final class Founding {
         List<Incarnation> founders = founders(holdings.table());
         long patienceMs = PATIENCE_IN_GRACES * settings.grace().toMillis();
         boolean nobodyElseComes = founders.stream().allMatch(founder -> liveness.writableForMs(founder) > patienceMs);
-        if (founders.isEmpty() || !(founders.size() >= settings.foundingNodes() || nobodyElseComes)) {
+        boolean waitedEnough = founders.stream()
+                .anyMatch(founder -> liveness.writableForMs(founder) > LONGEST_IN_PATIENCES * patienceMs);
+        if (founders.isEmpty() || !(founders.size() >= settings.foundingNodes() || nobodyElseComes || waitedEnough)) {
             return;
         }
         for (int i = 0; i < unowned.size() && !draft.isFull(); i++) {
