@@ -65,7 +65,7 @@ final class SmoothStorage extends DbLedgerStorage {
         try {
             flush();
         } catch (IOException e) {
-            LOG.error("can't flush the bookie's ledgers; the journal still has their entries", e);
+            LOG.error("can't flush the bookie's ledgers", e);
         }
     }
 }
