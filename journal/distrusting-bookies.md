@@ -1,0 +1,56 @@
+# Bookies distrust every start
+
+## The problem
+
+A node may come back with an empty disk, or with one that was rolled back. Nothing on a disk can show the second. Such a
+bookie has forgotten two things.
+
+- **Entries.** Recovery stops at the first entry that two bookies lack. A forgetful bookie and a lagging one would cut
+  off entries that were acknowledged.
+- **Fences.** A forgetful bookie and one that missed the fence would give a deposed writer its two acknowledgements.
+
+We knew from reading BookKeeper's source. `BadDiskTest` now stages both.
+
+## Options
+
+| | why not |
+| --- | --- |
+| BookKeeper's cookies | They catch an empty disk, but not an old one. |
+| A count of starts, on the disk and in the store | It misses a rollback to earlier in the same run. |
+| BookKeeper's limbo, forced at every start | It needs the store before the bookie can start, and doesn't fence closed ledgers again. Recovery needs two definite answers and limbo ends only after recovery, so a power loss is a deadlock. |
+
+## What we chose
+
+A ledger's id begins with the table version that its writer saw. A process learns the version at which it joined. Any
+ledger with a lower version may be older than the process, and any other can't be. For the older ones, and for all
+until it has joined, the bookie refuses the writer and says "unknown" instead of "no such entry". That is one comparison,
+with no list of ledgers, no store and nothing on disk. Fences no longer need to be durable at all.
+
+Writers see the restart in the table and move to a new ledger, so a ledger is open with a distrusted bookie only briefly.
+
+Closing a log judges each entry by `Verdict`:
+
+- If any bookie has it, it stays, and is written back to two before the end is recorded.
+- It is absent if two trusted, fenced bookies lack it.
+- It is also absent if all three lack it, trusted or not. It would have been on two disks, and we tolerate one bad one.
+  This is what lets a cluster recover from a power loss by itself.
+- Otherwise closing fails, names the bookie that it waits for, and is tried again.
+
+An entry with a bad checksum counts as "unknown". A read error that might pass counts as no answer.
+
+## The price
+
+- After a full restart, a log waits for all three of its bookies. If a machine never comes back, the operator starts its
+  nodes elsewhere with empty disks. That is the one bad disk, so nothing acknowledged is lost.
+- Two bad disks in one open ledger can lose its newest entries, and nothing can tell.
+- A machine rolled back together with its memory, so that the process never restarts, is not covered.
+
+## Damaged and full disks
+
+A bookie whose journal can't be replayed moves the journal to `bookie/damaged-*` and starts with the rest. If its index
+is corrupt it moves everything there. Nothing is deleted. We first meant to do this after any failure to start, but a
+port in use or a full disk can strike every node at once, and three bookies that start empty would agree that a log is
+empty. So only proven damage is set aside, and anything else stops the start with an error.
+
+With 1 GiB (or 5%) of its disk left, a bookie turns writers and repair away, and still serves reads and recovery. If the
+disk fills up all the same, the bookie stops, and its node with it.
