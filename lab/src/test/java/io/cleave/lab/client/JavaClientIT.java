@@ -12,10 +12,12 @@ import io.cleave.core.table.Phase;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.PartitionView;
 import io.cleave.server.admin.api.SplitOrder;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
@@ -76,6 +78,15 @@ class JavaClientIT {
                 .toString();
     }
 
+    /** A partition that the coordinator is moving, to even out the nodes after another test, can't be split just then. */
+    private long startSplitOf(String topic) {
+        return Awaitility.await()
+                .atMost(Duration.ofSeconds(60))
+                .ignoreException(AdminException.class)
+                .until(() -> cluster.admin().startSplit(SplitOrder.of(partitionOf(topic), 2, 0)), Objects::nonNull)
+                .id();
+    }
+
     @Test
     void aTopicIsCreatedWrittenReadDeletedAndWrittenAgain() throws Exception {
         byte[] largest = new byte[CleaveClient.MAX_VALUE_BYTES];
@@ -103,9 +114,7 @@ class JavaClientIT {
     void throughSplits() throws Exception {
         try (Scribe scribe = scribe("split")) {
             for (int i = 0; i < 3; i++) {
-                long split = cluster.admin()
-                        .startSplit(SplitOrder.of(partitionOf("split-" + i), 2, 0))
-                        .id();
+                long split = startSplitOf("split-" + i);
                 Awaitility.await()
                         .atMost(Duration.ofSeconds(60))
                         .until(() -> cluster.admin().split(split).phase() == Phase.DONE);
