@@ -39,6 +39,7 @@ public final class Follower {
     private final RandomGenerator random;
     private final Predicate<String> isOurCluster;
     private final RecentCommits recent = new RecentCommits();
+    private final LongAnswers longAnswers = new LongAnswers();
     private final HeldRumours held;
 
     private Table table = Table.UNSEEDED;
@@ -153,11 +154,19 @@ public final class Follower {
     }
 
     private void answer(Address asker, long theirs) {
-        if (theirs < table.version()) {
-            List<Commit> missing = recent.after(theirs);
+        if (theirs >= table.version()) {
+            return;
+        }
+        List<Commit> missing = recent.after(theirs);
+        boolean isShort = !missing.isEmpty() && changesIn(missing) <= MAX_RUMOUR_CHANGES;
+        if (isShort || longAnswers.maySend(asker, theirs, clock.nanos())) {
             network.send(
                     asker, missing.isEmpty() ? new Gossip.WholeTable(table.snapshot()) : new Gossip.Commits(missing));
         }
+    }
+
+    private static int changesIn(List<Commit> commits) {
+        return commits.stream().mapToInt(commit -> commit.changes().size()).sum();
     }
 
     private void heedRumours() {
@@ -192,8 +201,7 @@ public final class Follower {
             return;
         }
         List<Commit> news = recent.after(spreadVersion);
-        int changes = news.stream().mapToInt(commit -> commit.changes().size()).sum();
-        Gossip rumour = new Gossip.Rumour(table.version(), changes <= MAX_RUMOUR_CHANGES ? news : List.of());
+        Gossip rumour = new Gossip.Rumour(table.version(), changesIn(news) <= MAX_RUMOUR_CHANGES ? news : List.of());
         Overlay.neighbours(table, self).forEach(to -> network.send(to, rumour));
         spreadVersion = table.version();
         nextRumourNanos = clock.nanos() + RUMOUR_GAP_NANOS;
