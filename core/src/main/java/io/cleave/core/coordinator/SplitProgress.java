@@ -130,14 +130,16 @@ final class SplitProgress {
         }
     }
 
-    /** Rounds after the first copy aren't progress, or a copy that can never catch up would stay open for ever. */
+    /**
+     * Catching up is progress, and ends because each pass must be markedly shorter than the last. Keeping up isn't, or a
+     * split that can't be cut over would stay open for ever.
+     */
     private static void heard(Watch watch, Child child, CopyProgress report) {
         CopyProgress before = watch.copies.put(child.partition(), report);
-        boolean firstCopy = !report.caughtUp() && report.copied() < child.topics();
         boolean progressed = before == null
                 ? report.copied() > child.copied()
                 : (report.copied() > before.copied() && !before.caughtUp())
-                        || (firstCopy && report.steps() > before.steps());
+                        || (!report.caughtUp() && report.steps() > before.steps());
         if (progressed) {
             watch.stalledMs = 0;
         }

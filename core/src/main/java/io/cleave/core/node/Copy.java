@@ -125,8 +125,9 @@ final class Copy {
         stage.reached(cursor);
         if (isBetweenPasses()) {
             complete = sealing;
-            // Passes that have stopped shrinking won't get any shorter: the writers are keeping up with the copy.
-            caughtUp |= passTopics < chunkTopics || passTopics >= previousPassTopics;
+            // Passes that have all but stopped shrinking aren't worth waiting for: the writers are keeping up with the
+            // copy.
+            caughtUp |= passTopics < chunkTopics || passTopics >= previousPassTopics - previousPassTopics / 8;
             previousPassTopics = passTopics;
             passTopics = 0;
         }

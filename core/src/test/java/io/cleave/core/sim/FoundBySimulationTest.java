@@ -1,8 +1,10 @@
 package io.cleave.core.sim;
 
 import static io.cleave.core.sim.World.MS;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.Request;
+import io.cleave.core.protocol.Handover;
 import io.cleave.core.table.Phase;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -44,5 +46,22 @@ class FoundBySimulationTest {
                     s.ask(new Request.Hold(s.split().id(), false, "operator"));
                     s.awaitPhase(Phase.DONE);
                 }));
+    }
+
+    /** Only the first pass counted as progress, so the deadline ran out on a copy that was working through its second. */
+    @Test
+    void aCopyThatIsStillCatchingUpIsNotAborted() {
+        Scenario.idle(s -> {
+            int[] pulls = {0};
+            s.wire.drop(packet -> packet.message() instanceof Handover.Pull && pulls[0]++ % 12 != 0);
+            s.startSplit(0, false);
+            s.ask(new Request.SetPace(s.split().id(), 0, "operator"));
+            s.runTo(Moment.CHUNK_SENT);
+            s.cluster.traffic.touchAll();
+
+            s.await("the copy ends", () -> s.split().phase() != Phase.INTENT);
+
+            assertThat(s.split().phase()).isEqualTo(Phase.CUTOVER);
+        });
     }
 }
