@@ -3,6 +3,7 @@ package io.cleave.lab.cluster;
 import io.cleave.lab.os.Folders;
 import io.cleave.lab.os.LabException;
 import io.cleave.lab.os.Programs;
+import io.cleave.lab.os.SharedLibrary;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Role;
 import io.cleave.server.config.Setting;
@@ -87,6 +88,7 @@ public record ServerFolder(Path path) {
         List<String> command = new ArrayList<>(enter);
         command.add(Programs.java());
         command.add("-Djava.io.tmpdir=" + Folders.create(scratch()));
+        command.addAll(SharedLibrary.jvmOptions());
         command.addAll(sizing.jvmOptions(roles.contains(Role.NODE)));
         command.addAll(List.of("io.cleave.server.ServerMain", configFile().toString()));
         if (founding && roles.contains(Role.STORE)) {
