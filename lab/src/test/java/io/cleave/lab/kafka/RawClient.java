@@ -93,11 +93,15 @@ final class RawClient implements AutoCloseable {
     }
 
     <M extends ApiMessage> M receive(M response) throws IOException {
-        DataInputStream in = new DataInputStream(socket.getInputStream());
-        ByteBufferAccessor frame = new ByteBufferAccessor(ByteBuffer.wrap(in.readNBytes(in.readInt())));
+        ByteBufferAccessor frame = new ByteBufferAccessor(receiveFrame());
         new ResponseHeaderData(frame, ApiKeys.forId(response.apiKey()).responseHeaderVersion(VERSION));
         response.read(frame, VERSION);
         return response;
+    }
+
+    ByteBuffer receiveFrame() throws IOException {
+        DataInputStream in = new DataInputStream(socket.getInputStream());
+        return ByteBuffer.wrap(in.readNBytes(in.readInt()));
     }
 
     /** Waits for the node to say something or to hang up. */

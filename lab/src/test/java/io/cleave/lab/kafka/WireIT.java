@@ -13,6 +13,8 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -95,6 +97,29 @@ class WireIT {
 
             assertThat(client.produce(append("picky"))).isEqualTo(Errors.NONE);
             assertThat(client.fetch("picky").records()).hasSize(1);
+        }
+    }
+
+    /** Kafka's own classes would take hours over these. */
+    @Test
+    void namesWithTheSameJavaHashCodeAreAnswered() throws IOException {
+        List<String> names = IntStream.range(1 << 14, 1 << 15)
+                .mapToObj(i -> Integer.toBinaryString(i).replace("0", "Aa").replace("1", "BB"))
+                .toList();
+        MetadataRequestData metadata = new MetadataRequestData().setAllowAutoTopicCreation(false);
+        ProduceRequestData produce = new ProduceRequestData().setAcks((short) -1);
+        for (String name : names) {
+            metadata.topics().add(new MetadataRequestData.MetadataRequestTopic().setName(name));
+            var topic = new ProduceRequestData.TopicProduceData().setName(UUID.randomUUID().toString());
+            produce.topicData().add(topic);
+        }
+        // Renamed once they are in, or this test would be the one to take hours.
+        produce.topicData().forEach(topic -> topic.setName(names.get(0)));
+        try (RawClient client = RawClient.toOwner(stock, "any")) {
+            for (ApiMessage request : List.of(metadata, produce)) {
+                client.send(RawClient.frame(request));
+                assertThat(client.receiveFrame().remaining()).isGreaterThan(names.size() * names.get(0).length());
+            }
         }
     }
 

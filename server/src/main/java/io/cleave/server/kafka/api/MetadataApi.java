@@ -18,6 +18,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrokerCollection;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
@@ -83,7 +84,8 @@ public final class MetadataApi {
         Table table = tables.get();
         MetadataResponseData response = new MetadataResponseData()
                 .setClusterId(table.clusterId().isEmpty() ? null : table.clusterId())
-                .setControllerId(self.id());
+                .setControllerId(self.id())
+.setBrokers(new MetadataResponseBrokerCollection(table.members().size() + 2));
         response.brokers().add(describe(self));
         for (Member member : table.members()) {
             if (member.live() && member.id() != self.id()) {
@@ -93,7 +95,7 @@ public final class MetadataApi {
         for (String topic : topics) {
             Errors error = errors.apply(topic);
             MetadataResponseTopic described =
-                    new MetadataResponseTopic().setName(topic).setErrorCode(error.code());
+                    Unkeyed.described(response.topics().size()).setName(topic).setErrorCode(error.code());
             if (error == Errors.NONE) {
                 described.partitions().add(onlyPartition(table, topic));
             }

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -46,7 +45,7 @@ public final class ProduceApi {
     }
 
     public void handle(Request request) {
-        ProduceRequestData asked = request.parse(new ProduceRequestData());
+        ProduceRequest asked = ProduceRequest.parse(request);
         if (hasCompression(asked)) {
             request.inTurnOn(inflaters, () -> new Production(request, asked).submit(asked));
         } else {
@@ -54,8 +53,8 @@ public final class ProduceApi {
         }
     }
 
-    private static boolean hasCompression(ProduceRequestData asked) {
-        for (TopicProduceData topic : asked.topicData()) {
+    private static boolean hasCompression(ProduceRequest asked) {
+        for (TopicProduceData topic : asked.topics()) {
             for (PartitionProduceData partition : topic.partitionData()) {
                 if (Batches.isCompressed(batchOf(partition))) {
                     return true;
@@ -78,18 +77,19 @@ public final class ProduceApi {
         private final List<PartitionProduceResponse> awaited;
         private @Nullable Refusal lastRefusal;
 
-        Production(Request request, ProduceRequestData asked) {
-            int topics = asked.topicData().size();
+        Production(Request request, ProduceRequest asked) {
+            int topics = asked.topics().size();
             this.request = request;
             acks = asked.acks();
             checker = new BatchChecker(topics);
-            response = new ProduceResponseData().setResponses(new TopicProduceResponseCollection(topics));
+            // A collection of exactly the right size rehashes itself at the last entry.
+            response = new ProduceResponseData().setResponses(new TopicProduceResponseCollection(topics + 1));
             awaited = new ArrayList<>(topics);
         }
 
-        void submit(ProduceRequestData asked) {
-            for (TopicProduceData topic : asked.topicData()) {
-                TopicProduceResponse answers = new TopicProduceResponse().setName(topic.name());
+        void submit(ProduceRequest asked) {
+            for (TopicProduceData topic : asked.topics()) {
+                TopicProduceResponse answers = Unkeyed.produced(response.responses().size()).setName(topic.name());
                 for (PartitionProduceData partition : topic.partitionData()) {
                     answers.partitionResponses().add(check(topic.name(), partition));
                 }

@@ -11,8 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import org.apache.kafka.common.message.CreateTopicsRequestData;
-import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import io.cleave.server.kafka.api.CreateTopicsRequest.NewTopic;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
@@ -36,10 +35,10 @@ public final class TopicAdminApi {
     }
 
     public void create(Request request, Executor thread) {
-        CreateTopicsRequestData asked = request.parse(new CreateTopicsRequestData());
+        CreateTopicsRequest asked = CreateTopicsRequest.parse(request);
         List<String> acceptable = asked.topics().stream()
                 .filter(topic -> objectionTo(topic) == null)
-                .map(CreatableTopic::name)
+                .map(NewTopic::name)
                 .distinct()
                 .toList();
         TopicAction action = asked.validateOnly() ? TopicAction.CHECK : TopicAction.CREATE;
@@ -57,15 +56,15 @@ public final class TopicAdminApi {
                 .thenAccept(outcomes -> request.on(thread, () -> request.answer(deleted(topics, outcomes))));
     }
 
-    private static CreateTopicsResponseData created(CreateTopicsRequestData asked, Map<String, Outcome> outcomes) {
+    private static CreateTopicsResponseData created(CreateTopicsRequest asked, Map<String, Outcome> outcomes) {
         CreateTopicsResponseData response = new CreateTopicsResponseData();
-        for (CreatableTopic topic : asked.topics()) {
+        for (NewTopic topic : asked.topics()) {
             Refusal refusal = objectionTo(topic);
             if (refusal == null) {
                 Outcome outcome = Objects.requireNonNull(outcomes.get(topic.name()));
                 refusal = refusalOf(asked.validateOnly() ? ifCreated(outcome) : outcome);
             }
-            CreatableTopicResult result = new CreatableTopicResult().setName(topic.name());
+            CreatableTopicResult result = Unkeyed.created(response.topics().size()).setName(topic.name());
             if (refusal == null) {
                 result.setErrorMessage(null).setNumPartitions(1).setReplicationFactor(COPIES);
             } else {
@@ -81,7 +80,7 @@ public final class TopicAdminApi {
         for (String topic : topics) {
             Outcome outcome = outcomes.get(topic);
             Refusal refusal = outcome == null ? Refusal.ofName(topic, 0) : refusalOf(outcome);
-            DeletableTopicResult result = new DeletableTopicResult().setName(topic);
+            DeletableTopicResult result = Unkeyed.deleted(response.responses().size()).setName(topic);
             if (refusal != null) {
                 result.setErrorCode(refusal.error().code()).setErrorMessage(refusal.message());
             }
@@ -90,17 +89,17 @@ public final class TopicAdminApi {
         return response;
     }
 
-    private static @Nullable Refusal objectionTo(CreatableTopic topic) {
-        if (topic.numPartitions() != 1 && topic.numPartitions() != -1) {
+    private static @Nullable Refusal objectionTo(NewTopic topic) {
+        if (topic.partitions() != 1 && topic.partitions() != -1) {
             return new Refusal(Errors.INVALID_PARTITIONS, "every topic has one Kafka partition; use more topics");
         }
-        if (topic.replicationFactor() != -1 && (topic.replicationFactor() < 1 || topic.replicationFactor() > COPIES)) {
+        if (topic.copies() != -1 && (topic.copies() < 1 || topic.copies() > COPIES)) {
             return new Refusal(Errors.INVALID_REPLICATION_FACTOR, "every record has " + COPIES + " copies");
         }
-        if (!topic.assignments().isEmpty()) {
+        if (topic.hasAssignments()) {
             return new Refusal(Errors.INVALID_REPLICA_ASSIGNMENT, "the ring places topics, by their names");
         }
-        if (!topic.configs().isEmpty()) {
+        if (topic.hasSettings()) {
             return new Refusal(Errors.INVALID_CONFIG, "topics have no settings of their own");
         }
         return Refusal.ofName(topic.name(), 0);

@@ -6,6 +6,7 @@ import io.cleave.core.node.Broker;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -54,14 +55,24 @@ public final class Request {
     }
 
     /** Fills in an empty message of this request's kind. */
-    public <M extends ApiMessage> M parse(M body) {
+    public <M extends ApiMessage> M parse(M message) {
+        message.read(body(), version);
+        noteTags(message.unknownTaggedFields());
+        return message;
+    }
+
+    /** For a request that isn't parsed whole. Its tagged fields must go to {@link #noteTags}. */
+    public ByteBufferAccessor body() {
         if (!api.speaks(version)) {
             throw new MalformedException("version " + version + " of " + api.key().name + " isn't supported");
         }
         BoundedReader reader = new BoundedReader(frame);
         new RequestHeaderData().read(reader, api.key().requestHeaderVersion(version));
-        body.read(reader, version);
-        for (RawTaggedField field : body.unknownTaggedFields()) {
+        return reader;
+    }
+
+    public void noteTags(List<RawTaggedField> fields) {
+        for (RawTaggedField field : fields) {
             if (field.tag() == Tags.RING_VERSION) {
                 long named = field.size() == Long.BYTES
                         ? ByteBuffer.wrap(field.data()).getLong()
@@ -72,7 +83,6 @@ public final class Request {
                 ringVersion = OptionalLong.of(named);
             }
         }
-        return body;
     }
 
     /** Known once the request is parsed. Stock clients name none. */
