@@ -14,7 +14,8 @@ record Flight(long number, int node, long ringVersion, long sentAtNanos, List<Ba
     private static final int TIMEOUT_MILLIS = 30_000;
 
     ProduceRequestData request() {
-        var topics = new ProduceRequestData.TopicProduceDataCollection(batches.size());
+        // A collection of exactly the right size rehashes itself at the last entry.
+        var topics = new ProduceRequestData.TopicProduceDataCollection(batches.size() + 1);
         for (Batch batch : batches) {
             topics.add(new ProduceRequestData.TopicProduceData()
                     .setName(batch.lane.topic)

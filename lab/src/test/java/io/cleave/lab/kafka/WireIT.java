@@ -14,10 +14,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.IntStream;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -110,7 +110,8 @@ class WireIT {
         ProduceRequestData produce = new ProduceRequestData().setAcks((short) -1);
         for (String name : names) {
             metadata.topics().add(new MetadataRequestData.MetadataRequestTopic().setName(name));
-            var topic = new ProduceRequestData.TopicProduceData().setName(UUID.randomUUID().toString());
+            var topic = new ProduceRequestData.TopicProduceData()
+                    .setName(UUID.randomUUID().toString());
             produce.topicData().add(topic);
         }
         // Renamed once they are in, or this test would be the one to take hours.
@@ -118,7 +119,8 @@ class WireIT {
         try (RawClient client = RawClient.toOwner(stock, "any")) {
             for (ApiMessage request : List.of(metadata, produce)) {
                 client.send(RawClient.frame(request));
-                assertThat(client.receiveFrame().remaining()).isGreaterThan(names.size() * names.get(0).length());
+                assertThat(client.receiveFrame().remaining())
+                        .isGreaterThan(names.size() * names.get(0).length());
             }
         }
     }

@@ -18,8 +18,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
-import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrokerCollection;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBrokerCollection;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
@@ -85,7 +85,7 @@ public final class MetadataApi {
         MetadataResponseData response = new MetadataResponseData()
                 .setClusterId(table.clusterId().isEmpty() ? null : table.clusterId())
                 .setControllerId(self.id())
-.setBrokers(new MetadataResponseBrokerCollection(table.members().size() + 2));
+                .setBrokers(new MetadataResponseBrokerCollection(table.members().size() + 2));
         response.brokers().add(describe(self));
         for (Member member : table.members()) {
             if (member.live() && member.id() != self.id()) {

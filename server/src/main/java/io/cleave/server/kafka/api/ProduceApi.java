@@ -89,7 +89,8 @@ public final class ProduceApi {
 
         void submit(ProduceRequest asked) {
             for (TopicProduceData topic : asked.topics()) {
-                TopicProduceResponse answers = Unkeyed.produced(response.responses().size()).setName(topic.name());
+                TopicProduceResponse answers =
+                        Unkeyed.produced(response.responses().size()).setName(topic.name());
                 for (PartitionProduceData partition : topic.partitionData()) {
                     answers.partitionResponses().add(check(topic.name(), partition));
                 }

@@ -3,6 +3,7 @@ package io.cleave.server.kafka.api;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
+import io.cleave.server.kafka.api.CreateTopicsRequest.NewTopic;
 import io.cleave.server.kafka.wire.Request;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -11,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import io.cleave.server.kafka.api.CreateTopicsRequest.NewTopic;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
@@ -64,7 +64,8 @@ public final class TopicAdminApi {
                 Outcome outcome = Objects.requireNonNull(outcomes.get(topic.name()));
                 refusal = refusalOf(asked.validateOnly() ? ifCreated(outcome) : outcome);
             }
-            CreatableTopicResult result = Unkeyed.created(response.topics().size()).setName(topic.name());
+            CreatableTopicResult result =
+                    Unkeyed.created(response.topics().size()).setName(topic.name());
             if (refusal == null) {
                 result.setErrorMessage(null).setNumPartitions(1).setReplicationFactor(COPIES);
             } else {
@@ -80,7 +81,8 @@ public final class TopicAdminApi {
         for (String topic : topics) {
             Outcome outcome = outcomes.get(topic);
             Refusal refusal = outcome == null ? Refusal.ofName(topic, 0) : refusalOf(outcome);
-            DeletableTopicResult result = Unkeyed.deleted(response.responses().size()).setName(topic);
+            DeletableTopicResult result =
+                    Unkeyed.deleted(response.responses().size()).setName(topic);
             if (refusal != null) {
                 result.setErrorCode(refusal.error().code()).setErrorMessage(refusal.message());
             }
