@@ -63,6 +63,10 @@ final class Cue {
                 String why = "%s, but up to %.1f ms after %s had ended".formatted(detail, late / 1e3, at.phase());
                 return new Happening(action.word(), why, true, RunRecord.NEVER, endedAt);
             }
+            if (late > -LabClock.SECOND) {
+                String margin = "%s, at least %.1f ms before %s ended".formatted(detail, -late / 1e3, at.phase());
+                return new Happening(action.word(), margin, true, firedAt, endedAt);
+            }
         }
         return new Happening(action.word(), detail, action.isFault(), firedAt, endedAt);
     }
