@@ -1,0 +1,72 @@
+package io.cleave.lab.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.cleave.lab.cluster.ClusterSpec;
+import io.cleave.lab.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class FrozenOwnerIT {
+    private static final String TOPIC = "frozen";
+    private static final int RECORDS = 300;
+
+    @Test
+    void othersAnswerForAFrozenOwnerAndItsRetriedAppendsAreStoredOnce(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+        ClusterSpec spec = ClusterSpec.ofNodes(4).withMachines(4).withStoreMembers(1);
+        try (Stock stock = new Stock(LocalCluster.start(folder, spec));
+                var producer = stock.producer(Map.of("batch.size", 100));
+                var consumer = stock.consumerOf(List.of(TOPIC))) {
+            List<String> values =
+                    IntStream.range(0, RECORDS).mapToObj(i -> "record " + i).toList();
+            producer.send(new ProducerRecord<>(TOPIC, values.get(0))).get();
+            int owner = stock.ownerOf(TOPIC);
+
+            stock.cluster().node(owner).pause();
+            List<Future<RecordMetadata>> sent = values.stream()
+                    .skip(1)
+                    .map(value -> producer.send(new ProducerRecord<>(TOPIC, value)))
+                    .toList();
+            try (RawClient other =
+                    new RawClient(stock.cluster().kafkaAddresses().get((owner + 1) % 4))) {
+                // Never "no such topic": either the heir has answered, or nobody can say.
+                assertThat(errorOfTopic(other)).isIn(Errors.NONE, Errors.LEADER_NOT_AVAILABLE);
+                await().atMost(Stock.PATIENCE).until(() -> errorOfTopic(other) == Errors.NONE);
+            }
+            stock.cluster().node(owner).resume();
+
+            for (int i = 0; i < sent.size(); i++) {
+                assertThat(sent.get(i).get().offset()).isEqualTo(i + 1);
+            }
+            assertThat(Stock.read(consumer, count -> count >= RECORDS)).containsEntry(TOPIC, values);
+            assertThat(consumer.endOffsets(consumer.assignment()).values()).containsOnly((long) RECORDS);
+        }
+    }
+
+    private static Errors errorOfTopic(RawClient client) throws IOException {
+        MetadataRequestData request = new MetadataRequestData()
+                .setAllowAutoTopicCreation(false)
+                .setTopics(List.of(new MetadataRequestTopic().setName(TOPIC)));
+        return Errors.forCode(client.call(request, new MetadataResponseData())
+                .topics()
+                .find(TOPIC)
+                .errorCode());
+    }
+}
