@@ -71,6 +71,11 @@ would take 1.5 GB/s. So the bookie checks the entry and sends back only the reco
 id. In the set-up above, once warm, one reader got 70,000 to 115,000 records/s. A new client closed the log in 96 and
 188 ms, most of it presumably loading classes, and read its last 50 MB in 0.3 s.
 
+That wasn't enough for the large entries that a busy node writes, since an entry has one checksum and the bookie read all
+of it for every record. Now it checks an entry once, remembers a checksum for each 4 KB block, and afterwards reads only
+the blocks it needs. Random 400-byte records from 150 entries of 1 MB, in three passes of 20,000 on the same busy
+machine: 5,300, 5,600 and 4,900 a second before; 17,000, 57,000 and 76,000 after.
+
 Reads and recovery have their own connections and thread, and use BookKeeper's third protocol. Appends use the compact
 second one. That one can't serve recovery: its client throws on the answer "unknown", and matches answers to requests by
 entry id, so it could take a plain read's answer for a fencing read's.

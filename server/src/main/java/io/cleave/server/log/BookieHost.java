@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.BufferUnderflowException;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
-import org.apache.bookkeeper.bookie.LedgerStorage;
 import org.apache.bookkeeper.bookie.UncleanShutdownDetection;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.proto.BookieServer;
@@ -73,7 +72,7 @@ public final class BookieHost implements AutoCloseable {
     private static BookieHost start(BookieFolder folder, Address address, Budget budget) throws Exception {
         for (int damagedParts = 0; damagedParts <= 2; damagedParts++) {
             folder.checkRoom();
-            BookieHost host = tryToStart(folder, folder.prepare(address, budget), budget.newAllocator());
+            BookieHost host = tryToStart(folder, folder.prepare(address, budget), budget);
             if (host != null) {
                 return host;
             }
@@ -82,13 +81,15 @@ public final class BookieHost implements AutoCloseable {
     }
 
     /** Null if it found damage and has set it aside. */
-    private static @Nullable BookieHost tryToStart(
-            BookieFolder folder, ServerConfiguration settings, ByteBufAllocator allocator) throws Exception {
+    private static @Nullable BookieHost tryToStart(BookieFolder folder, ServerConfiguration settings, Budget budget)
+            throws Exception {
         LedgerDirsManager folders = new LedgerDirsManager(
                 settings,
                 settings.getLedgerDirs(),
                 new DiskChecker(settings.getDiskUsageThreshold(), settings.getDiskUsageWarnThreshold()));
-        LedgerStorage storage = new SmoothStorage();
+        ByteBufAllocator allocator = budget.newAllocator();
+        SmoothStorage storage =
+                new SmoothStorage(folders.getAllLedgerDirs().get(0).toPath());
         try {
             storage.initialize(settings, null, folders, folders, NullStatsLogger.INSTANCE, allocator);
         } catch (IOException e) {
@@ -101,7 +102,7 @@ public final class BookieHost implements AutoCloseable {
                     e);
             return null;
         }
-        DistrustingBookie bookie = new DistrustingBookie(settings, storage, folders, allocator);
+        DistrustingBookie bookie = new DistrustingBookie(settings, storage, folders, allocator, budget);
         BookieServer server;
         try {
             server = new BookieServer(settings, bookie, NullStatsLogger.INSTANCE, allocator, new AlwaysUnclean());

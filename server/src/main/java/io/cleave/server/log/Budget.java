@@ -10,13 +10,21 @@ import io.netty.buffer.PooledByteBufAllocator;
  *
  * @param windowBytes how much may be on its way to one bookie
  * @param tailBytes how much of its own acknowledged log a node keeps, for live readers and for a bookie that lags
+ * @param checksumBytes how much heap a bookie may spend on {@link EntryBlocks}
  */
-record Budget(int windowBytes, int tailBytes, int readsInFlight, int writeCacheMb, int threads, int chunkOrder) {
+record Budget(
+        int windowBytes,
+        int tailBytes,
+        int readsInFlight,
+        int writeCacheMb,
+        int checksumBytes,
+        int threads,
+        int chunkOrder) {
 
     private static final int MB = 1 << 20;
     private static final int PAGE_BYTES = 8192;
-    private static final Budget SMALL = new Budget(4 * MB, 4 * MB, 64, 8, 1, 7);
-    private static final Budget NORMAL = new Budget(16 * MB, 64 * MB, 256, 64, 2, 9);
+    private static final Budget SMALL = new Budget(4 * MB, 4 * MB, 64, 8, 4 * MB, 1, 7);
+    private static final Budget NORMAL = new Budget(16 * MB, 64 * MB, 256, 64, 32 * MB, 2, 9);
 
     static Budget of(Config config) {
         return config.flag(Setting.SMALL) ? SMALL : NORMAL;

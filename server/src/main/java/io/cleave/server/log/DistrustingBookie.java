@@ -7,7 +7,6 @@ import java.util.Set;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
-import org.apache.bookkeeper.bookie.LedgerStorage;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.discover.BookieServiceInfo;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
@@ -23,11 +22,15 @@ final class DistrustingBookie extends BookieImpl {
     private static final Set<String> DAMAGE = Set.of(
             "EntryLookupException", "MissingEntryException", "InvalidEntryLengthException", "WrongEntryException");
 
-    private final RecordCutter records = new RecordCutter(super::readEntry);
+    private final RecordCutter records;
     private volatile long admittedAt = Long.MAX_VALUE;
 
     DistrustingBookie(
-            ServerConfiguration settings, LedgerStorage storage, LedgerDirsManager folders, ByteBufAllocator allocator)
+            ServerConfiguration settings,
+            SmoothStorage storage,
+            LedgerDirsManager folders,
+            ByteBufAllocator allocator,
+            Budget budget)
             throws IOException, InterruptedException, BookieException {
         super(
                 settings,
@@ -39,6 +42,7 @@ final class DistrustingBookie extends BookieImpl {
                 NullStatsLogger.INSTANCE,
                 allocator,
                 BookieServiceInfo.NO_INFO);
+        records = new RecordCutter(super::readEntry, storage, budget.checksumBytes());
     }
 
     void admit(long tableVersion) {

@@ -1,58 +1,73 @@
 package io.cleave.server.log;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.jspecify.annotations.Nullable;
 
-/** On a bookie, answers a read of one record: checks the entry, cuts the record out and gives it its own checksum. */
+/**
+ * On a bookie, answers a read of one record: cuts it out and gives it a checksum of its own. The first read of an entry
+ * checks all of it. Later ones read only the {@link EntryBlocks blocks} that they need.
+ */
 final class RecordCutter {
+    private static final int LEAST_BYTES_WORTH_BLOCKS = 32 * 1024;
+
     interface Entries {
         ByteBuf read(long ledgerId, long entry) throws IOException, BookieException;
     }
 
+    private record Key(long ledgerId, long entry) {}
+
     private final Entries entries;
+    private final SmoothStorage storage;
+    private final Cache<Key, EntryBlocks> checked;
 
-    // Records of one entry tend to be asked for together, so the last entry is kept.
-    private long keptLedger;
-    private long keptEntry;
-    private @Nullable ByteBuf keptPayload;
-
-    RecordCutter(Entries entries) {
+    RecordCutter(Entries entries, SmoothStorage storage, long heapBytes) {
         this.entries = entries;
+        this.storage = storage;
+        checked = CacheBuilder.newBuilder()
+                .maximumWeight(heapBytes)
+                .<Key, EntryBlocks>weigher((key, blocks) -> blocks.heapBytes())
+                .build();
     }
 
     ByteBuf cut(long ledgerId, long recordId) throws IOException, BookieException {
-        long entry = EntryIds.entryOf(recordId);
-        Envelope envelope = Envelope.stored(ledgerId);
-        ByteBuf payload = retainKept(ledgerId, entry);
-        if (payload == null) {
-            ByteBuf stored = entries.read(ledgerId, entry);
-            payload = envelope.unwrap(entry, stored);
+        Key key = new Key(ledgerId, EntryIds.entryOf(recordId));
+        int position = EntryIds.positionOf(recordId);
+        ByteBuf record = fromBlocks(key, position);
+        return Envelope.stored(ledgerId).wrapFlat(recordId, record != null ? record : fromWholeEntry(key, position));
+    }
+
+    private @Nullable ByteBuf fromBlocks(Key key, int position) {
+        EntryBlocks blocks = checked.getIfPresent(key);
+        try {
+            return blocks == null ? null : blocks.readRecord(position);
+        } catch (IOException damagedOrMoved) {
+            checked.invalidate(key);
+            return null;
+        }
+    }
+
+    private ByteBuf fromWholeEntry(Key key, int position) throws IOException, BookieException {
+        ByteBuf stored = entries.read(key.ledgerId(), key.entry());
+        try {
+            ByteBuf payload = Envelope.stored(key.ledgerId()).unwrap(key.entry(), stored);
             if (payload == null) {
-                stored.release();
                 throw BookieException.create(BookieException.Code.DataUnknownException);
             }
-            keep(ledgerId, entry, payload.retain());
+            if (payload.readableBytes() >= LEAST_BYTES_WORTH_BLOCKS) {
+                storage.placeOf(key.ledgerId(), key.entry(), stored.readableBytes() - payload.readableBytes())
+                        .ifPresent(place -> checked.put(key, new EntryBlocks(place, payload)));
+            }
+            ByteBuf record = Envelope.recordAt(payload, position);
+            if (record == null) {
+                throw new IOException("entry " + key.entry() + " has no record at " + position);
+            }
+            return record.retain();
+        } finally {
+            stored.release();
         }
-        ByteBuf record = Envelope.recordAt(payload, EntryIds.positionOf(recordId));
-        if (record == null) {
-            payload.release();
-            throw new IOException("entry " + entry + " has no record at " + EntryIds.positionOf(recordId));
-        }
-        return envelope.wrapFlat(recordId, record);
-    }
-
-    private synchronized @Nullable ByteBuf retainKept(long ledgerId, long entry) {
-        return keptPayload != null && keptLedger == ledgerId && keptEntry == entry ? keptPayload.retain() : null;
-    }
-
-    private synchronized void keep(long ledgerId, long entry, ByteBuf payload) {
-        if (keptPayload != null) {
-            keptPayload.release();
-        }
-        keptLedger = ledgerId;
-        keptEntry = entry;
-        keptPayload = payload;
     }
 }

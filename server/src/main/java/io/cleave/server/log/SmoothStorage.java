@@ -3,6 +3,8 @@ package io.cleave.server.log;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -26,7 +28,21 @@ final class SmoothStorage extends DbLedgerStorage {
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("bookie-flush", true));
     private final AtomicLong unflushedBytes = new AtomicLong();
     private final AtomicBoolean flushQueued = new AtomicBoolean();
+    private final Path folder;
     private volatile boolean started;
+
+    SmoothStorage(Path folder) {
+        this.folder = folder;
+    }
+
+    /** Where a byte of an entry lies, or empty if the entry has not been flushed yet. */
+    Optional<EntryBlocks.Place> placeOf(long ledgerId, long entry, int at) throws IOException {
+        long location = getLocation(ledgerId, entry);
+        Path file = folder.resolve(Long.toHexString(location >>> Integer.SIZE) + ".log");
+        return location == 0
+                ? Optional.empty()
+                : Optional.of(new EntryBlocks.Place(file, (location & 0xffffffffL) + at));
+    }
 
     /** Leaves out BookKeeper's collector, which deletes every ledger that its own metadata doesn't list. We keep none. */
     @Override
