@@ -35,6 +35,12 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- For the structure of a certificate. BookKeeper brings the same edition along, and two would clash. -->
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bc-fips</artifactId>
+      <version>1.0.2.7</version>
+    </dependency>
     <dependency>
       <groupId>io.dropwizard.metrics</groupId>
       <artifactId>metrics-core</artifactId>

@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommands.class,
             TopicCommands.class,
             RingCommands.class,
+            KeysCommands.class,
             ServerCommand.class
         })
 public final class Cleave {

@@ -1,6 +1,8 @@
 package io.cleave.cli;
 
 import io.cleave.server.ServerMain;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -19,9 +21,21 @@ final class ServerCommand implements Callable<Integer> {
                     "Only for the very first start of a new cluster's store members: lets them vote with empty disks.")
     private boolean found;
 
+    @Option(
+            names = "--insecure",
+            description = "Lets it listen beyond loopback without security.dir, open to anybody who can reach it.")
+    private boolean insecure;
+
     @Override
     public Integer call() throws InterruptedException {
-        ServerMain.main(found ? new String[] {config, "--found"} : new String[] {config});
+        List<String> arguments = new ArrayList<>(List.of(config));
+        if (found) {
+            arguments.add("--found");
+        }
+        if (insecure) {
+            arguments.add("--insecure");
+        }
+        ServerMain.main(arguments.toArray(String[]::new));
         return ExitCodes.OK;
     }
 }

@@ -1,12 +1,15 @@
 package io.cleave.cli;
 
+import io.cleave.client.Credentials;
 import io.cleave.core.ring.Address;
 import io.cleave.server.admin.api.AdminClient;
 import io.cleave.server.admin.api.Json;
 import io.cleave.server.config.Durations;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -44,12 +47,37 @@ final class Terminal {
             description = "For people, or for scripts.")
     private Format format;
 
+    @Option(
+            names = "--ca",
+            paramLabel = "FILE",
+            defaultValue = "${env:CLEAVE_CA}",
+            description = "A secure cluster's ca.pem. Default: CLEAVE_CA.")
+    private @Nullable Path authority;
+
+    @Option(
+            names = "--token-file",
+            paramLabel = "FILE",
+            defaultValue = "${env:CLEAVE_TOKEN_FILE}",
+            description = "A viewer's or an operator's token. Default: CLEAVE_TOKEN_FILE.")
+    private @Nullable Path tokenFile;
+
     AdminClient connect() {
         try {
-            return new AdminClient(endpoints.stream().map(Address::parse).toList(), Durations.parse(timeout));
+            return new AdminClient(
+                    endpoints.stream().map(Address::parse).toList(), Durations.parse(timeout), credentials());
         } catch (IllegalArgumentException e) {
             throw new ParameterException(spec.commandLine(), e.getMessage());
         }
+    }
+
+    private @Nullable Credentials credentials() {
+        if (authority == null && tokenFile == null) {
+            return null;
+        }
+        if (authority == null || tokenFile == null) {
+            throw new IllegalArgumentException("a secure cluster needs both --ca and --token-file");
+        }
+        return Credentials.read(authority, tokenFile);
     }
 
     <T> void show(T value, Function<T, String> forPeople) {

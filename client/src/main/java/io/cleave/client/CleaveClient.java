@@ -3,6 +3,7 @@ package io.cleave.client;
 import io.cleave.client.append.Appender;
 import io.cleave.client.append.PendingAppend;
 import io.cleave.client.net.Engine;
+import io.cleave.client.net.Login;
 import io.cleave.client.read.BulkReads;
 import io.cleave.client.read.Creations;
 import io.cleave.client.read.Deletions;
@@ -52,12 +53,13 @@ public final class CleaveClient implements AutoCloseable {
     private final Errands<Question<Boolean>> deletions;
 
     private CleaveClient(List<Address> nodes, ClientOptions options) {
+        Login login = options.credentials() == null ? null : new Login(options.credentials());
         ownsThreads = options.threads() == null;
         threads = Objects.requireNonNullElseGet(options.threads(), () -> new ClientThreads(1));
         timeout = options.timeout();
         listener = new GuardedListener(options.listener());
         buffer = new AppendBuffer(options.bufferBytes());
-        engine = new Engine(threads.next(), nodes, listener);
+        engine = new Engine(threads.next(), nodes, listener, login);
         appender = engine.start(transport -> new Appender(
                 transport,
                 Engine.CLOCK,

@@ -10,15 +10,17 @@ import org.jspecify.annotations.Nullable;
  * @param bufferBytes the most that unanswered appends may hold, counting a little overhead for each
  * @param timeout how long an append or a read is retried before it fails
  * @param threads null to give the client a thread of its own
+ * @param credentials null for a cluster without security
  */
 public record ClientOptions(
         Duration linger,
         int bufferBytes,
         Duration timeout,
         ClientListener listener,
-        @Nullable ClientThreads threads) {
+        @Nullable ClientThreads threads,
+        @Nullable Credentials credentials) {
     public static final ClientOptions DEFAULTS =
-            new ClientOptions(Duration.ofMillis(2), 64 << 20, Duration.ofMinutes(2), ClientListener.NONE, null);
+            new ClientOptions(Duration.ofMillis(2), 64 << 20, Duration.ofMinutes(2), ClientListener.NONE, null, null);
 
     public ClientOptions {
         if (linger.isNegative() || bufferBytes <= 0 || timeout.isNegative() || timeout.isZero()) {
@@ -27,22 +29,26 @@ public record ClientOptions(
     }
 
     public ClientOptions withLinger(Duration linger) {
-        return new ClientOptions(linger, bufferBytes, timeout, listener, threads);
+        return new ClientOptions(linger, bufferBytes, timeout, listener, threads, credentials);
     }
 
     public ClientOptions withBufferBytes(int bufferBytes) {
-        return new ClientOptions(linger, bufferBytes, timeout, listener, threads);
+        return new ClientOptions(linger, bufferBytes, timeout, listener, threads, credentials);
     }
 
     public ClientOptions withTimeout(Duration timeout) {
-        return new ClientOptions(linger, bufferBytes, timeout, listener, threads);
+        return new ClientOptions(linger, bufferBytes, timeout, listener, threads, credentials);
     }
 
     public ClientOptions withListener(ClientListener listener) {
-        return new ClientOptions(linger, bufferBytes, timeout, listener, threads);
+        return new ClientOptions(linger, bufferBytes, timeout, listener, threads, credentials);
+    }
+
+    public ClientOptions withCredentials(Credentials credentials) {
+        return new ClientOptions(linger, bufferBytes, timeout, listener, threads, credentials);
     }
 
     public ClientOptions withThreads(ClientThreads threads) {
-        return new ClientOptions(linger, bufferBytes, timeout, listener, threads);
+        return new ClientOptions(linger, bufferBytes, timeout, listener, threads, credentials);
     }
 }

@@ -12,9 +12,12 @@ import io.cleave.server.peer.TableFeed;
 import io.cleave.server.store.EmbeddedStore;
 import io.cleave.server.store.StoreSession;
 import io.cleave.server.store.TableReader;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -24,7 +27,7 @@ import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One process of a cluster, with the roles that its configuration gives it: {@code ServerMain FILE [--found]}. */
+/** One process of a cluster, with the roles that its configuration gives it: {@code ServerMain FILE [FLAGS]}. */
 public final class ServerMain {
     private static final Logger LOG = LoggerFactory.getLogger(ServerMain.class);
     private static final int FAILED = 1;
@@ -40,16 +43,35 @@ public final class ServerMain {
 
     /** Runs until the process is told to stop. {@code --found} is for the first start of a new cluster's store. */
     public static void main(String[] args) throws InterruptedException {
-        boolean founding = args.length == 2 && args[1].equals("--found");
-        if (args.length != 1 && !founding) {
-            System.err.println("usage: ServerMain FILE [--found]");
+        List<String> flags = List.of(args).subList(Math.min(1, args.length), args.length);
+        if (args.length == 0 || !Set.of("--found", "--insecure").containsAll(flags)) {
+            System.err.println("usage: ServerMain FILE [--found] [--insecure]");
             System.exit(BAD_CONFIGURATION);
         }
         ServerMain server = new ServerMain();
         Thread.setDefaultUncaughtExceptionHandler(server::halt);
         Runtime.getRuntime().addShutdownHook(new Thread(server::stopPromptly, "shutdown"));
-        server.start(Config.read(Path.of(args[0])), founding);
+        Config config = Config.read(Path.of(args[0]));
+        checkExposure(config, flags.contains("--insecure"));
+        server.start(config, flags.contains("--found"));
         Thread.currentThread().join();
+    }
+
+    private static void checkExposure(Config config, boolean insecure) {
+        String host = config.text(Setting.HOST);
+        try {
+            if (config.keys().isPresent() || InetAddress.getByName(host).isLoopbackAddress()) {
+                return;
+            }
+        } catch (UnknownHostException e) {
+            throw new ConfigException("host can't be '" + host + "': no address has that name");
+        }
+        String danger = "anybody who can reach " + host + " can read, change and destroy the cluster's data";
+        if (!insecure) {
+            throw new ConfigException("without security.dir, " + danger
+                    + ". Make keys with 'cleave keys create', or start with --insecure on a network that you trust.");
+        }
+        LOG.warn("started with --insecure: {}", danger);
     }
 
     private void start(Config config, boolean founding) {
@@ -74,7 +96,7 @@ public final class ServerMain {
     }
 
     private ProcessContext connect(Config config, ClusterIdentity identity) {
-        Peers peers = keep(new Peers(config.address(Setting.PEER_PORT), identity));
+        Peers peers = keep(new Peers(config.address(Setting.PEER_PORT), identity, config.keys()));
         StoreSession store = keep(new StoreSession(config));
         TableReader reader = new TableReader(store);
         // The whole table rather than its last commits, because only the whole says which cluster it is.

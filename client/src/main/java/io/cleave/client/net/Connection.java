@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
@@ -43,19 +45,30 @@ final class Connection {
     Connection(Engine engine, Address address) {
         this.engine = engine;
         this.address = address;
+        Login login = engine.login();
         ChannelFuture connecting = new Bootstrap()
                 .group(engine.loop())
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
-                .handler(new Inbound())
+                .handler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel opened) {
+                        if (login != null) {
+                            opened.pipeline().addLast(login.encryption(opened, address));
+                        }
+                        opened.pipeline().addLast(new Inbound());
+                    }
+                })
                 .connect(address.host(), address.port());
         channel = connecting.channel();
         connecting.addListener(done -> engine.later(() -> {
-            if (done.isSuccess()) {
-                open = !ended;
-            } else {
+            if (!done.isSuccess()) {
                 end();
+            } else if (login == null) {
+                open = !ended;
+            } else if (!ended) {
+                logIn(login);
             }
         }));
     }
@@ -88,6 +101,30 @@ final class Connection {
 
     void send(ApiMessage request, long patienceNanos, Transport.Reply reply) {
         Invariant.check(open, "a request was sent to a node that isn't ready");
+        write(request, patienceNanos, reply);
+    }
+
+    /** Both requests go at once. TLS holds them back until the node has proved who it is. */
+    private void logIn(Login login) {
+        Transport.Reply verdict = new Transport.Reply() {
+            @Override
+            public void answered(ApiMessage response) {
+                if (response instanceof SaslAuthenticateResponseData answer) {
+                    open = answer.errorCode() == 0;
+                    if (!open) {
+                        LOG.error("{} refused this client: {}", address, answer.errorMessage());
+                    }
+                }
+            }
+
+            @Override
+            public void lost() {}
+        };
+        write(login.offer(), CONNECT_PATIENCE_NANOS, verdict);
+        write(login.proof(), CONNECT_PATIENCE_NANOS, verdict);
+    }
+
+    private void write(ApiMessage request, long patienceNanos, Transport.Reply reply) {
         if (expected.isEmpty()) {
             quietSinceNanos = System.nanoTime();
         }

@@ -48,6 +48,7 @@ public final class Engine {
 
     private final EventLoop loop;
     private final ClientListener listener;
+    private final @Nullable Login login;
     private final RingFinder finder;
     private final Queue<Work> inbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean stepQueued = new AtomicBoolean();
@@ -60,7 +61,8 @@ public final class Engine {
     private long alarmAtNanos = Activity.NEVER;
     private @Nullable Future<?> alarm;
 
-    public Engine(EventLoop loop, List<Address> seeds, ClientListener listener) {
+    public Engine(EventLoop loop, List<Address> seeds, ClientListener listener, @Nullable Login login) {
+        this.login = login;
         this.loop = loop;
         this.listener = listener;
         this.finder = new RingFinder(this, seeds);
@@ -133,6 +135,11 @@ public final class Engine {
         if (!closed && !stepQueued.get() && stepQueued.compareAndSet(false, true)) {
             loop.execute(step);
         }
+    }
+
+    @Nullable
+    Login login() {
+        return login;
     }
 
     EventLoop loop() {

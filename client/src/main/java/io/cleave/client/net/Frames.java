@@ -31,6 +31,7 @@ final class Frames {
             case METADATA, PRODUCE, FETCH -> 12;
             case LIST_OFFSETS, CREATE_TOPICS -> 7;
             case DELETE_TOPICS -> 5;
+            case SASL_HANDSHAKE, SASL_AUTHENTICATE -> 1;
             case API_VERSIONS -> 0;
             default -> throw new IllegalArgumentException("the client doesn't send " + api);
         };

@@ -2,21 +2,31 @@ package io.cleave.lab.cluster;
 
 import io.cleave.lab.workload.Workload;
 import io.cleave.server.config.Setting;
+import io.cleave.server.security.KeyFolder;
+import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shape of a local cluster.
  *
  * @param coordinators how many run as processes of their own; with 0, every node is a candidate
  * @param settings given to every process, over the lab's own choices
+ * @param keys null for a cluster without security
  */
 public record ClusterSpec(
-        int nodes, int machines, int storeMembers, int coordinators, int partitions, Map<Setting, String> settings) {
+        int nodes,
+        int machines,
+        int storeMembers,
+        int coordinators,
+        int partitions,
+        Map<Setting, String> settings,
+        @Nullable KeyFolder keys) {
 
     /** On three machines, with three store members, one coordinator and sixteen partitions. */
     public static ClusterSpec ofNodes(int nodes) {
-        return new ClusterSpec(nodes, 3, 3, 1, 16, Map.of());
+        return new ClusterSpec(nodes, 3, 3, 1, 16, Map.of(), null);
     }
 
     public static ClusterSpec of(Workload.Cluster cluster) {
@@ -26,30 +36,44 @@ public record ClusterSpec(
                         cluster.storeMembers(),
                         cluster.coordinators(),
                         cluster.partitions(),
-                        Map.of())
+                        Map.of(),
+                        null)
                 .with(Setting.LEASE, cluster.lease().toMillis() + "ms")
                 .with(Setting.GOSSIP_DELAY, cluster.gossipDelay().toMillis() + "ms");
     }
 
     public ClusterSpec withMachines(int count) {
-        return new ClusterSpec(nodes, count, storeMembers, coordinators, partitions, settings);
+        return new ClusterSpec(nodes, count, storeMembers, coordinators, partitions, settings, keys);
     }
 
     public ClusterSpec withStoreMembers(int count) {
-        return new ClusterSpec(nodes, machines, count, coordinators, partitions, settings);
+        return new ClusterSpec(nodes, machines, count, coordinators, partitions, settings, keys);
     }
 
     public ClusterSpec withCoordinators(int count) {
-        return new ClusterSpec(nodes, machines, storeMembers, count, partitions, settings);
+        return new ClusterSpec(nodes, machines, storeMembers, count, partitions, settings, keys);
     }
 
     public ClusterSpec withPartitions(int count) {
-        return new ClusterSpec(nodes, machines, storeMembers, coordinators, count, settings);
+        return new ClusterSpec(nodes, machines, storeMembers, coordinators, count, settings, keys);
+    }
+
+    /** With security on. The keys are made if the folder has none. */
+    public ClusterSpec securedBy(Path folder) {
+        KeyFolder kept = new KeyFolder(folder);
+        return new ClusterSpec(
+                nodes,
+                machines,
+                storeMembers,
+                coordinators,
+                partitions,
+                settings,
+                kept.exists() ? kept : kept.create());
     }
 
     public ClusterSpec with(Setting setting, String value) {
         Map<Setting, String> more = new HashMap<>(settings);
         more.put(setting, value);
-        return new ClusterSpec(nodes, machines, storeMembers, coordinators, partitions, Map.copyOf(more));
+        return new ClusterSpec(nodes, machines, storeMembers, coordinators, partitions, Map.copyOf(more), keys);
     }
 }

@@ -2,6 +2,9 @@ package io.cleave.lab.cluster;
 
 import io.cleave.core.ring.Address;
 import io.cleave.server.config.Setting;
+import io.cleave.server.security.KeyFolder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -76,6 +79,12 @@ final class Layout {
         Map<Setting, String> settings = new EnumMap<>(shared);
         settings.putAll(own);
         settings.put(Setting.HOST, host.address());
+        KeyFolder keys = spec.keys();
+        if (keys != null) {
+            Path folder = keys.serverFolder(host.address());
+            settings.put(
+                    Setting.SECURITY_DIR, (Files.exists(folder) ? folder : keys.addHost(host.address())).toString());
+        }
         if (!own.containsKey(Setting.STORE_ID)) {
             settings.put(Setting.KAFKA_PORT, Integer.toString(host.kafkaPort()));
             settings.put(Setting.PEER_PORT, Integer.toString(host.peerPort()));

@@ -7,12 +7,15 @@ import io.cleave.server.admin.api.AdminClient;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Role;
 import io.cleave.server.config.Setting;
+import io.cleave.server.security.KeyFolder;
+import io.cleave.server.security.Right;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster on this machine in which every node, coordinator and store member is a JVM of its own. Several can run at
@@ -31,6 +34,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Hosts hosts;
     private final Sizing sizing;
     private final Layout layout;
+    private final @Nullable KeyFolder keys;
     private final List<ServerProcess> processes = new CopyOnWriteArrayList<>();
     private boolean closed;
 
@@ -38,6 +42,7 @@ public final class LocalCluster implements AutoCloseable {
         this.folder = folder;
         this.hosts = hosts;
         this.sizing = sizing;
+        this.keys = spec.keys();
         this.layout = new Layout(spec, sizing, hosts);
         layout.founders().forEach(place -> processes.add(processAt(place, founding)));
     }
@@ -82,7 +87,7 @@ public final class LocalCluster implements AutoCloseable {
     public void awaitServing() {
         long running = nodes().stream().filter(ServerProcess::isRunning).count();
         Readiness.await(
-                adminAddresses(),
+                admin(Readiness.ASKING),
                 running,
                 sizing.startPatience(),
                 () -> processes.stream().filter(ServerProcess::hasCrashed).map(ServerProcess::folder));
@@ -141,7 +146,15 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Its calls ride out a change of lease holder. */
     public AdminClient admin() {
-        return new AdminClient(adminAddresses(), Duration.ofSeconds(60));
+        return admin(Duration.ofSeconds(60));
+    }
+
+    public AdminClient admin(Duration timeout) {
+        return new AdminClient(adminAddresses(), timeout, keys == null ? null : keys.credentials(Right.OPERATOR));
+    }
+
+    public Doors doors() {
+        return new Doors(kafkaAddresses(), keys == null ? null : keys.credentials(Right.CLIENT));
     }
 
     /** Enough to open a session with the store. */

@@ -1,31 +1,31 @@
 package io.cleave.lab.cluster;
 
-import io.cleave.core.ring.Address;
 import io.cleave.lab.os.LabException;
 import io.cleave.lab.os.Threads;
 import io.cleave.server.admin.api.AdminClient;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.StatusView;
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Waits for a cluster to serve, by asking its admin API as an operator would. */
 final class Readiness {
+    /** The timeout for the client that asks. */
+    static final Duration ASKING = Duration.ofSeconds(1);
+
     private final AdminClient admin;
     private final long nodes;
     private String obstacle = "nothing was asked yet";
 
-    private Readiness(List<Address> coordinators, long nodes) {
-        this.admin = new AdminClient(coordinators, Duration.ofSeconds(1));
+    private Readiness(AdminClient admin, long nodes) {
+        this.admin = admin;
         this.nodes = nodes;
     }
 
     /** @param crashed the folders of processes that have ended by themselves, which ends the wait at once */
-    static void await(
-            List<Address> coordinators, long nodes, Duration patience, Supplier<Stream<ServerFolder>> crashed) {
-        Readiness readiness = new Readiness(coordinators, nodes);
+    static void await(AdminClient admin, long nodes, Duration patience, Supplier<Stream<ServerFolder>> crashed) {
+        Readiness readiness = new Readiness(admin, nodes);
         boolean serves = Threads.await(patience, Duration.ofMillis(100), () -> {
             crashed.get().findFirst().ifPresent(folder -> {
                 throw new LabException("%s ended by itself. %s ends with:%n%s"

@@ -94,6 +94,10 @@ public record ServerFolder(Path path) {
         if (founding && roles.contains(Role.STORE)) {
             command.add("--found");
         }
+        if (config().text(Setting.SECURITY_DIR).isEmpty()) {
+            // Namespaces and fleets have addresses beyond loopback.
+            command.add("--insecure");
+        }
         ProcessBuilder builder = new ProcessBuilder(command)
                 .directory(path.toFile())
                 .redirectInput(new File("/dev/null"))

@@ -5,9 +5,12 @@ import io.cleave.lab.os.Folders;
 import io.cleave.lab.os.LabException;
 import io.cleave.lab.os.Programs;
 import io.cleave.lab.os.Threads;
+import io.cleave.server.admin.api.AdminClient;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Role;
 import io.cleave.server.config.Setting;
+import io.cleave.server.security.KeyFolder;
+import io.cleave.server.security.Right;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -45,6 +48,15 @@ public final class StandingCluster implements AutoCloseable {
     /** Whether a cluster has ever been founded in the folder. */
     public static boolean exists(Path folder) {
         return Files.isDirectory(folder) && !servers(folder).isEmpty();
+    }
+
+    /** Where a secure cluster's keys are. */
+    public KeyFolder keys() {
+        return new KeyFolder(folder.resolve("keys"));
+    }
+
+    public boolean isSecure() {
+        return !with(Role.NODE).get(0).config().text(Setting.SECURITY_DIR).isEmpty();
     }
 
     public int nodes() {
@@ -102,7 +114,7 @@ public final class StandingCluster implements AutoCloseable {
                     .map(server -> server.config().address(Setting.ADMIN_PORT))
                     .toList();
             Readiness.await(
-                    admin,
+                    new AdminClient(admin, Readiness.ASKING, isSecure() ? keys().credentials(Right.VIEWER) : null),
                     nodes(),
                     sizing.startPatience(),
                     () -> down.stream()

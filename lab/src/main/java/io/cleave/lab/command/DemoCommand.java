@@ -92,11 +92,7 @@ public final class DemoCommand extends PlainCommand {
                 """.formatted(KEPT_FOR.toMinutes()));
         LocalCluster cluster = stage.cluster();
         try (Load load = Load.connect(
-                more,
-                Share.WHOLE,
-                stage.dealtTable(),
-                cluster.kafkaAddresses(),
-                Folders.create(folder.resolve("more")))) {
+                more, Share.WHOLE, stage.dealtTable(), cluster.doors(), Folders.create(folder.resolve("more")))) {
             load.preload();
             load.start(LabClock.now());
             System.out.printf(

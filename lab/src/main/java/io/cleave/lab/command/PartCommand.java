@@ -10,6 +10,7 @@ import io.cleave.lab.run.PartRun;
 import io.cleave.lab.workload.Workload;
 import io.cleave.server.config.Durations;
 import io.cleave.server.config.Setting;
+import io.cleave.server.security.KeyFolder;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -111,6 +112,13 @@ final class PartCommand extends PlainCommand {
     @Option(names = "--skew", defaultValue = CheckCommand.DEFAULT_SKEW, description = CheckCommand.SKEW)
     String skew;
 
+    @Option(
+            names = "--keys",
+            paramLabel = "DIR",
+            description = "Turns security on: this machine's copy of what `cleave keys create` made for these hosts.")
+    @Nullable
+    Path keys;
+
     @Override
     int run() throws IOException, InterruptedException {
         Workload workload = Workload.read(file);
@@ -118,6 +126,12 @@ final class PartCommand extends PlainCommand {
         ClusterSpec spec = ClusterSpec.of(workload.cluster());
         for (Map.Entry<String, String> setting : settings.entrySet()) {
             spec = spec.with(settingNamed(setting.getKey()), setting.getValue());
+        }
+        if (keys != null) {
+            if (!new KeyFolder(keys).exists()) {
+                throw new LabException("--keys: " + keys + " has no keys; every machine needs a copy of the same ones");
+            }
+            spec = spec.securedBy(keys);
         }
         PartRun.Terms terms = new PartRun.Terms(
                 new Fleet(hosts, index, controlHosts, loadHosts, firstPort),

@@ -1,6 +1,7 @@
 package io.cleave.lab.command;
 
 import io.cleave.cli.Cleave;
+import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.history.RunRecord;
 import io.cleave.lab.net.Sandbox;
 import io.cleave.lab.os.Folders;
@@ -40,13 +41,18 @@ final class RunCommand extends PlainCommand {
     @Nullable
     Path report;
 
+    @Option(names = "--secure", description = "With TLS and tokens on every link. The keys go to OUT.run/cluster/keys.")
+    boolean secure;
+
     @Override
     int run() throws IOException, InterruptedException {
         Workload workload = Workload.read(file);
         Figure.checkLimitsOf(workload);
         Path json = (report != null ? report : Path.of("lab-runs", workload.name() + ".json")).toAbsolutePath();
         if (Stage.needsSandbox(workload) && !Sandbox.isInside()) {
-            return Sandbox.run(Cleave.class, List.of("lab", "run", file.toString(), "--report", json.toString()));
+            return Sandbox.run(
+                    Cleave.class,
+                    List.of("lab", "run", file.toString(), "--secure=" + secure, "--report", json.toString()));
         }
         Path folder = json.resolveSibling(json.getFileName().toString().replaceFirst("\\.json$", "") + ".run");
         Folders.delete(folder.resolve("cluster"));
@@ -61,7 +67,9 @@ final class RunCommand extends PlainCommand {
                 workload.name(), workload.cluster().nodes(), folder);
         LabRun run;
         RunRecord record;
-        try (Stage stage = Stage.start(workload, folder.resolve("cluster"))) {
+        ClusterSpec spec = ClusterSpec.of(workload.cluster());
+        try (Stage stage = Stage.start(
+                workload, secure ? spec.securedBy(folder.resolve("cluster/keys")) : spec, folder.resolve("cluster"))) {
             run = new LabRun(workload, stage, System.out::println, folder.resolve("history"));
             record = run.record();
         }

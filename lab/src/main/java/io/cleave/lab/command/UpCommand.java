@@ -37,6 +37,9 @@ public final class UpCommand extends PlainCommand {
     @Nullable
     Integer partitions;
 
+    @Option(names = "--secure", description = "For a new cluster: TLS and tokens on every port, with keys in DIR/keys.")
+    boolean secure;
+
     @Override
     int run() throws IOException {
         int nodeCount = Objects.requireNonNullElse(nodes, DEFAULT_NODES);
@@ -49,19 +52,35 @@ public final class UpCommand extends PlainCommand {
             if (StandingCluster.exists(folder)) {
                 warnIfIgnored("--nodes", nodes, cluster.nodes());
                 warnIfIgnored("--partitions", partitions, cluster.partitions());
+                if (secure && !cluster.isSecure()) {
+                    throw new LabException("the cluster in " + folder + " was founded without --secure");
+                }
                 cluster.resume();
             } else {
-                cluster.found(ClusterSpec.ofNodes(nodeCount)
+                ClusterSpec spec = ClusterSpec.ofNodes(nodeCount)
                         .withMachines(nodeCount)
                         .withCoordinators(2)
-                        .withPartitions(partitionCount));
+                        .withPartitions(partitionCount);
+                cluster.found(secure ? spec.securedBy(cluster.keys().path()) : spec);
             }
-            System.out.printf("""
+            System.out.printf(
+                    """
                     Cleave is serving, with %d nodes.
                       Kafka               localhost:%d
-                      admin API, console  http://localhost:%d
+                      admin API, console  %s://localhost:%d
                       to stop it          cleave down --dir %s
-                    """, cluster.nodes(), StandingCluster.KAFKA_PORT, StandingCluster.ADMIN_PORT, folder);
+                    """,
+                    cluster.nodes(),
+                    StandingCluster.KAFKA_PORT,
+                    cluster.isSecure() ? "https" : "http",
+                    StandingCluster.ADMIN_PORT,
+                    folder);
+            if (cluster.isSecure()) {
+                System.out.printf("""
+                        It is secure. For kcat add -F %1$s/client.kcat, and for the cleave command:
+                          export CLEAVE_CA=%1$s/ca.pem CLEAVE_TOKEN_FILE=%1$s/operator.token
+                        """, cluster.keys().path());
+            }
         }
         return 0;
     }

@@ -6,6 +6,7 @@ import io.cleave.lab.cluster.ServerProcess;
 import io.cleave.lab.net.Party;
 import io.cleave.lab.workload.Target;
 import io.cleave.server.config.Setting;
+import io.cleave.server.security.Keys;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -89,13 +91,15 @@ final class Victims {
         Pattern wanted = Pattern.compile("Mode: (" + modes + ")");
         return cluster.storeMembers().stream()
                 .filter(member -> member.isRunning() && !member.isPaused())
-                .filter(member -> wanted.matcher(describe(member.host())).find())
+                .filter(member -> wanted.matcher(describe(member)).find())
                 .toList();
     }
 
     /** ZooKeeper's own account of a member, by its srvr command; empty if it gives none. */
-    private static String describe(Host member) {
-        try (Socket socket = new Socket()) {
+    private static String describe(ServerProcess process) {
+        Host member = process.host();
+        Optional<Keys> keys = process.config().keys();
+        try (Socket socket = keys.isPresent() ? keys.get().socketToMember() : new Socket()) {
             socket.connect(new InetSocketAddress(member.address(), member.firstPort()), STORE_ANSWER_MS);
             socket.setSoTimeout(STORE_ANSWER_MS);
             socket.getOutputStream().write("srvr".getBytes(StandardCharsets.US_ASCII));

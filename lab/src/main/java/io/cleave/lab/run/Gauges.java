@@ -42,7 +42,7 @@ final class Gauges implements AutoCloseable {
     Gauges(LocalCluster cluster, Narrator narrator, long clockStart, long trafficEnd, Duty duty) {
         this.cluster = cluster;
         this.narrator = narrator;
-        this.admin = new AdminClient(cluster.adminAddresses(), Duration.ofMillis(500));
+        this.admin = cluster.admin(Duration.ofMillis(500));
         timer.schedule(this::zeroCpu, clockStart - LabClock.now(), TimeUnit.MICROSECONDS);
         use = timer.schedule(this::measureUse, trafficEnd - LabClock.now(), TimeUnit.MICROSECONDS);
         if (duty.operates()) {

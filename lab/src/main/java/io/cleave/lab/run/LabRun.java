@@ -40,7 +40,7 @@ public final class LabRun {
         Table table = stage.dealtTable();
         Operator operator = new Operator(stage.cluster().admin(), stage.history(), Load.hotPartitions(workload, table));
         try (Load load =
-                Load.connect(workload, Share.WHOLE, table, stage.cluster().kafkaAddresses(), Folders.create(history))) {
+                Load.connect(workload, Share.WHOLE, table, stage.cluster().doors(), Folders.create(history))) {
             narrator.say("writing the history of %,d topics"
                     .formatted(workload.topics().count()));
             load.preload();

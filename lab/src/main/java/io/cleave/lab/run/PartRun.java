@@ -163,7 +163,7 @@ public final class PartRun {
         }
         Share share = new Share(fleet.loadIndex(), fleet.loadParts());
         Load own =
-                Load.connect(workload, share, awaitDealt(stage), stage.cluster().kafkaAddresses(), historyFolder());
+                Load.connect(workload, share, awaitDealt(stage), stage.cluster().doors(), historyFolder());
         load = own;
         narrator.say("the cluster is up; writing the topics' history");
         own.preload();

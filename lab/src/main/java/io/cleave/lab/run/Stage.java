@@ -33,12 +33,12 @@ public final class Stage implements AutoCloseable {
     }
 
     /** Returns once the cluster serves. */
-    public static Stage start(Workload workload, Path folder) throws IOException {
+    public static Stage start(Workload workload, ClusterSpec spec, Path folder) throws IOException {
         if (!needsSandbox(workload)) {
-            return start(workload, folder, new LoopbackHosts());
+            return new Stage(LocalCluster.start(folder, spec), null);
         }
         Switchboard network = new Switchboard(workload.seed());
-        return new Stage(LocalCluster.start(folder, ClusterSpec.of(workload.cluster()), network), network);
+        return new Stage(LocalCluster.start(folder, spec, network), network);
     }
 
     public static Stage start(Workload workload, Path folder, LoopbackHosts hosts) {

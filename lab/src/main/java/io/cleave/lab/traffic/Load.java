@@ -1,9 +1,9 @@
 package io.cleave.lab.traffic;
 
-import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
+import io.cleave.lab.cluster.Doors;
 import io.cleave.lab.history.HistoryWriter;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.workload.Workload;
@@ -24,7 +24,7 @@ public final class Load implements AutoCloseable {
     private static final int MAX_LANES = 16;
 
     private final Workload.Traffic traffic;
-    private final List<Address> nodes;
+    private final Doors doors;
     private final TopicPlan plan;
     private final HistoryWriter history;
     private final Witness witness;
@@ -35,15 +35,15 @@ public final class Load implements AutoCloseable {
     private volatile @Nullable Throwable laneFailure;
     private long trafficEnd;
 
-    private Load(Workload workload, Share share, TopicPlan plan, List<Address> nodes, Path folder) {
+    private Load(Workload workload, Share share, TopicPlan plan, Doors doors, Path folder) {
         this.traffic = workload.traffic();
-        this.nodes = nodes;
+        this.doors = doors;
         this.plan = plan;
         history = new HistoryWriter(folder, expectedAppends(traffic, plan) / share.count());
         plan.own(0, plan.total()).mapToObj(plan::entryOf).forEach(history::add);
         witness = new Witness(history, plan, new Payloads(workload.seed()));
-        writers = new Writers(traffic, share, nodes, history, witness);
-        readers = new Readers(workload, plan, nodes, history, witness);
+        writers = new Writers(traffic, share, doors, history, witness);
+        readers = new Readers(workload, plan, doors, history, witness);
         int here = (int)
                 Math.max(1, Math.min(MAX_LANES, Math.ceil(traffic.rate() / share.count() / APPENDS_PER_LANE_SECOND)));
         lanes = IntStream.range(0, here)
@@ -64,11 +64,11 @@ public final class Load implements AutoCloseable {
      * @param table the first table in which every partition has an owner
      * @param history a folder for the history's files. If it has some, this load carries on where that one died.
      */
-    public static Load connect(Workload workload, Share share, Table table, List<Address> nodes, Path history) {
+    public static Load connect(Workload workload, Share share, Table table, Doors doors, Path history) {
         List<HashRange> hot = TopicPlan.hotPartitions(workload, table).stream()
                 .map(Partition::range)
                 .toList();
-        return new Load(workload, share, new TopicPlan(workload, share, hot), nodes, history);
+        return new Load(workload, share, new TopicPlan(workload, share, hot), doors, history);
     }
 
     /** The ids of the partitions called hot0, hot1, and so on, given the same table as {@link #connect}. */
@@ -127,7 +127,7 @@ public final class Load implements AutoCloseable {
 
     /** Reads every topic back. Call it when all faults are over. */
     public void readBack() throws InterruptedException {
-        ReadBack.run(plan, nodes, witness);
+        ReadBack.run(plan, doors, witness);
     }
 
     /** Makes the history so far outlast a power loss. Any thread may call it, at any time. */

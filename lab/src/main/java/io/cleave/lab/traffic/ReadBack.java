@@ -2,7 +2,7 @@ package io.cleave.lab.traffic;
 
 import io.cleave.client.CleaveClient;
 import io.cleave.client.ClientOptions;
-import io.cleave.core.ring.Address;
+import io.cleave.lab.cluster.Doors;
 import io.cleave.lab.history.Entry;
 import java.util.ArrayList;
 import java.util.List;
@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 final class ReadBack {
     private ReadBack() {}
 
-    static void run(TopicPlan plan, List<Address> nodes, Witness witness) throws InterruptedException {
+    static void run(TopicPlan plan, Doors doors, Witness witness) throws InterruptedException {
         int count = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
         int[] topics = plan.own(0, plan.total()).toArray();
         LongAdder progress = new LongAdder();
@@ -27,8 +27,7 @@ final class ReadBack {
                         .peek(at -> progress.increment())
                         .mapToObj(at -> plan.nameOf(topics[at]))
                         .iterator();
-                CleaveClient client =
-                        CleaveClient.connect(nodes, ClientOptions.DEFAULTS.withListener(witness.newListener()));
+                CleaveClient client = doors.connect(ClientOptions.DEFAULTS.withListener(witness.newListener()));
                 clients.add(client);
                 reads.add(client.readAll(names, witness.handler(Entry.Reader.READ_BACK, progress::increment)));
             }

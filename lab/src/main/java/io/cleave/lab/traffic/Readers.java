@@ -5,7 +5,7 @@ import io.cleave.client.ClientListener;
 import io.cleave.client.ClientOptions;
 import io.cleave.client.ClientThreads;
 import io.cleave.client.Tail;
-import io.cleave.core.ring.Address;
+import io.cleave.lab.cluster.Doors;
 import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.Entry.Reader;
 import io.cleave.lab.history.HistoryWriter;
@@ -48,7 +48,7 @@ final class Readers implements AutoCloseable {
     private final TopicPlan plan;
     private final HistoryWriter history;
     private final Witness witness;
-    private final List<Address> nodes;
+    private final Doors doors;
     private final List<CleaveClient> clients = new ArrayList<>();
     private final ClientThreads tailThreads = new ClientThreads(2);
     private final ClientThreads otherThreads = new ClientThreads(1);
@@ -57,10 +57,10 @@ final class Readers implements AutoCloseable {
     private final List<String> tailed;
     private final CleaveClient replayer;
 
-    Readers(Workload workload, TopicPlan plan, List<Address> nodes, HistoryWriter history, Witness witness) {
+    Readers(Workload workload, TopicPlan plan, Doors doors, HistoryWriter history, Witness witness) {
         this.workload = workload;
         this.plan = plan;
-        this.nodes = nodes;
+        this.doors = doors;
         this.history = history;
         this.witness = witness;
         tailed = plan.sample(workload.traffic().tailedTopics())
@@ -70,12 +70,10 @@ final class Readers implements AutoCloseable {
     }
 
     private CleaveClient connect(ClientThreads threads, ClientListener listener) {
-        CleaveClient client = CleaveClient.connect(
-                nodes,
-                ClientOptions.DEFAULTS
-                        .withThreads(threads)
-                        .withTimeout(Writers.TIMEOUT)
-                        .withListener(listener));
+        CleaveClient client = doors.connect(ClientOptions.DEFAULTS
+                .withThreads(threads)
+                .withTimeout(Writers.TIMEOUT)
+                .withListener(listener));
         clients.add(client);
         return client;
     }

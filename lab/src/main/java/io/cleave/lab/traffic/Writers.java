@@ -4,7 +4,7 @@ import io.cleave.client.AppendException;
 import io.cleave.client.CleaveClient;
 import io.cleave.client.ClientOptions;
 import io.cleave.client.ClientThreads;
-import io.cleave.core.ring.Address;
+import io.cleave.lab.cluster.Doors;
 import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.Entry.Fate;
 import io.cleave.lab.history.HistoryWriter;
@@ -40,7 +40,7 @@ final class Writers implements AutoCloseable {
     private final LongAdder answered = new LongAdder();
     private volatile boolean closed;
 
-    Writers(Workload.Traffic traffic, Share share, List<Address> nodes, HistoryWriter history, Witness witness) {
+    Writers(Workload.Traffic traffic, Share share, Doors doors, HistoryWriter history, Witness witness) {
         this.history = history;
         int fairShare = (traffic.producers() + share.count() - 1 - share.index()) / share.count();
         int count = Math.max(fairShare, Math.min(traffic.writersPerTopic(), traffic.producers()));
@@ -52,7 +52,7 @@ final class Writers implements AutoCloseable {
                 .withTimeout(TIMEOUT)
                 .withBufferBytes((int) Math.max(MIN_CLIENT_BUFFER_BYTES, Math.min(1 << 30, BUFFER_BYTES / count)));
         for (int i = 0; i < count; i++) {
-            clients.add(CleaveClient.connect(nodes, options.withListener(witness.newListener())));
+            clients.add(doors.connect(options.withListener(witness.newListener())));
         }
     }
 

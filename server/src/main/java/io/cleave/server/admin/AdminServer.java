@@ -2,13 +2,17 @@ package io.cleave.server.admin;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import io.cleave.core.ring.Address;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.Http;
 import io.cleave.server.config.ConfigException;
 import io.cleave.server.config.Setting;
+import io.cleave.server.security.Keys;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -32,10 +36,12 @@ public final class AdminServer implements AutoCloseable {
     private final HttpServer server;
     private final ThreadPoolExecutor threads;
     private final Routes routes;
+    private final Guard guard;
 
-    private AdminServer(HttpServer server, Candidate candidate) {
+    private AdminServer(HttpServer server, Candidate candidate, Optional<Keys> keys) {
         this.server = server;
-        routes = new Routes(candidate);
+        routes = new Routes(candidate, keys);
+        guard = new Guard(keys);
         threads = new ThreadPoolExecutor(
                 THREADS, THREADS, 5, TimeUnit.SECONDS, new ArrayBlockingQueue<>(QUEUED), task -> {
                     Thread thread = new Thread(task, "admin");
@@ -47,16 +53,25 @@ public final class AdminServer implements AutoCloseable {
         server.createContext("/", this::serve);
     }
 
-    public static AdminServer start(Address address, Candidate candidate) {
+    public static AdminServer start(Address address, Candidate candidate, Optional<Keys> keys) {
         try {
-            HttpServer server = HttpServer.create(new InetSocketAddress(address.host(), address.port()), QUEUED);
-            AdminServer admin = new AdminServer(server, candidate);
+            HttpServer server = listen(new InetSocketAddress(address.host(), address.port()), keys);
+            AdminServer admin = new AdminServer(server, candidate, keys);
             server.start();
             return admin;
         } catch (IOException e) {
             throw new ConfigException("the admin API can't listen at %s (%s); change %s, or stop what uses it"
                     .formatted(address, e.getMessage(), Setting.ADMIN_PORT.key()));
         }
+    }
+
+    private static HttpServer listen(InetSocketAddress address, Optional<Keys> keys) throws IOException {
+        if (keys.isEmpty()) {
+            return HttpServer.create(address, QUEUED);
+        }
+        HttpsServer server = HttpsServer.create(address, QUEUED);
+        server.setHttpsConfigurator(new HttpsConfigurator(keys.get().context()));
+        return server;
     }
 
     public int port() {
@@ -75,6 +90,9 @@ public final class AdminServer implements AutoCloseable {
             exchange.getResponseHeaders().set("Content-Type", reply.contentType());
             exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
             exchange.getResponseHeaders().set("Cache-Control", "no-store");
+            if (reply.status() == AdminException.UNAUTHENTICATED) {
+                exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");
+            }
             exchange.sendResponseHeaders(reply.status(), reply.body().length);
             exchange.getResponseBody().write(reply.body());
         }
@@ -83,7 +101,7 @@ public final class AdminServer implements AutoCloseable {
     private Http.Reply answer(HttpExchange exchange) throws IOException {
         AdminException failure;
         try {
-            return routes.answer(Call.read(exchange));
+            return routes.answer(guard.admit(Call.read(exchange)));
         } catch (AdminException e) {
             failure = e;
         } catch (RuntimeException e) {

@@ -16,8 +16,9 @@ import java.util.Optional;
  * @param target the path and the query, as they were sent
  * @param caller who asked, for the table's history
  * @param forwarded whether another candidate passed it on, in which case it is not passed on again
+ * @param token the bearer token, or empty
  */
-record Call(String method, String target, byte[] body, String caller, boolean forwarded) {
+record Call(String method, String target, byte[] body, String caller, boolean forwarded, String token) {
     static final String FORWARDED = "Cleave-Forwarded";
 
     private static final int LARGEST_BODY = 64 * 1024;
@@ -44,7 +45,23 @@ record Call(String method, String target, byte[] body, String caller, boolean fo
                 exchange.getRequestURI().getRawPath() + (query == null ? "" : "?" + query),
                 body,
                 caller.substring(0, Math.min(caller.length(), LONGEST_CALLER)).replaceAll("[^!-~]", "_"),
-                forwarded);
+                forwarded,
+                bearerToken(exchange));
+    }
+
+    private static String bearerToken(HttpExchange exchange) {
+        String header = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst(Http.AUTHORIZATION), "");
+        return header.matches("(?i)Bearer \\w+") ? header.substring(Http.BEARER.length()) : "";
+    }
+
+    Call madeBy(String name) {
+        return new Call(method, target, body, name, forwarded, token);
+    }
+
+    /** Without the token. */
+    @Override
+    public String toString() {
+        return method + " " + target + " by " + caller;
     }
 
     String path() {

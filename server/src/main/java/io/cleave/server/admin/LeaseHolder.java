@@ -8,17 +8,21 @@ import io.cleave.core.table.Leader;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.Http;
 import io.cleave.server.log.CopyReport;
+import io.cleave.server.security.Keys;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /** The way to the coordinator: in this process if it holds the lease, or else by passing the call on. */
 final class LeaseHolder {
@@ -38,8 +42,10 @@ final class LeaseHolder {
     }
 
     private final Candidate candidate;
+    private final @Nullable SSLSocketFactory tls;
 
-    LeaseHolder(Candidate candidate) {
+    LeaseHolder(Candidate candidate, Optional<Keys> keys) {
+        tls = keys.map(own -> own.context().getSocketFactory()).orElse(null);
         this.candidate = candidate;
     }
 
@@ -81,8 +87,10 @@ final class LeaseHolder {
             throw AdminException.unavailable(waiting);
         }
         try {
-            Map<String, String> headers = Map.of(Call.FORWARDED, "true", Http.CALLER, call.caller());
-            return Http.send(leader.admin(), call.method(), call.target(), headers, call.body(), FORWARDING_PATIENCE);
+            Map<String, String> headers = Map.of(
+                    Call.FORWARDED, "true", Http.CALLER, call.caller(), Http.AUTHORIZATION, Http.BEARER + call.token());
+            return Http.send(
+                    tls, leader.admin(), call.method(), call.target(), headers, call.body(), FORWARDING_PATIENCE);
         } catch (IOException e) {
             throw AdminException.unavailable("the last lease holder, at %s, doesn't answer (%s); %s"
                     .formatted(leader.admin(), e.getMessage(), waiting));

@@ -7,6 +7,7 @@ import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.Http;
 import io.cleave.server.admin.api.Json;
 import io.cleave.server.admin.api.StatusView;
+import io.cleave.server.security.Keys;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -14,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 
@@ -25,9 +27,9 @@ final class Routes {
     private final LeaseHolder leaseHolder;
     private final Map<String, Function<Call, Http.Reply>> routes = new LinkedHashMap<>();
 
-    Routes(Candidate candidate) {
+    Routes(Candidate candidate, Optional<Keys> keys) {
         this.candidate = candidate;
-        leaseHolder = new LeaseHolder(candidate);
+        leaseHolder = new LeaseHolder(candidate, keys);
         routes.put("GET /livez", call -> text(TEXT, "live\n"));
         routes.put("GET /readyz", call -> ready());
         routes.put("GET /metrics", call -> text("text/plain; version=0.0.4; charset=utf-8", metrics()));

@@ -3,6 +3,7 @@ package io.cleave.server.config;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.NodeInfo;
+import io.cleave.server.security.Keys;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -13,14 +14,17 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** One process's settings, read from a properties file. */
 public final class Config {
     private final Map<Setting, String> given = new EnumMap<>(Setting.class);
+    private @Nullable Keys keys;
 
     /** Refuses unknown keys and ill-formed values now, rather than when they are first needed. */
     public Config(Map<String, String> values) {
@@ -48,6 +52,14 @@ public final class Config {
 
     public Set<Role> roles() {
         return Set.copyOf(list(Setting.ROLES, name -> Role.valueOf(name.toUpperCase(Locale.ROOT))));
+    }
+
+    /** Empty if security is off. The files are read at the first call. */
+    public synchronized Optional<Keys> keys() {
+        if (keys == null && !text(Setting.SECURITY_DIR).isEmpty()) {
+            keys = new Keys(Path.of(text(Setting.SECURITY_DIR)));
+        }
+        return Optional.ofNullable(keys);
     }
 
     public Path dataDir() {

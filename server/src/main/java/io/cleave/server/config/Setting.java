@@ -10,6 +10,8 @@ public enum Setting {
     PEER_PORT("peer.port", Kind.NUMBER, "9630", "for other nodes and coordinators"),
     SMALL("small", Kind.FLAG, "false", "small caches and few threads, for many processes on one machine"),
 
+    SECURITY_DIR("security.dir", Kind.TEXT, "", "this host's folder from 'cleave keys create'; no security if empty"),
+
     NODE_ID("node.id", Kind.NUMBER, null, "0 to 65535, different for every node"),
     NODE_MACHINE("node.machine", Kind.TEXT, "", "the failure domain; the host if empty"),
     KAFKA_PORT("kafka.port", Kind.NUMBER, "9092", "for clients"),
@@ -45,6 +47,11 @@ public enum Setting {
             null,
             "HOST:PORT of every store member, with commas; an embedded member also uses the three ports after its own"),
     STORE_ID("store.id", Kind.NUMBER, null, "this member's place in store.members, from 1"),
+    STORE_AUTHORITY(
+            "store.authority",
+            Kind.TEXT,
+            "",
+            "a PEM file that vouches for an existing ZooKeeper's certificates; the cluster's own ca.pem if empty"),
     STORE_ROOT("store.root", Kind.TEXT, "/cleave", "the path in the store that this cluster keeps to");
 
     enum Kind {

@@ -44,7 +44,10 @@ public final class CoordinatorRole implements Candidate, AutoCloseable {
         this.process = process;
         lease = new Lease(process.store(), process.peers().self().toString());
         takeover = new Takeover(process);
-        admin = AdminServer.start(process.config().address(Setting.ADMIN_PORT), this);
+        admin = AdminServer.start(
+                process.config().address(Setting.ADMIN_PORT),
+                this,
+                process.config().keys());
     }
 
     public static CoordinatorRole start(ProcessContext process) {

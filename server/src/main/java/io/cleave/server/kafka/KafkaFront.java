@@ -64,7 +64,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         listOffsets = new ListOffsetsApi(broker, logs, ringUpdates);
         metadata = new MetadataApi(self, tables, context.tables()::refresh, directory, ringUpdates);
         topicAdmin = new TopicAdminApi(directory);
-        port = new KafkaPort(limits, budgets, Dispatcher::new);
+        port = new KafkaPort(limits, budgets, context.config().keys(), Dispatcher::new);
         context.peers().on(Directory.class, directory::receive);
     }
 

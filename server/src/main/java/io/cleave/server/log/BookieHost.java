@@ -39,7 +39,7 @@ public final class BookieHost implements AutoCloseable {
         try {
             BookieFolder folder = new BookieFolder(config.dataDir().resolve("bookie"));
             try {
-                return start(folder, address, Budget.of(config));
+                return start(folder, address, config);
             } catch (Exception e) {
                 folder.close();
                 throw e;
@@ -69,10 +69,13 @@ public final class BookieHost implements AutoCloseable {
         }
     }
 
-    private static BookieHost start(BookieFolder folder, Address address, Budget budget) throws Exception {
+    private static BookieHost start(BookieFolder folder, Address address, Config config) throws Exception {
+        Budget budget = Budget.of(config);
         for (int damagedParts = 0; damagedParts <= 2; damagedParts++) {
             folder.checkRoom();
-            BookieHost host = tryToStart(folder, folder.prepare(address, budget), budget);
+            ServerConfiguration settings = folder.prepare(address, budget);
+            config.keys().ifPresent(keys -> BookieTls.require(settings, keys));
+            BookieHost host = tryToStart(folder, settings, budget);
             if (host != null) {
                 return host;
             }

@@ -31,8 +31,8 @@ public final class BookieLogs implements Logs, AutoCloseable {
         budget = Budget.of(config);
         chains = new ChainStore(store);
         ByteBufAllocator allocator = budget.newAllocator();
-        writing = Bookies.forWriting(tables, budget, allocator);
-        reading = Bookies.forReading(tables, budget, allocator);
+        writing = Bookies.forWriting(config.keys(), tables, budget, allocator);
+        reading = Bookies.forReading(config.keys(), tables, budget, allocator);
         reader = new EntryReader(chains, reading, budget.readsInFlight());
         closer = new LogCloser(chains, reading);
     }

@@ -2,6 +2,7 @@ package io.cleave.server.log;
 
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
+import io.cleave.server.security.Keys;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -13,6 +14,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -47,21 +49,28 @@ final class Bookies implements AutoCloseable {
     private final Map<Integer, BookieId> ids = new ConcurrentHashMap<>();
 
     /** For {@link #add} alone. The compact protocol is cheaper, but can't say "unknown" or tell two reads apart. */
-    static Bookies forWriting(Supplier<Table> tables, Budget budget, ByteBufAllocator allocator) {
-        return new Bookies("log-write", true, tables, budget, allocator);
+    static Bookies forWriting(Optional<Keys> keys, Supplier<Table> tables, Budget budget, ByteBufAllocator allocator) {
+        return new Bookies("log-write", true, keys, tables, budget, allocator);
     }
 
     /** For reads, recovery and repair, which then never queue in front of an append. */
-    static Bookies forReading(Supplier<Table> tables, Budget budget, ByteBufAllocator allocator) {
-        return new Bookies("log-read", false, tables, budget, allocator);
+    static Bookies forReading(Optional<Keys> keys, Supplier<Table> tables, Budget budget, ByteBufAllocator allocator) {
+        return new Bookies("log-read", false, keys, tables, budget, allocator);
     }
 
-    private Bookies(String name, boolean compact, Supplier<Table> tables, Budget budget, ByteBufAllocator allocator) {
+    private Bookies(
+            String name,
+            boolean compact,
+            Optional<Keys> keys,
+            Supplier<Table> tables,
+            Budget budget,
+            ByteBufAllocator allocator) {
         this.tables = tables;
         this.allocator = allocator;
         ClientConfiguration settings = new ClientConfiguration();
         settings.setUseV2WireProtocol(compact);
         settings.setNumIOThreads(1);
+        keys.ifPresent(own -> BookieTls.require(settings, own));
         settings.setClientConnectTimeoutMillis(1_000);
         // Without this, a connection that was cut waits out TCP's back-off long after the network has healed.
         settings.setTcpUserTimeoutMillis(3_000);

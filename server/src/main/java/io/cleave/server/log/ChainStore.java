@@ -12,7 +12,6 @@ import java.util.function.UnaryOperator;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
-import org.apache.zookeeper.ZooDefs;
 
 /** Keeps each log's {@link Chain} in the store, and remembers the newest that it has seen. Safe for any thread. */
 final class ChainStore {
@@ -144,7 +143,7 @@ final class ChainStore {
                 .create(
                         path,
                         bytes,
-                        ZooDefs.Ids.OPEN_ACL_UNSAFE,
+                        store.acl(),
                         CreateMode.PERSISTENT,
                         (code, asked, context, name) -> result.complete(Code.get(code)),
                         null);

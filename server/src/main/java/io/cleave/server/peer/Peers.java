@@ -5,6 +5,7 @@ import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
 import io.cleave.server.config.ConfigException;
+import io.cleave.server.security.Keys;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
@@ -41,6 +43,7 @@ public final class Peers implements Network, AutoCloseable {
 
     private final ClusterIdentity identity;
     private final Address self;
+    private final Optional<Keys> keys;
     private final EventLoopGroup thread = Transport.oneThread();
     private final Bootstrap dialer;
     private final Semaphore room = new Semaphore(MAX_QUEUED_SENDS);
@@ -48,14 +51,19 @@ public final class Peers implements Network, AutoCloseable {
     private final Map<Address, Link> links = new HashMap<>();
 
     /** Listens at once. */
-    public Peers(Address self, ClusterIdentity identity) {
+    public Peers(Address self, ClusterIdentity identity, Optional<Keys> keys) {
+        this.keys = keys;
+        keys.ifPresent(own ->
+                List.of(Keys.Side.SERVING_MEMBERS, Keys.Side.CALLING_MEMBERS).forEach(own::prepare));
         this.identity = identity;
         this.self = self;
         dialer = Transport.dialer(thread)
                 .localAddress(self.host(), 0)
-                .handler(initializer(channel -> Connection.install(channel, SENDER_IDLE, this::hello, this::deliver)));
+                .handler(initializer(
+                        Keys.Side.CALLING_MEMBERS,
+                        channel -> Connection.install(channel, SENDER_IDLE, this::hello, this::deliver)));
         ChannelFuture bound = Transport.listener(thread)
-                .childHandler(initializer(this::accept))
+                .childHandler(initializer(Keys.Side.SERVING_MEMBERS, this::accept))
                 .bind(self.host(), self.port())
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
@@ -106,7 +114,7 @@ public final class Peers implements Network, AutoCloseable {
      * @throws IOException if it didn't say, which proves nothing
      */
     public String clusterIdAt(Address peer) throws IOException {
-        try (Socket socket = new Socket()) {
+        try (Socket socket = keys.isPresent() ? keys.get().socketToMember() : new Socket()) {
             socket.connect(new InetSocketAddress(peer.host(), peer.port()), Transport.PATIENCE_MS);
             socket.setSoTimeout(2 * Transport.PATIENCE_MS);
             DataInputStream in = new DataInputStream(socket.getInputStream());
@@ -155,10 +163,11 @@ public final class Peers implements Network, AutoCloseable {
         return link;
     }
 
-    private static ChannelHandler initializer(Consumer<Channel> setUp) {
+    private ChannelHandler initializer(Keys.Side side, Consumer<Channel> setUp) {
         return new ChannelInitializer<Channel>() {
             @Override
             protected void initChannel(Channel channel) {
+                keys.ifPresent(own -> channel.pipeline().addLast(own.handler(side, channel.alloc())));
                 setUp.accept(channel);
             }
         };

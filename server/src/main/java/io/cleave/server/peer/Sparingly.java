@@ -3,15 +3,15 @@ package io.cleave.server.peer;
 import java.time.Duration;
 
 /** Lets something that is asked for all the time, such as a warning, happen only now and then. */
-final class Sparingly {
+public final class Sparingly {
     private final long gapNanos;
     private long nextNanos = System.nanoTime();
 
-    Sparingly(Duration gap) {
+    public Sparingly(Duration gap) {
         gapNanos = gap.toNanos();
     }
 
-    synchronized boolean isDue() {
+    public synchronized boolean isDue() {
         long now = System.nanoTime();
         boolean due = now - nextNanos >= 0;
         if (due) {

@@ -66,7 +66,7 @@ public final class Archivist {
         int chunks = 0;
         for (int from = 0; from < bytes.length; from += CHUNK_BYTES) {
             byte[] chunk = Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + CHUNK_BYTES));
-            write(List.of(TableWriter.create(layout.chunk(table.version(), chunks++), chunk)));
+            write(List.of(writer.create(layout.chunk(table.version(), chunks++), chunk)));
         }
         return chunks;
     }

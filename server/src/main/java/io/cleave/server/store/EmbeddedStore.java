@@ -8,6 +8,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import org.apache.zookeeper.metrics.impl.NullMetricsProvider;
+import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ServerMetrics;
 import org.slf4j.Logger;
@@ -67,6 +68,7 @@ public final class EmbeddedStore implements AutoCloseable {
     public static EmbeddedStore start(Config config, boolean founding) {
         TUNING.forEach(System.getProperties()::putIfAbsent);
         ServerMetrics.metricsProviderInitialized(NullMetricsProvider.INSTANCE);
+        config.keys().ifPresent(StoreTls::requireOfThisMember);
         Ensemble ensemble = Ensemble.of(config);
         try {
             return new EmbeddedStore(ensemble, new MemberDisk(config.dataDir().resolve("store")), founding);
@@ -112,11 +114,23 @@ public final class EmbeddedStore implements AutoCloseable {
         member.setMaxSessionTimeout(MAX_SESSION_MS);
         member.setQuorumVerifier(ensemble.quorum(), false);
         member.initConfigInZKDatabase();
-        ServerCnxnFactory clients = ServerCnxnFactory.createFactory();
-        clients.configure(ensemble.clientAddress(), ANY_NUMBER_OF_CLIENTS, CONNECTION_BACKLOG, false);
-        member.setCnxnFactory(clients);
+        boolean secure = ensemble.keys().isPresent();
+        member.setSslQuorum(secure);
+        // Only the Netty server speaks TLS.
+        ServerCnxnFactory clients = secure ? nettyServer() : ServerCnxnFactory.createFactory();
+        clients.configure(ensemble.clientAddress(), ANY_NUMBER_OF_CLIENTS, CONNECTION_BACKLOG, secure);
+        if (secure) {
+            member.setSecureCnxnFactory(clients);
+        } else {
+            member.setCnxnFactory(clients);
+        }
         member.initialize();
         return member;
+    }
+
+    private static ServerCnxnFactory nettyServer() throws IOException {
+        System.setProperty(ServerCnxnFactory.ZOOKEEPER_SERVER_CNXN_FACTORY, NettyServerCnxnFactory.class.getName());
+        return ServerCnxnFactory.createFactory();
     }
 
     private static void purge(MemberDisk disk) {

@@ -4,15 +4,17 @@ import io.cleave.core.ring.Address;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.ConfigException;
 import io.cleave.server.config.Setting;
+import io.cleave.server.security.Keys;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
 
 /** The store's members, numbered from 1, and the four ports that each listens on. */
-record Ensemble(List<Address> members, int self) {
+record Ensemble(List<Address> members, int self, Optional<Keys> keys) {
     private static final int CLIENTS = 0;
     private static final int FOLLOWERS = 1;
     private static final int ELECTIONS = 2;
@@ -27,7 +29,7 @@ record Ensemble(List<Address> members, int self) {
         if (self < 1 || self > members.size()) {
             throw new ConfigException("store.id can't be " + self + ": it is from 1 to " + members.size());
         }
-        return new Ensemble(members, self);
+        return new Ensemble(members, self, config.keys());
     }
 
     int size() {

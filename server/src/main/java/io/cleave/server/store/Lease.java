@@ -12,7 +12,6 @@ import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.Watcher;
-import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +60,7 @@ public final class Lease {
             if (holder != null) {
                 transaction.add(Op.delete(layout.lease(), -1));
             }
-            transaction.add(Op.create(layout.lease(), name, ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.EPHEMERAL));
+            transaction.add(Op.create(layout.lease(), name, session.acl(), CreateMode.EPHEMERAL));
             try {
                 client.multi(transaction);
                 takenWith = client;
@@ -105,7 +104,7 @@ public final class Lease {
         for (String step : layout.fence().substring(1).split("/")) {
             path += "/" + step;
             try {
-                client.create(path, new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
+                client.create(path, new byte[0], session.acl(), CreateMode.PERSISTENT);
             } catch (KeeperException.NodeExistsException madeByAnother) {
                 // As good as making it.
             }

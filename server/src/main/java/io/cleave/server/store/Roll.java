@@ -9,22 +9,26 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** How store members ask each other for their {@link Standing}: whoever connects is sent it, and nothing is read. */
+/** How store members ask each other for their {@link Standing}: a member that connects is sent it, and nothing is read. */
 final class Roll implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Roll.class);
     private static final int TIMEOUT_MS = 500;
     private static final int MAX_ANSWER_BYTES = 256;
+    private static final int MAX_ASKERS = 64;
 
     private final Ensemble ensemble;
-    private final ServerSocket listener = new ServerSocket();
+    private final ServerSocket listener;
+    private final Semaphore room = new Semaphore(MAX_ASKERS);
 
     Roll(Ensemble ensemble) throws IOException {
         this.ensemble = ensemble;
+        listener = ensemble.keys().isPresent() ? ensemble.keys().get().listenerForMembers() : new ServerSocket();
         listener.setReuseAddress(true);
         listener.bind(ensemble.rollAddress(ensemble.self()));
     }
@@ -32,16 +36,34 @@ final class Roll implements AutoCloseable {
     void answerWith(Supplier<Optional<Standing>> own) {
         inBackground(() -> {
             while (!listener.isClosed()) {
-                try (Socket asker = listener.accept();
-                        OutputStream out = asker.getOutputStream()) {
-                    out.write(own.get()
-                            .map(standing -> Codec.encode(Standing.class, standing))
-                            .orElse(new byte[0]));
-                } catch (IOException | RuntimeException e) {
+                try {
+                    Socket asker = listener.accept();
+                    if (room.tryAcquire()) {
+                        inBackground(() -> answer(asker, own));
+                    } else {
+                        asker.close();
+                    }
+                } catch (IOException e) {
                     LOG.debug("a roll call went unanswered", e);
                 }
             }
         });
+    }
+
+    /** On a thread of its own, since a stranger can stall a TLS handshake. */
+    private void answer(Socket asker, Supplier<Optional<Standing>> own) {
+        try (asker;
+                OutputStream out = asker.getOutputStream()) {
+            asker.setSoTimeout(TIMEOUT_MS);
+            asker.setTcpNoDelay(true);
+            out.write(own.get()
+                    .map(standing -> Codec.encode(Standing.class, standing))
+                    .orElse(new byte[0]));
+        } catch (IOException | RuntimeException e) {
+            LOG.debug("a roll call went unanswered", e);
+        } finally {
+            room.release();
+        }
     }
 
     /** Asks everybody at once, so that those who are away cost one timeout between them. */
@@ -56,9 +78,10 @@ final class Roll implements AutoCloseable {
 
     Optional<Standing> ask(int id) {
         InetSocketAddress address = ensemble.rollAddress(id);
-        try (Socket socket = new Socket()) {
+        try (Socket socket = ensemble.keys().isPresent() ? ensemble.keys().get().socketToMember() : new Socket()) {
             socket.connect(address, TIMEOUT_MS);
             socket.setSoTimeout(TIMEOUT_MS);
+            socket.setTcpNoDelay(true);
             return Optional.of(
                             Codec.decode(Standing.class, socket.getInputStream().readNBytes(MAX_ANSWER_BYTES)))
                     .filter(standing -> standing.id() == id);

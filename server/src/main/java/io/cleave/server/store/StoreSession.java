@@ -4,14 +4,20 @@ import io.cleave.core.ring.Address;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.ConfigException;
 import io.cleave.server.config.Setting;
+import io.cleave.server.security.Keys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
+import org.apache.zookeeper.data.ACL;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +28,8 @@ public final class StoreSession implements AutoCloseable {
     private final String members;
     private final String root;
     private final int timeoutMs;
+    private final Optional<Keys> keys;
+    private final String authority;
     private ZooKeeper client;
     private boolean closed;
     private volatile boolean connected;
@@ -30,6 +38,8 @@ public final class StoreSession implements AutoCloseable {
         members = config.addresses(Setting.STORE_MEMBERS).stream()
                 .map(Address::toString)
                 .collect(Collectors.joining(","));
+        keys = config.keys();
+        authority = config.text(Setting.STORE_AUTHORITY);
         root = config.text(Setting.STORE_ROOT);
         if (!root.matches("(/[\\w-]+)+")) {
             throw new ConfigException("store.root can't be '" + root + "': it is a path such as /cleave");
@@ -52,6 +62,11 @@ public final class StoreSession implements AutoCloseable {
 
     public String root() {
         return root;
+    }
+
+    /** For every node that is created. With security on, only the cluster's certificates may read or write it. */
+    public List<ACL> acl() {
+        return keys.isPresent() ? ZooDefs.Ids.CREATOR_ALL_ACL : ZooDefs.Ids.OPEN_ACL_UNSAFE;
     }
 
     /** A hint, for deciding whether an operation is worth trying. */
@@ -77,6 +92,8 @@ public final class StoreSession implements AutoCloseable {
 
     private ZooKeeper connect() {
         ZKClientConfig settings = new ZKClientConfig();
+        keys.ifPresent(
+                own -> StoreTls.require(settings, own, authority.isEmpty() ? own.authorityFile() : Path.of(authority)));
         // Looking for a Kerberos principal costs a reverse name look-up on every connection.
         settings.setProperty(
                 ZKClientConfig.ENABLE_CLIENT_SASL_KEY,

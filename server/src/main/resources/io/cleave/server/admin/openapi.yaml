@@ -6,6 +6,9 @@ info:
     Every coordinator serves this API, and passes a call on to the lease holder if it isn't that itself.
     A change is answered only once it is committed. After a 503 a change may or may not have been made, and
     repeating it is safe: give a start a `key`. The header `Cleave-Caller` names the caller in the table's history.
+    A secure cluster speaks HTTPS and records the token's name instead. Everything but /livez then needs a token:
+    a viewer's for GET, an operator's for POST. The answer is 401 without one, and 403 with too weak a one.
+security: [{}, {token: []}]
 servers:
   - url: http://127.0.0.1:9640
 paths:
@@ -146,6 +149,8 @@ paths:
         "200": {$ref: "#/components/responses/Node"}
         default: {$ref: "#/components/responses/Error"}
 components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
   parameters:
     Id: {name: id, in: path, required: true, schema: {type: integer}}
   requestBodies:

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -55,7 +56,7 @@ class AdminServerTest {
         }
     }
 
-    private final AdminServer server = AdminServer.start(new Address("127.0.0.1", 0), new Standby());
+    private final AdminServer server = AdminServer.start(new Address("127.0.0.1", 0), new Standby(), Optional.empty());
 
     @AfterEach
     void close() {
@@ -107,7 +108,7 @@ class AdminServerTest {
     @Test
     void theDescriptionHasEveryRouteAndEveryField() throws IOException {
         String description = new String(send("GET", "/v1/openapi.yaml", "").body(), StandardCharsets.UTF_8);
-        for (String route : new Routes(new Standby()).names()) {
+        for (String route : new Routes(new Standby(), Optional.empty()).names()) {
             String[] methodAndPath = route.split(" ", 2);
             assertThat(section(description, "  ", methodAndPath[1]))
                     .contains(methodAndPath[0].toLowerCase(Locale.ROOT) + ":");
@@ -142,6 +143,6 @@ class AdminServerTest {
     private Http.Reply send(String method, String path, String body) throws IOException {
         Address address = new Address("127.0.0.1", server.port());
         return Http.send(
-                address, method, path, Map.of(), body.getBytes(StandardCharsets.UTF_8), Duration.ofSeconds(30));
+                null, address, method, path, Map.of(), body.getBytes(StandardCharsets.UTF_8), Duration.ofSeconds(30));
     }
 }

@@ -23,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -150,7 +151,7 @@ class CoordinatorRoleTest {
         settings.put("node.timeout", "1h");
         Config config = new Config(settings);
         ClusterIdentity identity = keep(ClusterIdentity.open(folder.resolve("process" + index)));
-        Peers peers = keep(new Peers(peer(index), identity));
+        Peers peers = keep(new Peers(peer(index), identity, Optional.empty()));
         StoreSession session = keep(new StoreSession(config));
         TableFeed tables = keep(TableFeed.start(config, peers, version -> new TableReader(session).load(), identity));
         return new ProcessContext(config, peers, session, tables, identity);

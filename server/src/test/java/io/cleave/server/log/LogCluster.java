@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.ZooDefs;
@@ -90,7 +91,7 @@ final class LogCluster implements AutoCloseable {
 
     Bookies newBookies() {
         Budget budget = Budget.of(config(Map.of()));
-        return closedAtEnd(Bookies.forReading(members::table, budget, budget.newAllocator()));
+        return closedAtEnd(Bookies.forReading(Optional.empty(), members::table, budget, budget.newAllocator()));
     }
 
     WrittenLog write(int node) {

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -134,7 +135,7 @@ class PeersTest {
         if (!clusterId.isEmpty()) {
             identity.adopt(clusterId);
         }
-        Peers peers = new Peers(address, identity);
+        Peers peers = new Peers(address, identity, Optional.empty());
         opened.push(peers);
         peers.on(Message.class, (from, message) -> {
             senders.add(from);

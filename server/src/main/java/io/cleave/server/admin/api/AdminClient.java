@@ -1,13 +1,19 @@
 package io.cleave.server.admin.api;
 
+import io.cleave.client.Credentials;
 import io.cleave.core.ring.Address;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls the admin API of whichever coordinator answers. A call keeps trying the endpoints in turn until its timeout,
@@ -22,10 +28,16 @@ public final class AdminClient {
 
     private final List<Address> endpoints;
     private final Duration timeout;
-    private final Map<String, String> headers = Map.of(Http.CALLER, System.getProperty("user.name", ""));
+    private final Map<String, String> headers;
+    private final @Nullable SSLSocketFactory tls;
     private volatile int preferred;
 
-    public AdminClient(List<Address> endpoints, Duration timeout) {
+    /** @param credentials null for a cluster without security */
+    public AdminClient(List<Address> endpoints, Duration timeout, @Nullable Credentials credentials) {
+        tls = credentials == null ? null : trusting(credentials.authority());
+        headers = credentials == null
+                ? Map.of(Http.CALLER, System.getProperty("user.name", ""))
+                : Map.of(Http.AUTHORIZATION, Http.BEARER + credentials.token());
         this.endpoints = List.copyOf(endpoints);
         this.timeout = timeout;
     }
@@ -86,6 +98,16 @@ public final class AdminClient {
         return List.of(get("/v1/history?limit=" + limit + "&all=" + all, CommitView[].class));
     }
 
+    private static SSLSocketFactory trusting(Path authority) {
+        try {
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, Credentials.trusting(authority).getTrustManagers(), null);
+            return context.getSocketFactory();
+        } catch (GeneralSecurityException e) {
+            throw new IllegalStateException(e);
+        }
+    }
+
     private <T> T get(String path, Class<T> type) {
         return call("GET", path, new byte[0], type);
     }
@@ -116,10 +138,10 @@ public final class AdminClient {
     private <T> T attempt(Address endpoint, String method, String path, byte[] body, Duration wait, Class<T> type) {
         Http.Reply reply;
         try {
-            reply = Http.send(endpoint, method, path, headers, body, wait);
+            reply = Http.send(tls, endpoint, method, path, headers, body, wait);
         } catch (IOException e) {
             throw AdminException.unavailable(
-                    "no coordinator answers at %s (%s). Is the cluster up, and is that its admin port?"
+                    "no coordinator answers at %s (%s). Is the cluster up, and is that its admin port? A secure one needs its own --ca and --token-file."
                             .formatted(endpoint, e.getMessage()));
         }
         if (!reply.contentType().startsWith(Http.JSON)) {

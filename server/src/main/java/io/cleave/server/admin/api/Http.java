@@ -9,12 +9,17 @@ import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
 
 /** One HTTP exchange with an admin API. It uses the JDK's older client, which starts faster and needs no threads. */
 public final class Http {
     /** Names the caller, for the table's history. */
     public static final String CALLER = "Cleave-Caller";
 
+    public static final String AUTHORIZATION = "Authorization";
+    public static final String BEARER = "Bearer ";
     public static final String JSON = "application/json";
 
     private static final int CONNECT_TIMEOUT_MS = 1000;
@@ -23,11 +28,24 @@ public final class Http {
 
     private Http() {}
 
+    /** @param tls null for plain HTTP */
     public static Reply send(
-            Address to, String method, String path, Map<String, String> headers, byte[] body, Duration timeout)
+            @Nullable SSLSocketFactory tls,
+            Address to,
+            String method,
+            String path,
+            Map<String, String> headers,
+            byte[] body,
+            Duration timeout)
             throws IOException {
         HttpURLConnection connection =
-                (HttpURLConnection) URI.create("http://" + to + path).toURL().openConnection(Proxy.NO_PROXY);
+                (HttpURLConnection) URI.create((tls == null ? "http://" : "https://") + to + path)
+                        .toURL()
+                        .openConnection(Proxy.NO_PROXY);
+        if (connection instanceof HttpsURLConnection secure) {
+            secure.setSSLSocketFactory(tls);
+        }
+        connection.setInstanceFollowRedirects(false);
         connection.setRequestMethod(method);
         connection.setConnectTimeout(CONNECT_TIMEOUT_MS);
         connection.setReadTimeout((int) Math.max(1, timeout.toMillis()));

@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.wire;
 
 import io.cleave.core.ring.Address;
+import io.cleave.server.security.Keys;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -11,6 +12,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -23,11 +25,14 @@ public final class KafkaPort implements AutoCloseable {
 
     private final Limits limits;
     private final Budgets budgets;
+    private final Optional<Keys> keys;
     private final Supplier<Conversation> conversations;
     private final EventLoopGroup threads;
     private final AtomicInteger connections = new AtomicInteger();
 
-    public KafkaPort(Limits limits, Budgets budgets, Supplier<Conversation> conversations) {
+    public KafkaPort(Limits limits, Budgets budgets, Optional<Keys> keys, Supplier<Conversation> conversations) {
+        this.keys = keys;
+        keys.ifPresent(own -> own.prepare(Keys.Side.SERVING_CLIENTS));
         this.limits = limits;
         this.budgets = budgets;
         this.conversations = conversations;
@@ -65,8 +70,16 @@ public final class KafkaPort implements AutoCloseable {
         if (connections.incrementAndGet() > limits.connections()) {
             LOG.warn("Refusing {}: {} clients are connected already", channel.remoteAddress(), limits.connections());
             channel.close();
+        } else if (keys.isEmpty()) {
+            channel.pipeline().addLast(connection(channel));
         } else {
-            channel.pipeline().addLast(new Connection(channel, limits, budgets, conversations.get()));
+            channel.pipeline()
+                    .addLast(keys.get().handler(Keys.Side.SERVING_CLIENTS, channel.alloc()))
+                    .addLast(new Doorman(keys.get(), () -> connection(channel)));
         }
+    }
+
+    private Connection connection(Channel channel) {
+        return new Connection(channel, limits, budgets, conversations.get());
     }
 }

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.IntFunction;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.message.ResponseHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
@@ -148,11 +150,15 @@ public final class Request {
     }
 
     private ByteBuf encode(ApiMessage response, short layout) {
+        return encode(connection::allocate, correlationId, response, layout);
+    }
+
+    static ByteBuf encode(IntFunction<ByteBuf> allocate, int correlationId, ApiMessage response, short layout) {
         ResponseHeaderData header = new ResponseHeaderData().setCorrelationId(correlationId);
-        short headerLayout = api.key().responseHeaderVersion(layout);
+        short headerLayout = ApiKeys.forId(response.apiKey()).responseHeaderVersion(layout);
         ObjectSerializationCache cache = new ObjectSerializationCache();
         int size = header.size(cache, headerLayout) + response.size(cache, layout);
-        ByteBuf encoded = connection.allocate(Integer.BYTES + size);
+        ByteBuf encoded = allocate.apply(Integer.BYTES + size);
         try {
             ByteBufferAccessor out = new ByteBufferAccessor(encoded.nioBuffer(0, Integer.BYTES + size));
             out.writeInt(size);
