@@ -1,0 +1,51 @@
+# How the lab makes faults
+
+A fault test is worth something only if the fault really happens, and at the moment that the workload names.
+
+## Hitting a cutover
+
+A cutover lasted 73 to 176 ms in eight splits of a four-node cluster on a busy 32-core machine, and should get shorter.
+Starting `kill` or `nft` as a program, or loading classes for the first time, could use up much of that. So the lab
+watches the store, chooses its victims while it waits, and strikes by a system call, or through libnftables, both by JNA.
+
+In two runs of eight cutovers each, with other work keeping every core busy, pauses and cuts landed 1 to 9 ms after the
+lab had read the commit, and at least 45 ms before the phase ended. Starting programs instead was not measured.
+
+Landing in time is checked afterwards and not assumed. The lab compares the landing with the time at which the
+coordinator drew up the commit that ended the phase. That is earlier than the commit itself, so a doubtful case counts as
+a miss.
+
+## Cuts
+
+Each process has a network namespace, with one cable to the lab's own, which routes between them. A bridge was the other
+choice, but then every host needs an ARP entry for every other, and Linux's default table fits only 32 such hosts. The lab
+itself runs in a new namespace, so there is nothing to clean up and nothing of the machine's to damage.
+
+## Delays
+
+The kernel used for development has neither netem nor nftables' queue statement. A pair of user-space switches for every
+host would mean 800 more processes at full size. Instead nftables marks the packets, a routing rule sends them into one
+tunnel device, and two threads of the lab write them back when they are due. It is used on every kernel, so there is one
+way and it is tested.
+
+The first version lost every delayed packet that was meant for the clients, and no workload showed it, because clients
+retry. The kernel matches a packet to a local socket before routing it, and then refuses to forward it; the cure is
+`ip_early_demux=0`. `SwitchboardIT`, which checks that each kind of fault bites, found it.
+
+## Old disks
+
+A copy of a running process's folder is not what a crash leaves, so the process is stopped while it is copied. Doing that
+as the clock starts would add the lab's own pauses to the waits, so it is done at the end of the warm-up.
+
+## 400 nodes on one machine
+
+A small node had 47 threads and 150 MiB. 400 of them need about 20,000 of Linux's 32,768 default process ids.
+
+The first start of 400 never got to serve in two and a half minutes. Each node that was behind asked the coordinator for
+the table several times a second, and each request was answered in full: the coordinator had sent 619 MB, and had a queue
+of connections that it found no time to accept. Long answers are now repeated to the same asker ever more rarely
+(`LongAnswers`). The next start served after 169 s. Both ran at low priority on a machine that other work kept busy, so
+the times say little, and the second was stopped before its traffic began.
+
+Sixty nodes went through a paused coordinator and a full restart with a quarter cut off from the store, and kept every
+promise.
