@@ -18,6 +18,7 @@ record IndexedView(
         long maxTimestamp,
         @SuppressWarnings("ArrayRecordComponent") byte[] edge) implements TopicView {
     private static final int MAX_BATCHES_PER_READ = 1024;
+    private static final int SMALL_BATCH_BYTES = 256;
 
     /** Batches are read in growing waves, since their sizes aren't known until some have been seen. */
     private static final int FIRST_WAVE = 8;
@@ -31,7 +32,8 @@ record IndexedView(
         if (offset >= end) {
             return CompletableFuture.completedFuture(List.of());
         }
-        return descend(logs, Pointer.readAll(new ByteReader(edge)), offset, MAX_BATCHES_PER_READ)
+        int wanted = Math.min(MAX_BATCHES_PER_READ, 1 + maxBytes / SMALL_BATCH_BYTES);
+        return descend(logs, Pointer.readAll(new ByteReader(edge)), offset, wanted)
                 .thenCompose(batches -> readWaves(logs, batches, FIRST_WAVE, maxBytes, new ArrayList<>()));
     }
 
