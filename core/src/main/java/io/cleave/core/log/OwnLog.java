@@ -18,6 +18,11 @@ public final class OwnLog {
     /** With this many writes unanswered the disks are the limit, so waiting for a larger entry costs nothing. */
     private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 3;
 
+    /** A busy log writes up to this many times in one linger: once more for every so many bytes in its entries. */
+    private static final int MAX_WRITES_PER_LINGER = 5;
+
+    private static final int BYTES_WORTH_A_WRITE = 3 << 10;
+
     private record Waiter(long entries, Runnable durable, Runnable lost) {}
 
     private final long logId;
@@ -33,6 +38,7 @@ public final class OwnLog {
     private long stamp = 1;
     private long replayFrom;
     private long lastCutNanos;
+    private int lastEntryBytes;
     private int recordStart;
     private boolean wanted = true;
 
@@ -98,10 +104,15 @@ public final class OwnLog {
         wanted |= lastCutNanos - nanos <= 0;
     }
 
-    /** When the open entry should be cut, if nothing else happens: {@code Long.MAX_VALUE} for never. */
+    /**
+     * When the open entry should be cut, if nothing else happens: {@code Long.MAX_VALUE} for never. A write costs about
+     * the same whatever its size, so writes are spent where many appends would otherwise wait. After a quiet spell an
+     * append doesn't wait at all.
+     */
     public long dueAtNanos() {
         boolean mayWrite = wanted && entriesCut - entriesDurable < MAX_PARTIAL_ENTRIES_IN_FLIGHT;
-        return mayWrite ? lastCutNanos + lingerNanos : Long.MAX_VALUE;
+        int writes = Math.min(MAX_WRITES_PER_LINGER, 1 + Math.max(open.size(), lastEntryBytes) / BYTES_WORTH_A_WRITE);
+        return mayWrite ? lastCutNanos + lingerNanos / writes : Long.MAX_VALUE;
     }
 
     public boolean isFull() {
@@ -113,7 +124,8 @@ public final class OwnLog {
         lastCutNanos = clock.nanos();
         inFlightSinceNanos.add(lastCutNanos);
         entriesCut++;
-        bytesCut += open.size();
+        lastEntryBytes = open.size();
+        bytesCut += lastEntryBytes;
         wanted = false;
         writer.append(open.view());
         open.truncate(EntryHeader.BYTES);

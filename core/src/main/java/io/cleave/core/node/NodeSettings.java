@@ -3,7 +3,7 @@ package io.cleave.core.node;
 import java.time.Duration;
 
 /**
- * @param linger the least time between two log writes
+ * @param linger the time between two log writes while they are small; a busy log writes up to five times as often
  * @param checkpointBytes the least that the log grows between the starts of two checkpoints
  * @param chunkTopics the most topics copied or surveyed at a stretch, which bounds how long appends wait behind it
  */

@@ -13,7 +13,8 @@ import java.util.Map;
 record Sizing(int nodes, int cores) {
     private static final String COMMON = "-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -Djava.net.preferIPv4Stack=true";
 
-    private static final String ROOMY_NODE = "-XX:+UseZGC -Xms512m -Xmx4g -XX:SoftMaxHeapSize=1g -XX:ConcGCThreads=2"
+    private static final String ROOMY_NODE = "-XX:+UseZGC -Xms512m -Xmx4g -XX:SoftMaxHeapSize=512m -XX:ConcGCThreads=2"
+            + " -XX:+AlwaysPreTouch"
             + " -XX:MaxDirectMemorySize=2g -XX:ActiveProcessorCount=8";
 
     /** The caps are high and cost nothing until used: one of these nodes will own the hot partition. */
@@ -40,7 +41,7 @@ record Sizing(int nodes, int cores) {
         }
         return Map.of(
                 Setting.SMALL, "true",
-                Setting.LOG_LINGER, Math.max(2, Math.min(40, 3 * nodes / cores)) + "ms",
+                Setting.LOG_LINGER, Math.max(8, Math.min(40, 3 * nodes / cores)) + "ms",
                 Setting.NODE_TIMEOUT, Math.min(10_000, 2_000 + 400 * nodes / cores) + "ms");
     }
 

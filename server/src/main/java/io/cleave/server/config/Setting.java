@@ -16,7 +16,11 @@ public enum Setting {
     NODE_MACHINE("node.machine", Kind.TEXT, "", "the failure domain; the host if empty"),
     KAFKA_PORT("kafka.port", Kind.NUMBER, "9092", "for clients"),
     BOOKIE_PORT("bookie.port", Kind.NUMBER, "9631", "for other nodes' logs"),
-    LOG_LINGER("log.linger", Kind.DURATION, "1ms", "the least time between two log writes; more saves CPU"),
+    LOG_LINGER(
+            "log.linger",
+            Kind.DURATION,
+            "5ms",
+            "the time between small log writes, of which a busy log waits a fifth; more saves CPU"),
     REPAIR_DELAY(
             "repair.delay",
             Kind.DURATION,

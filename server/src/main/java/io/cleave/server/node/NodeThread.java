@@ -19,8 +19,12 @@ final class NodeThread implements Broker, AutoCloseable {
     /** So that heartbeats and log writes go out on time however much is queued. */
     private static final int MAX_TASKS_PER_TICK = 64;
 
+    /** An append would wait this long for the next log write anyway, and a wake-up costs more than serving it does. */
+    private static final long SOON_NANOS = 1_000_000;
+
     private final Queue<Consumer<Node>> mailbox = new ConcurrentLinkedQueue<>();
     private volatile @Nullable Thread sleeper;
+    private volatile long wakeAtNanos;
     private volatile boolean closed;
 
     void start(Node node, Runnable afterTick) {
@@ -37,12 +41,12 @@ final class NodeThread implements Broker, AutoCloseable {
             for (int i = 0; i < MAX_TASKS_PER_TICK && !mailbox.isEmpty(); i++) {
                 mailbox.remove().accept(node);
             }
-            long wakeAt = node.tick();
+            wakeAtNanos = node.tick();
             afterTick.run();
             // Set before looking at the mailbox, so that a task posted in between finds somebody to wake.
             sleeper = Thread.currentThread();
             if (mailbox.isEmpty()) {
-                LockSupport.parkNanos(wakeAt - System.nanoTime());
+                LockSupport.parkNanos(wakeAtNanos - System.nanoTime());
             }
             sleeper = null;
         }
@@ -50,7 +54,11 @@ final class NodeThread implements Broker, AutoCloseable {
 
     @Override
     public void append(long ringVersion, List<Append> appends, Consumer<List<Appended>> answer) {
-        post(node -> node.append(ringVersion, appends, answer));
+        mailbox.add(node -> node.append(ringVersion, appends, answer));
+        Thread asleep = sleeper;
+        if (asleep != null && wakeAtNanos - System.nanoTime() > SOON_NANOS) {
+            LockSupport.unpark(asleep);
+        }
     }
 
     @Override
