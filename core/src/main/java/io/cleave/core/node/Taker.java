@@ -70,6 +70,7 @@ final class Taker {
         for (Task task : tasks.values()) {
             task.intake().receive(chunk);
         }
+        cutIfFull();
     }
 
     /** Returns when to be called again. {@code onAdopted} runs as soon as a range can be served. */
@@ -90,8 +91,17 @@ final class Taker {
                 adopt(owned, task.intake().pauseMicros());
                 onAdopted.run();
             }
+            cutIfFull();
         }
         return wakeAt;
+    }
+
+    /** An heir may take in hundreds of partitions at once, and a chunk of each would be more than an entry can hold. */
+    private void cutIfFull() {
+        if (estate.log.isFull()) {
+            checkpointer.step();
+            estate.log.cut();
+        }
     }
 
     List<Control.Adoption> adoptions() {
