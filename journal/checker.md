@@ -77,13 +77,14 @@ Choices that the workload format leaves open:
 
 ## Measured
 
-All on a 32-core machine that other work kept heavily overloaded, once each.
+All on a 32-core machine that other work kept heavily overloaded, once each unless it says otherwise.
 
 | what | result |
 | --- | --- |
 | 2 million names, 50,000 of them in one of 4,096 partitions | 3.9 s, 17 s of CPU |
 | a made-up history of 100.2 million appends to them, each with its attempt, answer and read | 3.6 GB; 81 s of CPU to draw and write |
 | checking that, in a 6 GB heap | 36 s, 204 s of CPU; it found the one record left out; findings of 360 kB before compression |
+| 300,000 appends/s of 100 bytes to six real nodes for 20 s, twice | on schedule over the run, and all 6,060,001 read back; the generator was late by 15 and 326 ms at p99, so this shows capacity, not precision |
 | a 30 s outage under 16 MB/s of appends, in a 600 MB heap | all 514,000 appends acknowledged and read back |
 | six parts on loopback addresses, 182,000 appends, two parts killed and started again | results of 0.4 to 80 kB |
 
