@@ -32,15 +32,17 @@ final class Checkpointer {
 
     private final Estate estate;
     private final OwnLog log;
+    private final HashRange covered;
     private final int leastGrowth;
     private final Deque<Sweep> sweeps = new ArrayDeque<>();
     private long beganAtEntry;
     private long beganAtSize;
     private long paidUpToSize;
 
-    Checkpointer(Estate estate, int leastGrowth) {
+    Checkpointer(Estate estate, OwnLog log, HashRange covered, int leastGrowth) {
+        this.covered = covered;
         this.estate = estate;
-        this.log = estate.log;
+        this.log = log;
         this.leastGrowth = leastGrowth;
     }
 
@@ -78,8 +80,10 @@ final class Checkpointer {
                 log.end();
             }
         }
-        sweeps.add(new Sweep(null, HashRange.ALL));
-        estate.stages.values().forEach(stage -> sweeps.add(new Sweep(stage, stage.range)));
+        sweeps.add(new Sweep(null, covered));
+        if (log.equals(estate.log)) {
+            estate.stages.values().forEach(stage -> sweeps.add(new Sweep(stage, stage.range)));
+        }
     }
 
     private void advance(Sweep sweep, long bytes) {

@@ -1,5 +1,6 @@
 package io.cleave.core.node;
 
+import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.topic.Append;
@@ -28,12 +29,12 @@ final class Desk {
 
     private final Estate estate;
     private final Surroundings world;
-    private final Runnable cutEntry;
+    private final Consumer<OwnLog> cutEntry;
     private final Queue<Held> held = new ArrayDeque<>();
     private long nowNanos;
     private long nowMillis;
 
-    Desk(Estate estate, Surroundings world, Runnable cutEntry) {
+    Desk(Estate estate, Surroundings world, Consumer<OwnLog> cutEntry) {
         this.estate = estate;
         this.world = world;
         this.cutEntry = cutEntry;
@@ -89,7 +90,7 @@ final class Desk {
 
             @Override
             Outcome serve(String name, Holding holding) {
-                return perform(action, name);
+                return perform(action, name, holding.log);
             }
 
             @Override
@@ -162,18 +163,18 @@ final class Desk {
             return instead;
         }
         if (found == null) {
-            writeWhole(topic);
+            writeWhole(topic, holding.log);
         }
-        long offset = topic.store(append, estate.log, nowMillis);
+        long offset = topic.store(append, holding.log, nowMillis);
         holding.meter.count(append, topic, nowNanos);
-        changed(topic);
+        changed(topic, holding.log);
         return new Appended(Outcome.OK, offset);
     }
 
-    private Outcome perform(TopicAction action, String name) {
+    private Outcome perform(TopicAction action, String name, OwnLog log) {
         Topic topic = existing(TopicNames.hash(name));
         if (topic == null) {
-            return action == TopicAction.CREATE ? replaceWith(Topic.created(name)) : Outcome.NO_SUCH_TOPIC;
+            return action == TopicAction.CREATE ? replaceWith(Topic.created(name), log) : Outcome.NO_SUCH_TOPIC;
         }
         if (!topic.name().equals(name)) {
             return action == TopicAction.CREATE ? Outcome.NAME_COLLIDES : Outcome.NO_SUCH_TOPIC;
@@ -181,26 +182,26 @@ final class Desk {
         return switch (action) {
             case CHECK -> Outcome.OK;
             case CREATE -> Outcome.ALREADY_EXISTS;
-            case DELETE -> replaceWith(topic.tombstone());
+            case DELETE -> replaceWith(topic.tombstone(), log);
         };
     }
 
-    private Outcome replaceWith(Topic topic) {
-        writeWhole(topic);
-        changed(topic);
+    private Outcome replaceWith(Topic topic, OwnLog log) {
+        writeWhole(topic, log);
+        changed(topic, log);
         return Outcome.OK;
     }
 
-    private void writeWhole(Topic topic) {
-        topic.writeTo(estate.log.begin(RecordKind.TOPICS), estate.log.stamp());
-        estate.log.end();
+    private void writeWhole(Topic topic, OwnLog log) {
+        topic.writeTo(log.begin(RecordKind.TOPICS), log.stamp());
+        log.end();
     }
 
-    private void changed(Topic topic) {
-        estate.topics.put(topic, estate.log.stamp());
+    private void changed(Topic topic, OwnLog log) {
+        estate.topics.put(topic, log.stamp());
         world.watcher().changed(topic.hash());
-        if (estate.log.isFull()) {
-            cutEntry.run();
+        if (log.isFull()) {
+            cutEntry.accept(log);
         }
     }
 

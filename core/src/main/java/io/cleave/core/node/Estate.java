@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What one incarnation has: its view of the table, the partitions that it holds, their topics, and its log. */
@@ -45,13 +46,14 @@ final class Estate {
         return index >= 0 && holdings.get(index).partition().range().contains(hash) ? holdings.get(index) : null;
     }
 
-    void follow(Table newer, long nowNanos) {
+    void follow(Table newer, long nowNanos, Function<HashRange, OwnLog> logFor) {
         List<Holding> next = new ArrayList<>();
         for (Partition partition : newer.partitions()) {
             if (partition.owner().equals(self) || partition.isGivenBy(self)) {
                 Holding known = holdingOf(partition.range().first());
                 boolean same = known != null && known.partition().id() == partition.id();
-                Holding holding = known != null && same ? known : new Holding(self, partition, nowNanos);
+                OwnLog itsLog = known != null ? known.log : logFor.apply(partition.range());
+                Holding holding = known != null && same ? known : new Holding(self, partition, itsLog, nowNanos);
                 holding.update(partition);
                 next.add(holding);
             }

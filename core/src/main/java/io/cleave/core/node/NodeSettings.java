@@ -7,7 +7,15 @@ import java.time.Duration;
  * @param checkpointBytes the least that the log grows between the starts of two checkpoints
  * @param chunkTopics the most topics copied or surveyed at a stretch, which bounds how long appends wait behind it
  */
-public record NodeSettings(Duration linger, int checkpointBytes, int chunkTopics) {
+public record NodeSettings(Duration linger, int checkpointBytes, int chunkTopics, Rivals rivals) {
+    public NodeSettings(Duration linger, int checkpointBytes, int chunkTopics) {
+        this(linger, checkpointBytes, chunkTopics, Rivals.NONE);
+    }
+
+    public NodeSettings with(Rivals chosen) {
+        return new NodeSettings(linger, checkpointBytes, chunkTopics, chosen);
+    }
+
     public static NodeSettings withLinger(Duration linger) {
         return new NodeSettings(linger, 4 << 20, 512);
     }

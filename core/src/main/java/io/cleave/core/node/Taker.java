@@ -26,11 +26,13 @@ final class Taker {
     private final Surroundings world;
     private final Checkpointer checkpointer;
     private final Archives archives;
+    private final @Nullable SealFirstTaker sealFirst;
     private final int chunkTopics;
     private final Map<Holding, Control.Adoption> durableAdoptions = new LinkedHashMap<>();
     private Map<Long, Task> tasks = new TreeMap<>();
 
-    Taker(Estate estate, Surroundings world, Checkpointer checkpointer, int chunkTopics) {
+    Taker(Estate estate, Surroundings world, Checkpointer checkpointer, int chunkTopics, boolean sealsFirst) {
+        sealFirst = sealsFirst ? new SealFirstTaker(estate, world, chunkTopics) : null;
         this.estate = estate;
         this.world = world;
         this.checkpointer = checkpointer;
@@ -55,6 +57,9 @@ final class Taker {
                 next.put(partition.id(), new Task(intake, () -> intake.claim(partition), holding));
             }
         }
+        if (sealFirst != null) {
+            next.keySet().removeAll(sealFirst.tableChanged());
+        }
         tasks = next;
         estate.stages.values().stream()
                 .filter(stage -> !next.containsKey(stage.partition))
@@ -66,7 +71,10 @@ final class Taker {
                         !holding.hasUnsettledAdoption() || !estate.holdings().contains(holding));
     }
 
-    void receive(Handover.Chunk chunk) {
+    void receive(Handover.Chunk chunk, Runnable onLoaded) {
+        if (sealFirst != null && sealFirst.receive(chunk)) {
+            onLoaded.run();
+        }
         for (Task task : tasks.values()) {
             task.intake().receive(chunk);
         }
@@ -75,11 +83,11 @@ final class Taker {
 
     /** Returns when to be called again. {@code onAdopted} runs as soon as a range can be served. */
     long step(Runnable onAdopted) {
+        long wakeAt = sealFirst == null ? Long.MAX_VALUE : sealFirst.step(this::adoptLoaded);
         if (tasks.isEmpty()) {
             archives.release();
-            return Long.MAX_VALUE;
+            return wakeAt;
         }
-        long wakeAt = Long.MAX_VALUE;
         for (Iterator<Task> each = tasks.values().iterator(); each.hasNext(); ) {
             Task task = each.next();
             if (!task.intake().isReadyToAdopt()) {
@@ -109,6 +117,9 @@ final class Taker {
     }
 
     List<Control.CopyProgress> copies() {
+        if (sealFirst != null) {
+            return List.copyOf(sealFirst.copies());
+        }
         return tasks.values().stream()
                 .flatMap(task -> task.intake().progress().stream())
                 .toList();
@@ -116,7 +127,8 @@ final class Taker {
 
     /** Grows when there is something that the coordinator should hear without waiting for the next heartbeat. */
     int milestones() {
-        int milestones = durableAdoptions.size();
+        int milestones = durableAdoptions.size()
+                + (sealFirst == null ? 0 : sealFirst.copies().size());
         for (Task task : tasks.values()) {
             milestones += task.owned() == null
                             && task.intake()
@@ -141,8 +153,26 @@ final class Taker {
                 .int64(range.last());
         estate.log.end();
         estate.topics.paste(range, Objects.requireNonNull(estate.stages.remove(partition.id())).topics);
-        holding.adopted();
         checkpointer.adopted(range);
+        if (!holding.log.equals(estate.log)) {
+            holding.log.stampAfter(estate.log.stamp());
+        }
+        announce(holding, pauseMicros);
+    }
+
+    /** Its topics are in the log already, as held ones. */
+    private void adoptLoaded(Holding holding, long pauseMicros) {
+        estate.log
+                .begin(RecordKind.ADOPTED_EARLIER)
+                .varint(holding.partition().id())
+                .varint(holding.partition().epoch());
+        estate.log.end();
+        announce(holding, pauseMicros);
+    }
+
+    private void announce(Holding holding, long pauseMicros) {
+        Partition partition = holding.partition();
+        holding.adopted();
         estate.log.afterDurable(
                 () -> {
                     durableAdoptions.put(holding, new Control.Adoption(partition.id(), partition.epoch(), pauseMicros));

@@ -21,6 +21,12 @@ public enum Setting {
             Kind.DURATION,
             "5ms",
             "the time between small log writes, of which a busy log waits a fifth; more saves CPU"),
+    RIVAL_SEAL_FIRST("rival.seal-first", Kind.FLAG, "false", "for timing only: loses data if a node dies"),
+    RIVAL_LOG_PER_PARTITION(
+            "rival.log-per-partition", Kind.FLAG, "false", "for timing only: loses data if a node dies"),
+    RIVAL_FIXED_BATCHING("rival.fixed-batching", Kind.FLAG, "false", "for timing only: writes once every log.linger"),
+    RIVAL_COUNT_ENTRIES(
+            "rival.count-entries", Kind.FLAG, "false", "for timing only: logs how many entries were written"),
     REPAIR_DELAY(
             "repair.delay",
             Kind.DURATION,

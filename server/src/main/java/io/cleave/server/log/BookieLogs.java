@@ -7,8 +7,10 @@ import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.store.StoreSession;
 import io.netty.buffer.ByteBufAllocator;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ public final class BookieLogs implements Logs, AutoCloseable {
     private final Bookies reading;
     private final EntryReader reader;
     private final LogCloser closer;
+    private final Map<Long, LogWriter> partitionWriters = new ConcurrentHashMap<>();
     private volatile @Nullable LogWriter newestWriter;
     private volatile @Nullable Repairer repairer;
 
@@ -39,11 +42,17 @@ public final class BookieLogs implements Logs, AutoCloseable {
 
     @Override
     public Writer open(long logId, Listener listener) {
-        RollPolicy policy =
-                new RollPolicy(Incarnation.ofLog(logId), config.number(Setting.FOUNDING_NODES), new Random());
+        RollPolicy policy = new RollPolicy(
+                        Incarnation.ofLog(logId), config.number(Setting.FOUNDING_NODES), new Random())
+                .inSlot(Incarnation.slotOf(logId));
         LogWriter writer = new LogWriter(logId, listener, policy, tables, chains, writing, budget);
         writer.start();
-        newestWriter = writer;
+        if (Incarnation.slotOf(logId) == 0) {
+            newestWriter = writer;
+            partitionWriters.clear();
+        } else {
+            partitionWriters.put(logId, writer);
+        }
         return writer;
     }
 
@@ -97,7 +106,7 @@ public final class BookieLogs implements Logs, AutoCloseable {
     }
 
     private CompletableFuture<byte[]> read(long logId, long id) {
-        LogWriter writer = newestWriter;
+        LogWriter writer = Incarnation.slotOf(logId) == 0 ? newestWriter : partitionWriters.get(logId);
         byte[] recent =
                 writer != null && writer.logId() == logId ? writer.tail().read(id) : null;
         return recent != null ? CompletableFuture.completedFuture(recent) : reader.read(logId, id);

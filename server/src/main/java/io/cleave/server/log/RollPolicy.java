@@ -22,6 +22,8 @@ final class RollPolicy {
     /** Keeps a bookie that can't keep up, and can't be replaced, from filling the chain with short ledgers. */
     private static final long MIN_NANOS_WITH_HOLE = TimeUnit.SECONDS.toNanos(30);
 
+    private static final int SERIALS_PER_SLOT = 256;
+
     record Roll(Ledger next, String reason) {}
 
     private final Incarnation writer;
@@ -30,12 +32,19 @@ final class RollPolicy {
     private final Map<Integer, Long> lastStuckAt = new HashMap<>();
     private long lastVersion;
     private int serial;
+    private int firstSerial;
 
     /** @param foundingNodes so that the first node to join a new cluster doesn't take it for a cluster of one */
     RollPolicy(Incarnation writer, int foundingNodes, Random random) {
         this.writer = writer;
         this.leastMembers = Math.min(Ledger.COPIES, foundingNodes);
         this.random = random;
+    }
+
+    /** Gives each of an incarnation's logs its own ledger ids. */
+    RollPolicy inSlot(int slot) {
+        firstSerial = slot * SERIALS_PER_SLOT;
+        return this;
     }
 
     Optional<Roll> first(Table table) {
@@ -117,7 +126,7 @@ final class RollPolicy {
     private Optional<Roll> roll(Table table, List<Integer> ensemble, String reason) {
         if (table.version() > lastVersion) {
             lastVersion = table.version();
-            serial = 0;
+            serial = firstSerial;
         }
         return Optional.of(new Roll(Ledger.on(Ledger.id(lastVersion, writer.node(), serial++), ensemble), reason));
     }

@@ -3,6 +3,7 @@ package io.cleave.server.node;
 import io.cleave.core.Invariant;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.NodeSettings;
+import io.cleave.core.node.Rivals;
 import io.cleave.core.node.Surroundings;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
@@ -58,7 +59,15 @@ public final class NodeRole implements AutoCloseable {
                 background,
                 front,
                 line -> background.execute(() -> LOG.info(line)));
-        node = new Node(info, NodeSettings.withLinger(config.duration(Setting.LOG_LINGER)), world);
+        Rivals rivals = new Rivals(
+                config.flag(Setting.RIVAL_SEAL_FIRST),
+                config.flag(Setting.RIVAL_LOG_PER_PARTITION),
+                config.flag(Setting.RIVAL_FIXED_BATCHING),
+                config.flag(Setting.RIVAL_COUNT_ENTRIES));
+        node = new Node(
+                info,
+                NodeSettings.withLinger(config.duration(Setting.LOG_LINGER)).with(rivals),
+                world);
     }
 
     public static NodeRole start(ProcessContext process) {
