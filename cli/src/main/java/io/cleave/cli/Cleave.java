@@ -21,6 +21,7 @@ import picocli.CommandLine.ScopeType;
             TopCommand.class,
             SplitCommands.class,
             PartitionCommands.class,
+            PolicyCommands.class,
             NodeCommands.class,
             TopicCommands.class,
             RingCommands.class,

@@ -12,7 +12,7 @@ import picocli.CommandLine.Parameters;
         name = "node",
         description = "Lists and drains nodes. To add one, just start it: it joins and is given its share.")
 final class NodeCommands {
-    private static final long POLL_MS = 200;
+    private static final long POLL_MS = 500;
 
     @Command(name = "list", description = "Lists the nodes, their load and the ring version that each has.")
     void list(@Mixin Terminal terminal) {
@@ -21,38 +21,44 @@ final class NodeCommands {
 
     @Command(
             name = "drain",
-            description = "Hands a node's partitions to the others while they stay live, and gives it no more.",
+            description = "Retires a node: moves its partitions, live, and its stored copies to the others.",
             footer = {
-                "%nA restart that nobody notices:",
+                "%nExample:",
                 "  cleave node drain 4 --wait",
-                "  systemctl restart cleave    (on node 4)",
-                "  cleave node undrain 4"
+                "%nA restart needs no drain. On SIGTERM a node hands its partitions over before it stops."
             })
     void drain(
             @Parameters(paramLabel = "NODE") int id,
             @Option(
                             names = "--wait",
-                            description = "Return once it has handed over everything. Ctrl-C leaves it draining.")
+                            description = "Return once it can be switched off for good. Ctrl-C leaves it draining.")
                     boolean wait,
             @Mixin Terminal terminal)
             throws InterruptedException {
         AdminClient admin = terminal.connect();
         NodeView node = admin.drain(id, true);
-        while (wait && node.draining() && (node.partitions() > 0 || isHandingOver(id, admin))) {
+        int ledgers = ledgersOn(id, admin);
+        String shown = "";
+        while (wait && node.draining() && (node.partitions() > 0 || ledgers > 0 || isHandingOver(id, admin))) {
+            String now = sentence(node, ledgers) + "\n";
+            terminal.aside(terminal.isForPeople() && !now.equals(shown) ? now : "");
+            shown = now;
             Thread.sleep(POLL_MS);
             node = admin.status().nodes().stream()
                     .filter(each -> each.id() == id)
                     .findFirst()
                     .orElseThrow();
+            ledgers = ledgersOn(id, admin);
         }
-        terminal.show(node, NodeCommands::sentence);
+        String outcome = sentence(node, ledgers);
+        terminal.show(node, unused -> outcome);
     }
 
     @Command(
             name = "undrain",
             description = "Lets a drained node have partitions again. It is given its share gradually.")
     void undrain(@Parameters(paramLabel = "NODE") int id, @Mixin Terminal terminal) {
-        terminal.show(terminal.connect().drain(id, false), NodeCommands::sentence);
+        terminal.show(terminal.connect().drain(id, false), node -> "Node %d is %s.".formatted(id, state(node)));
     }
 
     static String table(List<NodeView> nodes) {
@@ -73,8 +79,18 @@ final class NodeCommands {
         return admin.splits().stream().anyMatch(split -> split.phase().isOpen() && split.source() == node);
     }
 
-    private static String sentence(NodeView node) {
-        return "Node %d is %s, and owns %d partitions.".formatted(node.id(), state(node), node.partitions());
+    private static int ledgersOn(int node, AdminClient admin) {
+        return admin.copies().draining().getOrDefault(node, 0);
+    }
+
+    private static String sentence(NodeView node, int ledgers) {
+        if (!node.draining()) {
+            return "Node %d is no longer draining.".formatted(node.id());
+        }
+        return node.partitions() == 0 && ledgers == 0
+                ? "Node %d is drained: it owns and stores nothing, and can be switched off.".formatted(node.id())
+                : "Node %d is draining: it owns %d partitions, and holds copies of %d ledgers."
+                        .formatted(node.id(), node.partitions(), ledgers);
     }
 
     private static String state(NodeView node) {
@@ -82,7 +98,7 @@ final class NodeCommands {
             return "down";
         }
         if (node.draining()) {
-            return node.partitions() == 0 ? "drained" : "draining";
+            return "draining";
         }
         return node.writable() ? "live" : "starting";
     }

@@ -7,6 +7,7 @@ import io.cleave.server.admin.api.Json;
 import io.cleave.server.config.Durations;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +64,15 @@ final class Terminal {
 
     AdminClient connect() {
         try {
-            return new AdminClient(
-                    endpoints.stream().map(Address::parse).toList(), Durations.parse(timeout), credentials());
+            return new AdminClient(endpoints.stream().map(Address::parse).toList(), duration(timeout), credentials());
+        } catch (IllegalArgumentException e) {
+            throw new ParameterException(spec.commandLine(), e.getMessage());
+        }
+    }
+
+    Duration duration(String text) {
+        try {
+            return Durations.parse(text);
         } catch (IllegalArgumentException e) {
             throw new ParameterException(spec.commandLine(), e.getMessage());
         }

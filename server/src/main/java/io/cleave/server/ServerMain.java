@@ -24,6 +24,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +38,7 @@ public final class ServerMain {
     private static final Duration STOP_PATIENCE = Duration.ofSeconds(3);
 
     private final Deque<AutoCloseable> started = new ConcurrentLinkedDeque<>();
+    private volatile @Nullable NodeRole node;
     private volatile boolean stopping;
 
     private ServerMain() {}
@@ -86,7 +88,7 @@ public final class ServerMain {
         if (roles.contains(Role.NODE) || roles.contains(Role.COORDINATOR)) {
             ProcessContext process = connect(config, identity);
             if (roles.contains(Role.NODE)) {
-                keep(NodeRole.start(process));
+                node = keep(NodeRole.start(process));
             }
             if (roles.contains(Role.COORDINATOR)) {
                 keep(CoordinatorRole.start(process));
@@ -127,11 +129,24 @@ public final class ServerMain {
     }
 
     private void stopPromptly() {
+        handOver();
         stopping = true;
         CompletableFuture.runAsync(this::closeAll, task -> new Thread(task, "closing").start())
                 .completeOnTimeout(null, STOP_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
         LOG.info("stopped");
+    }
+
+    /** Before anything is closed, since this process may also be the lease holder or a store member. */
+    private void handOver() {
+        NodeRole leaving = node;
+        try {
+            if (leaving != null) {
+                leaving.handOver();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private void closeAll() {

@@ -1,6 +1,7 @@
 package io.cleave.core.coordinator;
 
 import io.cleave.core.table.Member;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import java.util.List;
 
@@ -14,6 +15,8 @@ public sealed interface Answer {
     record OfSplit(Split split, List<String> notes) implements Answer {}
 
     record OfMember(Member member) implements Answer {}
+
+    record OfPolicy(Policy policy) implements Answer {}
 
     /** The message says what to do instead. Nothing was changed, unless the reason is {@code LEASE_LOST}. */
     record Refused(Reason reason, String message) implements Answer {}

@@ -48,6 +48,9 @@ public final class Coordinator {
     private final Surveys surveys;
     private final Requests requests;
     private final Rebalancer rebalancer;
+    private final Departures departures;
+    private final Autopilot autopilot;
+    private final HeatHistory heat;
     private final Notices notices;
     private Holdings holdings;
     private long calledAt = -CALL_THE_UNHEARD_EVERY_MS;
@@ -78,12 +81,15 @@ public final class Coordinator {
         surveys = new Surveys(time, network, random);
         requests = new Requests(time, liveness, loads, surveys);
         rebalancer = new Rebalancer(settings, time, liveness, loads);
+        departures = new Departures(liveness, network);
+        autopilot = new Autopilot(clock, time, liveness, loads, requests);
+        heat = new HeatHistory(clock, time, loads);
         notices = new Notices(network, table);
         holdings = new Holdings(table);
         followTable();
     }
 
-    /** Takes Join, Heartbeat and Surveyed, and ignores the rest. */
+    /** Takes Join, Heartbeat, Leaving and Surveyed, and ignores the rest. */
     public void receive(Address from, Control message) {
         Table table = holdings.table();
         if (message instanceof Control.Join join) {
@@ -95,6 +101,8 @@ public final class Coordinator {
             progress.heard(heartbeat, holdings);
             settlement.heard(heartbeat, holdings);
             notices.remind(from, heartbeat.from(), table);
+        } else if (message instanceof Control.Leaving leaving) {
+            departures.asked(from, leaving, table);
         } else if (message instanceof Control.Surveyed surveyed) {
             surveys.answered(surveyed);
         }
@@ -110,6 +118,8 @@ public final class Coordinator {
         liveness.tick();
         closings.tick();
         rebalancer.tick(holdings);
+        autopilot.tick(holdings);
+        heat.tick(holdings.table());
         if (!liveness.inGrace()) {
             progress.passed(passedMs);
             settlement.passed(passedMs);
@@ -133,6 +143,7 @@ public final class Coordinator {
                 () -> membership.admit(draft, holdings.table()),
                 () -> founding.deal(draft, holdings),
                 () -> settlement.settle(draft, holdings),
+                () -> departures.dismiss(draft, holdings),
                 () -> requests.weigh(draft, holdings),
                 () -> settlement.unstick(draft, holdings),
                 () -> progress.record(draft),
@@ -164,7 +175,17 @@ public final class Coordinator {
     public Overview overview() {
         List<String> waitingFor = new ArrayList<>(founding.waitingFor(holdings));
         waitingFor.addAll(failover.waitingFor(holdings));
-        return new Overview(holdings.table(), liveness.reports(), loads.all(), waitingFor);
+        return new Overview(
+                holdings.table(),
+                liveness.reports(),
+                loads.all(),
+                waitingFor,
+                autopilot.reasoning(holdings.table().policy()));
+    }
+
+    /** Oldest first, and only from this term. */
+    public List<HeatHistory.Sample> heatAfter(long wallMillis) {
+        return heat.after(wallMillis);
     }
 
     private void followTable() {

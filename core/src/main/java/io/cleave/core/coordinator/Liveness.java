@@ -25,6 +25,7 @@ final class Liveness {
         long logWorkedAt;
         long writableAt = NEVER;
         long restartedAt = NEVER;
+        boolean leaving;
 
         @Nullable
         Heartbeat last;
@@ -145,6 +146,23 @@ final class Liveness {
     boolean isFit(Incarnation incarnation) {
         Watch watch = watchOf(incarnation);
         return watch != null && isFit(watch);
+    }
+
+    void leaves(Incarnation incarnation) {
+        Watch watch = watchOf(incarnation);
+        if (watch != null) {
+            watch.leaving = true;
+        }
+    }
+
+    boolean isLeaving(Incarnation incarnation) {
+        Watch watch = watchOf(incarnation);
+        return watch != null && watch.leaving;
+    }
+
+    /** Whether it should own nothing, because it is draining or being stopped. */
+    boolean isRetiring(Member member) {
+        return member.draining() || isLeaving(member.incarnation());
     }
 
     boolean anyFitBesides(Incarnation incarnation) {

@@ -13,6 +13,15 @@ import java.util.Map;
  * @param waitingFor in plain words, what keeps it from repairing something
  */
 public record Overview(
-        Table table, Map<Integer, NodeReport> nodes, Map<Long, Control.PartitionLoad> loads, List<String> waitingFor) {
+        Table table,
+        Map<Integer, NodeReport> nodes,
+        Map<Long, Control.PartitionLoad> loads,
+        List<String> waitingFor,
+        Reasoning policy) {
+    /** What the policy made of the cluster when it last looked, and, oldest first, what it has done in this term. */
+    public record Reasoning(List<String> reasons, List<Deed> deeds) {}
+
+    public record Deed(long atMs, String what) {}
+
     public record NodeReport(long silentMs, boolean writable, long logStalledMs, long tableVersion, long ringVersion) {}
 }

@@ -15,10 +15,12 @@ import java.util.stream.Stream;
 
 /** Chooses nodes for one decision, counting what they carry, what is on its way to them and what it has just given. */
 final class Placement {
+    private final Liveness liveness;
     private final List<Member> fit;
     private final Map<Incarnation, Double> weights = new HashMap<>();
 
     Placement(Holdings holdings, Liveness liveness, Loads loads) {
+        this.liveness = liveness;
         fit = holdings.table().members().stream()
                 .filter(member -> liveness.isFit(member.incarnation()))
                 .toList();
@@ -42,11 +44,11 @@ final class Placement {
         weights.merge(member.incarnation(), weight, Double::sum);
     }
 
-    /** Fit nodes, the least loaded first. Draining ones are offered only if there are no others. */
+    /** Fit nodes, the least loaded first. Retiring ones are offered only if there are no others. */
     List<Member> lightestFirst() {
-        boolean allDraining = fit.stream().allMatch(Member::draining);
+        boolean allRetiring = fit.stream().allMatch(liveness::isRetiring);
         return fit.stream()
-                .filter(member -> allDraining || !member.draining())
+                .filter(member -> allRetiring || !liveness.isRetiring(member))
                 .sorted(Comparator.comparingDouble(this::weightOf))
                 .toList();
     }
@@ -60,7 +62,7 @@ final class Placement {
                 .map(member -> member.info().machine())
                 .collect(Collectors.toSet());
         Optional<Member> chosen = fit.stream()
-                .filter(member -> !member.draining() && member.id() != source.id())
+                .filter(member -> !liveness.isRetiring(member) && member.id() != source.id())
                 .min(Comparator.comparingDouble(member ->
                         weightOf(member) + (taken.contains(member.info().machine()) ? weight / 2 : 0)));
         chosen.ifPresent(member -> give(member, weight));

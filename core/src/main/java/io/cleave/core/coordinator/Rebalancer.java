@@ -16,7 +16,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Empties draining nodes, and fills nodes that came back or were added, by ordinary moves. It starts on a node only
+ * Empties nodes that are draining or being stopped, and fills nodes that came back or were added, by ordinary moves. It starts on a node only
  * when that has under half its share, so it doesn't undo the small differences that splits and operators make.
  */
 final class Rebalancer {
@@ -49,7 +49,7 @@ final class Rebalancer {
         }
         lookedAt = time.now();
         List<Incarnation> takers = holdings.table().members().stream()
-                .filter(member -> !member.draining() && liveness.writableForMs(member.incarnation()) >= 0)
+                .filter(member -> !liveness.isRetiring(member) && liveness.writableForMs(member.incarnation()) >= 0)
                 .map(Member::incarnation)
                 .toList();
         share = holdings.table().partitions().size() / Math.max(1, takers.size());
@@ -79,6 +79,10 @@ final class Rebalancer {
             return;
         }
         drain(draft, holdings);
+        if (!draft.isEmpty()) {
+            // A node that is being stopped won't wait long, so the next move doesn't wait for the next look.
+            draft.onLanding(() -> lookedAt = time.now() - LOOK_EVERY_MS);
+        }
         boolean calm = open == holdings.openSplits().size()
                 && table.evicted().isEmpty()
                 && holdings.unsettled().stream().allMatch(partition -> holdings.busyWith(partition.id()) != null);
@@ -89,12 +93,12 @@ final class Rebalancer {
 
     private void drain(Draft draft, Holdings holdings) {
         Optional<Partition> next = holdings.table().members().stream()
-                .filter(member -> member.draining() && liveness.isHeard(member.incarnation()))
+                .filter(member -> liveness.isRetiring(member) && liveness.isHeard(member.incarnation()))
                 .flatMap(member -> movable(member, holdings))
                 .max(Comparator.comparingDouble(loads::weightOf));
         next.ifPresent(partition -> new Placement(holdings, liveness, loads)
                 .destination(holdings.memberOf(partition.owner()), List.of(), 0)
-                .ifPresent(to -> open(partition, to, "to drain its node", draft, holdings.table())));
+                .ifPresent(to -> open(partition, to, "to empty its node", draft, holdings.table())));
     }
 
     private void fill(Draft draft, Holdings holdings) {

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator;
 
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import java.util.List;
 
@@ -39,6 +40,8 @@ public sealed interface Request {
     record SetPace(long split, int topicsPerSecond, String who) implements Request {}
 
     record Hold(long split, boolean held, String who) implements Request {}
+
+    record SetPolicy(Policy policy, String who) implements Request {}
 
     record Drain(int node, boolean draining, String who) implements Request {}
 }

@@ -3,14 +3,22 @@ package io.cleave.core.coordinator;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
+import java.time.Duration;
 import java.util.List;
 
-/** The requests that change an open split or a member. Repeating one changes nothing more. */
+/** The requests that change an open split, a member or the policy. Repeating one changes nothing more. */
 final class Steering {
     /** A log keeps its copies on this many machines. */
     private static final int FEWEST_MACHINES = 3;
+
+    /** Nodes report their loads this often. */
+    private static final long SHORTEST_WINDOW_MS = 1000;
+
+    private static final long LONGEST_COOLDOWN_MS = Duration.ofDays(30).toMillis();
+    private static final int MOST_AT_ONCE = 16;
 
     private final Draft draft;
     private final Table table;
@@ -32,7 +40,7 @@ final class Steering {
         } else if (request instanceof Request.Hold hold) {
             return hold(known(hold.split()), hold.held());
         }
-        return drain((Request.Drain) request);
+        return request instanceof Request.SetPolicy set ? setPolicy(set.policy()) : drain((Request.Drain) request);
     }
 
     static void checkPace(int topicsPerSecond) {
@@ -90,6 +98,30 @@ final class Steering {
         draft.add(new Change.PutMember(changed));
         draft.because("node " + member.id() + (request.draining() ? " is draining" : " is no longer draining"));
         return new Answer.OfMember(changed);
+    }
+
+    private Answer setPolicy(Policy policy) {
+        if (policy.mergeBelow() < 0 || policy.splitAbove() < 2L * policy.mergeBelow()) {
+            throw Refusal.invalid(
+                    "the limit for merging is from 0 to half that for splitting, or the two would undo each other");
+        }
+        if (policy.windowMs() < SHORTEST_WINDOW_MS
+                || policy.cooldownMs() < policy.windowMs()
+                || policy.cooldownMs() > LONGEST_COOLDOWN_MS) {
+            throw Refusal.invalid("the window is 1 s or more, and the cooldown is from the window's length to 30 days");
+        }
+        if (policy.atOnce() < 1 || policy.atOnce() > MOST_AT_ONCE) {
+            throw Refusal.invalid("the policy has 1 to " + MOST_AT_ONCE + " changes open at once");
+        }
+        if (!policy.equals(table.policy())) {
+            draft.add(new Change.PutPolicy(policy));
+            draft.because(
+                    policy.isOn()
+                            ? "the policy splits above %s and merges below %s"
+                                    .formatted(Verdict.rate(policy.splitAbove()), Verdict.rate(policy.mergeBelow()))
+                            : "the policy is off");
+        }
+        return new Answer.OfPolicy(policy);
     }
 
     private Split known(long id) {

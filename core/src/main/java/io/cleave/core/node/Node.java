@@ -42,6 +42,8 @@ public final class Node implements Broker {
     private long nextHeartbeatNanos;
     private long heardFromCoordinatorNanos;
     private long nextCatchUpNanos;
+    private boolean leaving;
+    private boolean toldOfNoTakers;
 
     public Node(NodeInfo info, NodeSettings settings, Surroundings world) {
         this.info = info;
@@ -61,6 +63,17 @@ public final class Node implements Broker {
     /** Whether the coordinator that it knows of has stopped answering, so that the store should be asked for news. */
     public boolean isOutOfTouch() {
         return world.clock().nanos() - heardFromCoordinatorNanos > OUT_OF_TOUCH_NANOS;
+    }
+
+    /** Asks for its partitions to be handed over, and never joins again. It serves them until they are. */
+    public void leave() {
+        leaving = true;
+        nextHeartbeatNanos = world.clock().nanos();
+    }
+
+    /** Whether a leaving node has nothing more to wait for: it has been seen off, or nobody is there to do so. */
+    public boolean mayStop() {
+        return leaving && (owner() == null || toldOfNoTakers || isOutOfTouch());
     }
 
     public void tableChanged(Table newer) {
@@ -94,6 +107,8 @@ public final class Node implements Broker {
             }
         } else if (message instanceof Control.Survey survey && acceptsFence(from, survey.fence()) && current != null) {
             current.survey(from, survey);
+        } else if (message instanceof Control.NoTakers answer && current != null) {
+            toldOfNoTakers |= answer.leaver().equals(current.estate.self);
         } else if (message instanceof Handover handover && current != null) {
             current.receive(from, handover);
         }
@@ -107,7 +122,7 @@ public final class Node implements Broker {
         if (now >= nextHeartbeatNanos || (current != null && current.hasNews())) {
             nextHeartbeatNanos = now + HEARTBEAT_NANOS;
             if (table.leader().fence() > 0) {
-                world.network().send(table.leader().peer(), current == null ? joinRequest() : current.heartbeat());
+                report(current);
             }
         }
         return Math.min(wakeAt, nextHeartbeatNanos);
@@ -171,7 +186,9 @@ public final class Node implements Broker {
 
     private @Nullable Owner owner() {
         if (owner != null && owner.isDeposed()) {
-            world.events().accept("incarnation " + owner.estate.self + " was deposed; joining again");
+            world.events()
+                    .accept("incarnation " + owner.estate.self
+                            + (leaving ? " has left" : " was deposed; joining again"));
             owner = null;
             nextHeartbeatNanos = world.clock().nanos();
         }
@@ -184,6 +201,18 @@ public final class Node implements Broker {
         if (listed.live()) {
             world.events().accept("joined as " + listed.incarnation());
             owner = new Owner(listed.incarnation(), world, settings);
+        }
+    }
+
+    private void report(@Nullable Owner current) {
+        Address coordinator = table.leader().peer();
+        if (current != null) {
+            world.network().send(coordinator, current.heartbeat());
+            if (leaving) {
+                world.network().send(coordinator, new Control.Leaving(current.estate.self));
+            }
+        } else if (!leaving) {
+            world.network().send(coordinator, joinRequest());
         }
     }
 

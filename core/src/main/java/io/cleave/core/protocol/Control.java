@@ -55,6 +55,12 @@ public sealed interface Control extends Message {
      */
     record LookAt(long fence, long version) implements Control {}
 
+    /** Sent with each heartbeat by a node that is being stopped, and wants its partitions handed over first. */
+    record Leaving(Incarnation from) implements Control {}
+
+    /** Tells a leaving node not to wait, because too few would stay to take its partitions. */
+    record NoTakers(Incarnation leaver) implements Control {}
+
     /** A node's refusal of a message whose fence was lower than {@code seen}. */
     record StaleFence(long refused, long seen) implements Control {}
 

@@ -20,6 +20,11 @@ public record HashRange(long first, long last) {
         return new HashRange(first, index == count - 1 ? Long.MAX_VALUE : first + width - 1);
     }
 
+    /** The index of the {@link #evenShare} that holds a hash. */
+    public static int evenShareOf(long hash, int count) {
+        return (int) Math.min(count - 1, Long.divideUnsigned(hash - Long.MIN_VALUE, Long.divideUnsigned(-1L, count)));
+    }
+
     public boolean contains(long hash) {
         return first <= hash && hash <= last;
     }

@@ -19,4 +19,6 @@ public sealed interface Change {
 
     /** Opens, advances or ends a split. */
     record PutSplit(Split split) implements Change {}
+
+    record PutPolicy(Policy policy) implements Change {}
 }

@@ -19,4 +19,6 @@ public record Snapshot(
         List<Incarnation> evicted,
         List<Partition> partitions,
         List<Split> splits,
-        long nextId) {}
+        long nextId,
+        int seededPartitions,
+        Policy policy) {}

@@ -17,8 +17,18 @@ public final class Table {
     private static final Address NOWHERE = new Address("", 0);
 
     /** Version 0, before seeding. It has no partitions. */
-    public static final Table UNSEEDED = new Table(
-            new Snapshot("", 0, 0, new Leader(0, "", NOWHERE, NOWHERE), List.of(), List.of(), List.of(), List.of(), 0));
+    public static final Table UNSEEDED = new Table(new Snapshot(
+            "",
+            0,
+            0,
+            new Leader(0, "", NOWHERE, NOWHERE),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            0,
+            0,
+            Policy.OFF));
 
     private final Snapshot state;
     private final Map<Integer, Member> members = new HashMap<>();
@@ -58,6 +68,10 @@ public final class Table {
 
     public Leader leader() {
         return state.leader();
+    }
+
+    public Policy policy() {
+        return state.policy();
     }
 
     public long nextId() {

@@ -22,6 +22,8 @@ final class TableEditor {
     private String clusterId;
     private Leader leader;
     private long nextId;
+    private int seededPartitions;
+    private Policy policy;
 
     TableEditor(Table before, Commit commit) {
         this.before = before;
@@ -33,6 +35,8 @@ final class TableEditor {
         clusterId = before.clusterId();
         leader = before.leader();
         nextId = before.nextId();
+        seededPartitions = before.snapshot().seededPartitions();
+        policy = before.policy();
     }
 
     Snapshot edit() {
@@ -51,7 +55,9 @@ final class TableEditor {
                 List.copyOf(evicted),
                 List.copyOf(partitions),
                 List.copyOf(splits.values()),
-                nextId);
+                nextId,
+                seededPartitions,
+                policy);
     }
 
     private void apply(Change change) {
@@ -63,6 +69,8 @@ final class TableEditor {
             putMember(put.member());
         } else if (change instanceof Change.Bury bury) {
             Invariant.check(evicted.remove(bury.incarnation()), "only an evicted incarnation can be buried");
+        } else if (change instanceof Change.PutPolicy put) {
+            policy = put.policy();
         } else if (change instanceof Change.PutPartition put) {
             putPartition(put.partition());
         } else {
@@ -74,6 +82,7 @@ final class TableEditor {
         Invariant.check(partitions.isEmpty(), "the ring was seeded twice");
         clusterId = seed.clusterId();
         nextId = seed.partitions();
+        seededPartitions = seed.partitions();
         for (int i = 0; i < seed.partitions(); i++) {
             HashRange range = HashRange.evenShare(i, seed.partitions());
             partitions.add(new Partition(i, range, Incarnation.NONE, commit.ringVersion(), List.of()));

@@ -128,6 +128,10 @@ final class Stage implements Clock {
         coordinator.receive(new Address("nobody", -1), message);
     }
 
+    Overview overview() {
+        return coordinator.overview();
+    }
+
     Answer ask(Request request) {
         List<Answer> answers = new ArrayList<>();
         coordinator.request(request, answers::add);

@@ -2,6 +2,7 @@ package io.cleave.core.sim;
 
 import io.cleave.core.coordinator.Answer;
 import io.cleave.core.coordinator.Coordinator;
+import io.cleave.core.coordinator.Overview;
 import io.cleave.core.coordinator.Request;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Gossip;
@@ -13,6 +14,7 @@ import io.cleave.core.table.Leader;
 import io.cleave.core.table.Table;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +41,10 @@ final class CoordinatorHost extends FollowingHost {
 
     boolean isLeading() {
         return isRunning() && coordinator != null;
+    }
+
+    Overview overview() {
+        return Objects.requireNonNull(coordinator).overview();
     }
 
     void request(Request request, Consumer<Answer> reply) {

@@ -42,6 +42,19 @@ final class NodeHost extends FollowingHost {
         after(wire.latency(), () -> request.accept(node));
     }
 
+    /** As on SIGTERM: it hands over for as long as that is worth it, exits, and is started again after a while. */
+    void stopAndStart(long patience, long downFor) {
+        Runnable exit = () -> {
+            crash();
+            world.after(downFor, this::start);
+        };
+        execute(() -> {
+            node.leave();
+            after(patience, exit);
+            every(10 * World.MS, () -> after(0, node.mayStop() ? exit : () -> {}));
+        });
+    }
+
     @Override
     protected void boot() {
         super.boot();

@@ -86,12 +86,21 @@ final class Layout {
                     Setting.SECURITY_DIR, (Files.exists(folder) ? folder : keys.addHost(host.address())).toString());
         }
         if (!own.containsKey(Setting.STORE_ID)) {
-            settings.put(Setting.KAFKA_PORT, Integer.toString(host.kafkaPort()));
-            settings.put(Setting.PEER_PORT, Integer.toString(host.peerPort()));
-            settings.put(Setting.BOOKIE_PORT, Integer.toString(host.bookiePort()));
-            settings.put(Setting.ADMIN_PORT, Integer.toString(host.adminPort()));
+            settings.putAll(ports(host));
         }
         return new Place(name, host, settings);
+    }
+
+    static Map<Setting, String> ports(Host host) {
+        return Map.of(
+                Setting.KAFKA_PORT,
+                Integer.toString(host.kafkaPort()),
+                Setting.PEER_PORT,
+                Integer.toString(host.peerPort()),
+                Setting.BOOKIE_PORT,
+                Integer.toString(host.bookiePort()),
+                Setting.ADMIN_PORT,
+                Integer.toString(host.adminPort()));
     }
 
     private static String join(Stream<Address> addresses) {

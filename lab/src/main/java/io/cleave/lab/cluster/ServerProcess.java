@@ -101,6 +101,18 @@ public final class ServerProcess {
         killed |= signal(Signal.KILL) || !here;
     }
 
+    /** SIGTERM, on which a node hands its partitions over. Returns once it has exited. */
+    public void stop() {
+        Process stopping;
+        synchronized (this) {
+            killed |= signal(Signal.TERMINATE);
+            stopping = process;
+        }
+        if (stopping != null) {
+            stopping.onExit().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+        }
+    }
+
     /** SIGSTOP. Pauses may overlap, and it runs again when each has been resumed. */
     public synchronized void pause() {
         pauses++;

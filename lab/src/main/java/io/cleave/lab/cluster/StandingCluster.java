@@ -17,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +79,33 @@ public final class StandingCluster implements AutoCloseable {
             places.forEach(place -> ServerFolder.create(folder, place.name(), place.settings()));
             start(true);
         }
+    }
+
+    /** Gives folders to more nodes, each like the last but a machine of its own, for {@link #resume} to start. */
+    public void grow(int nodes) throws IOException {
+        ServerFolder last = new ServerFolder(folder.resolve("node-" + (nodes() - 1)));
+        try (Hosts hosts = new LoopbackHosts()) {
+            for (int id = nodes(); id < nodes; id++) {
+                Host host = hosts.claim("node-" + id);
+                while (isSpokenFor(host)) {
+                    host = hosts.claim("node-" + id);
+                }
+                Map<Setting, String> settings = new EnumMap<>(last.config().given());
+                settings.remove(Setting.DATA_DIR);
+                settings.putAll(Layout.ports(host));
+                settings.putAll(Map.of(Setting.NODE_ID, Integer.toString(id), Setting.NODE_MACHINE, "machine-" + id));
+                ServerFolder.create(folder, "node-" + id, settings);
+            }
+        }
+    }
+
+    /** A process that is down holds no ports, but will want its own again. */
+    private boolean isSpokenFor(Host host) {
+        return servers(folder).stream()
+                .map(ServerFolder::config)
+                .anyMatch(config -> config.number(Setting.PEER_PORT) == host.peerPort()
+                        || config.addresses(Setting.STORE_MEMBERS)
+                                .contains(new Address(host.address(), host.firstPort())));
     }
 
     /** Starts whichever processes aren't running, and returns once the cluster serves. */

@@ -26,7 +26,7 @@ public final class UpCommand extends PlainCommand {
     @Option(
             names = "--nodes",
             paramLabel = "N",
-            description = "For a new cluster; at least 3. Default: " + DEFAULT_NODES + ".")
+            description = "At least 3. More than the cluster has adds nodes to it. Default: " + DEFAULT_NODES + ".")
     @Nullable
     Integer nodes;
 
@@ -50,6 +50,9 @@ public final class UpCommand extends PlainCommand {
         }
         try (StandingCluster cluster = new StandingCluster(folder)) {
             if (StandingCluster.exists(folder)) {
+                if (nodes != null) {
+                    cluster.grow(nodes);
+                }
                 warnIfIgnored("--nodes", nodes, cluster.nodes());
                 warnIfIgnored("--partitions", partitions, cluster.partitions());
                 if (secure && !cluster.isSecure()) {
@@ -87,9 +90,7 @@ public final class UpCommand extends PlainCommand {
 
     private void warnIfIgnored(String option, @Nullable Integer asked, int founded) {
         if (asked != null && asked != founded) {
-            System.err.printf(
-                    "cleave: %s %d is ignored: the cluster in %s was founded with %d%n",
-                    option, asked, folder, founded);
+            System.err.printf("cleave: %s %d is ignored: the cluster in %s has %d%n", option, asked, folder, founded);
         }
     }
 }

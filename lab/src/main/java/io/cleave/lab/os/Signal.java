@@ -7,6 +7,7 @@ public enum Signal {
     /** Does nothing, but loads all that the others need. */
     NONE(0),
     KILL(9),
+    TERMINATE(15),
     STOP(Platform.isMac() ? 17 : 19),
     CONTINUE(Platform.isMac() ? 19 : 18);
 

@@ -46,6 +46,8 @@ class FirstStepsIT {
 
             Invocation.of("up", "--dir", dir).succeeded();
             Invocation.of("status").succeeded();
+            Invocation.of("up", "--dir", dir, "--nodes", "4").succeeded();
+            assertThat(Invocation.of("status").output()).contains("4 of 4 live, on 4 machines");
             assertThat(append("second")).isOne();
             assertThat(read(2)).containsExactly("first", "second");
         } finally {

@@ -89,6 +89,7 @@ public final class AdminServer implements AutoCloseable {
             Http.Reply reply = answer(exchange);
             exchange.getResponseHeaders().set("Content-Type", reply.contentType());
             exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
+            exchange.getResponseHeaders().set("Content-Security-Policy", Console.CONTENT_POLICY);
             exchange.getResponseHeaders().set("Cache-Control", "no-store");
             if (reply.status() == AdminException.UNAUTHENTICATED) {
                 exchange.getResponseHeaders().set("WWW-Authenticate", "Bearer");

@@ -1,6 +1,7 @@
 package io.cleave.server.admin;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpsExchange;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.Http;
 import java.io.IOException;
@@ -26,8 +27,7 @@ record Call(String method, String target, byte[] body, String caller, boolean fo
 
     static Call read(HttpExchange exchange) throws IOException {
         String origin = exchange.getRequestHeaders().getFirst("Origin");
-        if (origin != null
-                && !origin.endsWith("://" + exchange.getRequestHeaders().getFirst("Host"))) {
+        if (origin != null && !isOurs(origin, exchange)) {
             throw new AdminException(403, "cross_site", "another site's page may not call the admin API");
         }
         byte[] body = exchange.getRequestBody().readNBytes(LARGEST_BODY + 1);
@@ -47,6 +47,17 @@ record Call(String method, String target, byte[] body, String caller, boolean fo
                 caller.substring(0, Math.min(caller.length(), LONGEST_CALLER)).replaceAll("[^!-~]", "_"),
                 forwarded,
                 bearerToken(exchange));
+    }
+
+    /**
+     * Another site can point its own name at this machine, and then passes for the same origin. With TLS its name isn't
+     * in the certificate. Without, a port on loopback is trusted only under loopback's own names.
+     */
+    private static boolean isOurs(String origin, HttpExchange exchange) {
+        boolean mayBeBorrowed = !(exchange instanceof HttpsExchange)
+                && exchange.getLocalAddress().getAddress().isLoopbackAddress()
+                && !origin.matches("\\w+://(localhost|[\\d.]+|\\[::1])(:\\d+)?");
+        return origin.endsWith("://" + exchange.getRequestHeaders().getFirst("Host")) && !mayBeBorrowed;
     }
 
     private static String bearerToken(HttpExchange exchange) {

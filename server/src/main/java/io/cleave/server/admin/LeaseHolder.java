@@ -2,6 +2,7 @@ package io.cleave.server.admin;
 
 import io.cleave.core.coordinator.Answer;
 import io.cleave.core.coordinator.Coordinator;
+import io.cleave.core.coordinator.HeatHistory;
 import io.cleave.core.coordinator.Overview;
 import io.cleave.core.coordinator.Request;
 import io.cleave.core.table.Leader;
@@ -31,6 +32,7 @@ final class LeaseHolder {
 
     private static final Duration COUNTING_PATIENCE = Duration.ofSeconds(1);
     private static final Duration FORWARDING_PATIENCE = PATIENCE.plusMillis(250);
+    private static final String UNCOUNTED = "can't count the logs' copies, because the store doesn't answer";
 
     /** This process doesn't hold the lease. */
     static final class Elsewhere extends RuntimeException {
@@ -53,13 +55,28 @@ final class LeaseHolder {
         return await((coordinator, reply) -> reply.accept(coordinator.overview()));
     }
 
-    List<String> copyProblems() {
+    List<HeatHistory.Sample> heatAfter(long wallMillis) {
+        return await((coordinator, reply) -> reply.accept(coordinator.heatAfter(wallMillis)));
+    }
+
+    Optional<CopyReport> countCopies() {
         return candidate
                 .copies()
-                .thenApply(CopyReport::problems)
+                .thenApply(Optional::of)
                 .orTimeout(COUNTING_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
-                .exceptionally(failure -> List.of("can't count the logs' copies, because the store doesn't answer"))
+                .exceptionally(failure -> Optional.empty())
                 .join();
+    }
+
+    CopyReport copies() {
+        if (!candidate.whileLeading(coordinator -> {})) {
+            throw new Elsewhere();
+        }
+        return countCopies().orElseThrow(() -> AdminException.unavailable(UNCOUNTED));
+    }
+
+    List<String> copyProblems() {
+        return countCopies().map(CopyReport::problems).orElse(List.of(UNCOUNTED));
     }
 
     Answer ask(Request request) {

@@ -7,9 +7,11 @@ import io.cleave.core.table.Table;
 import io.cleave.server.admin.api.NodeView;
 import io.cleave.server.admin.api.PartitionView;
 import io.cleave.server.admin.api.StatusView;
+import io.cleave.server.log.CopyReport;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -33,7 +35,7 @@ final class Metrics {
         return new Metrics(table, false).out.toString();
     }
 
-    static String ofLeaseHolder(Overview overview) {
+    static String ofLeaseHolder(Overview overview, Optional<CopyReport> copies) {
         Views views = new Views(overview);
         StatusView status = views.status();
         Metrics metrics = new Metrics(overview.table(), true);
@@ -50,6 +52,13 @@ final class Metrics {
         metrics.partitions(views.partitions());
         metrics.nodes(status.nodes());
         metrics.splits(overview.table());
+        metrics.gauge(
+                "policy_split_above_appends_per_second",
+                "The policy's limit for a partition, or 0 if it is off.",
+                overview.table().policy().splitAbove());
+        metrics.gauge(
+                "store_answers", "Whether the lease holder could read from the store.", copies.isPresent() ? 1 : 0);
+        copies.ifPresent(metrics::copies);
         return metrics.out.toString();
     }
 
@@ -71,6 +80,11 @@ final class Metrics {
                 "appended_bytes_per_second",
                 "The bytes appended in the whole cluster.",
                 partitions.stream().mapToDouble(PartitionView::bytesPerSecond).sum());
+    }
+
+    private void copies(CopyReport copies) {
+        gauge("ledgers_short_of_copies", "Ledgers with fewer than three checked copies.", copies.shortLedgers());
+        gauge("fewest_copies", "The fewest checked copies that any ledger has.", copies.fewestCopies());
     }
 
     private void nodes(List<NodeView> nodes) {

@@ -4,10 +4,12 @@ import io.cleave.core.coordinator.Cut;
 import io.cleave.core.coordinator.Request;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.Json;
 import io.cleave.server.admin.api.PaceOrder;
+import io.cleave.server.admin.api.PolicyOrder;
 import io.cleave.server.admin.api.SplitOrder;
 import java.util.List;
 import java.util.Objects;
@@ -53,6 +55,17 @@ final class Orders {
             throw AdminException.invalid("give 'topics_per_second'; 0 is no limit");
         }
         return new Request.SetPace(call.id(), pace, call.caller());
+    }
+
+    static Request policy(Call call) {
+        PolicyOrder order = Json.read(call.body(), PolicyOrder.class);
+        Policy policy = new Policy(
+                order.splitAbove(),
+                Objects.requireNonNullElse(order.mergeBelow(), order.splitAbove() / 4),
+                Objects.requireNonNullElse(order.windowMs(), Policy.OFF.windowMs()),
+                Objects.requireNonNullElse(order.cooldownMs(), Policy.OFF.cooldownMs()),
+                Objects.requireNonNullElse(order.atOnce(), Policy.OFF.atOnce()));
+        return new Request.SetPolicy(policy, call.caller());
     }
 
     static Request drain(Call call, boolean draining) {
@@ -101,9 +114,9 @@ final class Orders {
         };
     }
 
-    private static long hash(@Nullable String text) {
+    static long hash(@Nullable String text) {
         if (text == null || !text.matches("[0-9a-fA-F]{16}")) {
-            throw AdminException.invalid("a point to cut at is 16 hex digits, not '" + text + "'");
+            throw AdminException.invalid("a point on the ring is 16 hex digits, not '" + text + "'");
         }
         return HashRange.parse(text);
     }

@@ -8,13 +8,9 @@ import io.cleave.server.admin.api.Http;
 import io.cleave.server.admin.api.Json;
 import io.cleave.server.admin.api.StatusView;
 import io.cleave.server.security.Keys;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -33,9 +29,15 @@ final class Routes {
         routes.put("GET /livez", call -> text(TEXT, "live\n"));
         routes.put("GET /readyz", call -> ready());
         routes.put("GET /metrics", call -> text("text/plain; version=0.0.4; charset=utf-8", metrics()));
-        routes.put("GET /v1/openapi.yaml", call -> resource("openapi.yaml", "application/yaml"));
+        routes.put("GET /v1/openapi.yaml", call -> Console.resource("openapi.yaml"));
         json("GET /v1/status", call -> views().status().withProblems(leaseHolder.copyProblems()));
-        json("GET /v1/partitions", call -> views().partitions());
+        json("GET /v1/partitions", call -> views().partitions(call));
+        json(
+                "GET /v1/heat",
+                call -> leaseHolder.heatAfter(
+                        Call.number(call.parameter("after_ms").orElse("0"), "after_ms")));
+        json("GET /v1/copies", call -> leaseHolder.copies());
+        json("GET /v1/policy", call -> views().policy());
         json("GET /v1/locate", call -> views().locate(call.parameter("topic").orElse("")));
         json("GET /v1/history", call -> new History(candidate).newest(call));
         json("GET /v1/splits", call -> views().splits());
@@ -49,6 +51,10 @@ final class Routes {
         order("POST /v1/splits/{id}/pace", Orders::pace);
         order("POST /v1/nodes/{id}/drain", call -> Orders.drain(call, true));
         order("POST /v1/nodes/{id}/undrain", call -> Orders.drain(call, false));
+        json("POST /v1/policy", call -> {
+            leaseHolder.ask(Orders.policy(call));
+            return views().policy();
+        });
     }
 
     Set<String> names() {
@@ -56,6 +62,9 @@ final class Routes {
     }
 
     Http.Reply answer(Call call) {
+        if (Console.isFile(call)) {
+            return Console.file(call);
+        }
         String path = call.path().replaceFirst("^(/v1/(?:splits|nodes))/[^/]+", "$1/{id}");
         Function<Call, Http.Reply> route = routes.get(call.method() + " " + path);
         if (route == null) {
@@ -105,7 +114,7 @@ final class Routes {
     private String metrics() {
         try {
             Overview overview = leaseHolder.overview();
-            return Metrics.ofLeaseHolder(overview);
+            return Metrics.ofLeaseHolder(overview, leaseHolder.countCopies());
         } catch (LeaseHolder.Elsewhere e) {
             return Metrics.ofStandby(candidate.table());
         }
@@ -113,13 +122,5 @@ final class Routes {
 
     private static Http.Reply text(String contentType, String body) {
         return new Http.Reply(200, contentType, body.getBytes(StandardCharsets.UTF_8));
-    }
-
-    private static Http.Reply resource(String name, String contentType) {
-        try (InputStream in = Objects.requireNonNull(Routes.class.getResourceAsStream(name), name)) {
-            return new Http.Reply(200, contentType, in.readAllBytes());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 }

@@ -9,6 +9,7 @@ import io.cleave.core.table.Child;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import io.cleave.server.admin.api.AdminException;
@@ -16,12 +17,15 @@ import io.cleave.server.admin.api.LocationView;
 import io.cleave.server.admin.api.NodeView;
 import io.cleave.server.admin.api.PartitionView;
 import io.cleave.server.admin.api.PartitionView.State;
+import io.cleave.server.admin.api.PolicyView;
 import io.cleave.server.admin.api.SplitView;
 import io.cleave.server.admin.api.StatusView;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Turns the lease holder's overview into the API's records. */
 final class Views {
@@ -66,6 +70,35 @@ final class Views {
 
     List<PartitionView> partitions() {
         return table.partitions().stream().map(this::partition).toList();
+    }
+
+    /** Those that reach into a stretch of the ring, or only the busiest of them, which spares the console thousands. */
+    List<PartitionView> partitions(Call call) {
+        long first = call.parameter("first").map(Orders::hash).orElse(Long.MIN_VALUE);
+        long last = call.parameter("last").map(Orders::hash).orElse(Long.MAX_VALUE);
+        Stream<Partition> within = table.partitions().stream()
+                .filter(each ->
+                        each.range().first() <= last && first <= each.range().last());
+        Comparator<Partition> byLoad = Comparator.comparingDouble(
+                each -> overview.loads().getOrDefault(each.id(), UNMEASURED).appendsPerSecond());
+        return call.parameter("busiest")
+                .map(count -> within.sorted(byLoad.reversed()).limit(Call.number(count, "'busiest'")))
+                .orElse(within)
+                .map(this::partition)
+                .toList();
+    }
+
+    PolicyView policy() {
+        Policy policy = table.policy();
+        return new PolicyView(
+                policy.isOn(),
+                policy.splitAbove(),
+                policy.mergeBelow(),
+                policy.windowMs(),
+                policy.cooldownMs(),
+                policy.atOnce(),
+                overview.policy().reasons(),
+                overview.policy().deeds());
     }
 
     NodeView node(Member member) {

@@ -50,6 +50,11 @@ public final class Config {
                 .collect(Collectors.toMap(key -> key, properties::getProperty)));
     }
 
+    /** The settings that were given, without the defaults. */
+    public Map<Setting, String> given() {
+        return Map.copyOf(given);
+    }
+
     public Set<Role> roles() {
         return Set.copyOf(list(Setting.ROLES, name -> Role.valueOf(name.toUpperCase(Locale.ROOT))));
     }

@@ -27,12 +27,9 @@ public enum Setting {
     RIVAL_FIXED_BATCHING("rival.fixed-batching", Kind.FLAG, "false", "for timing only: writes once every log.linger"),
     RIVAL_COUNT_ENTRIES(
             "rival.count-entries", Kind.FLAG, "false", "for timing only: logs how many entries were written"),
-    REPAIR_DELAY(
-            "repair.delay",
-            Kind.DURATION,
-            "60s",
-            "how long a node may be away or draining before its copies are made again"),
+    REPAIR_DELAY("repair.delay", Kind.DURATION, "60s", "how long a node may be away before its copies are made again"),
     REPAIR_RATE("repair.rate", Kind.NUMBER, "8", "the most MiB a second that one node copies or checks for repair"),
+    STOP_PATIENCE("stop.patience", Kind.DURATION, "30s", "how long a node that is told to stop may spend handing over"),
     GOSSIP_DELAY(
             "gossip.delay", Kind.DURATION, "0s", "holds gossip back for up to this long, to rehearse a slow network"),
 

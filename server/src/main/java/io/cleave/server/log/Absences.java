@@ -29,8 +29,9 @@ final class Absences {
 
     Set<Integer> lost(Table table, long now) {
         for (Member member : table.members()) {
-            // A node that is drained only for a restart is back before its copies start to move.
-            if (member.live() && !member.draining()) {
+            if (member.draining()) {
+                downSince.put(member.id(), now - patienceNanos);
+            } else if (member.live()) {
                 downSince.remove(member.id());
             } else {
                 downSince.putIfAbsent(member.id(), now);

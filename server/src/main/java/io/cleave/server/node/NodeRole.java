@@ -18,7 +18,9 @@ import io.cleave.server.kafka.KafkaFront;
 import io.cleave.server.log.BookieHost;
 import io.cleave.server.log.BookieLogs;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -31,6 +33,9 @@ public final class NodeRole implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeRole.class);
     private static final int MAX_QUEUED_MESSAGES = 1024;
 
+    /** After its eviction, for the others' logs to move off its bookie and for clients to be sent on their way. */
+    private static final Duration LINGER = Duration.ofMillis(300);
+
     private final ProcessContext process;
     private final NodeThread thread = new NodeThread();
     private final Semaphore messageRoom = new Semaphore(MAX_QUEUED_MESSAGES);
@@ -40,6 +45,7 @@ public final class NodeRole implements AutoCloseable {
     private final BookieLogs logs;
     private final KafkaFront front;
     private final Node node;
+    private final CompletableFuture<Boolean> seenOff = new CompletableFuture<>();
     private boolean bookieAdmitted;
 
     private NodeRole(ProcessContext process) {
@@ -74,12 +80,27 @@ public final class NodeRole implements AutoCloseable {
         NodeRole role = new NodeRole(process);
         process.peers().on(Control.LookAt.class, role::deliver);
         process.peers().on(Control.Survey.class, role::deliver);
+        process.peers().on(Control.NoTakers.class, role::deliver);
         process.peers().on(Handover.class, role::deliver);
         process.tables().onChange(table -> role.thread.post(node -> node.tableChanged(table)));
         role.front.start();
         role.logs.startRepair();
         role.thread.start(role.node, role::afterTick);
         return role;
+    }
+
+    /** Returns once its partitions are elsewhere, or it is clear that they can't be. What is left fails over. */
+    public void handOver() throws InterruptedException {
+        Duration patience = process.config().duration(Setting.STOP_PATIENCE);
+        thread.post(Node::leave);
+        if (seenOff.completeOnTimeout(false, patience.toMillis(), TimeUnit.MILLISECONDS)
+                .join()) {
+            Thread.sleep(LINGER.toMillis());
+        } else {
+            LOG.info(
+                    "stops without handing over: no lease holder answers, too few nodes stay, or {} ran out",
+                    Setting.STOP_PATIENCE.key());
+        }
     }
 
     private void deliver(Address from, Message message) {
@@ -99,6 +120,9 @@ public final class NodeRole implements AutoCloseable {
                 bookie.admit(first.joinedAt());
                 bookieAdmitted = true;
             });
+        }
+        if (node.mayStop()) {
+            seenOff.complete(node.incarnation().isEmpty());
         }
         if (node.isOutOfTouch()) {
             process.tables().refresh();

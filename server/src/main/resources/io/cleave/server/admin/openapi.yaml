@@ -44,10 +44,50 @@ paths:
   /v1/partitions:
     get:
       summary: The partitions and their load
+      parameters:
+        - {name: first, in: query, description: Only those that reach this hash or beyond., schema: {type: string}}
+        - {name: last, in: query, description: Only those that start at this hash or before., schema: {type: string}}
+        - {name: busiest, in: query, description: "Only so many, the busiest first.", schema: {type: integer}}
       responses:
         "200":
           description: In hash order.
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/PartitionView"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/heat:
+    get:
+      summary: Load over the ring, once a second for the last ten minutes of this lease holder's term
+      parameters:
+        - {name: after_ms, in: query, description: Only samples after this wall-clock time., schema: {type: integer}}
+      responses:
+        "200":
+          description: Oldest first.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Sample"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/copies:
+    get:
+      summary: How well the logs are replicated, and what draining nodes still store
+      responses:
+        "200":
+          description: Counted afresh from the store.
+          content: {application/json: {schema: {$ref: "#/components/schemas/CopyReport"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/policy:
+    get:
+      summary: The policy that splits and merges by itself, and why it does or doesn't act
+      responses:
+        "200":
+          description: As the lease holder sees it.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PolicyView"}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Replace the policy. An empty object turns it off
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PolicyOrder"}}}
+      responses:
+        "200":
+          description: As it now stands.
+          content: {application/json: {schema: {$ref: "#/components/schemas/PolicyView"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/locate:
     get:
@@ -228,6 +268,39 @@ components:
         bytes_per_second: {type: number}
         busiest_topic: {type: string, description: "empty if it is idle"}
         busiest_topic_appends_per_second: {type: number}
+    PolicyOrder:
+      type: object
+      properties:
+        split_above: {type: integer, description: "appends a second; 0 is never"}
+        merge_below: {type: integer, description: "the same for two neighbours together; a quarter of the above if absent"}
+        window_ms: {type: integer, default: 10000, description: "how long a partition must stay hot"}
+        cooldown_ms: {type: integer, default: 300000, description: "how long neighbours must stay cold"}
+        at_once: {type: integer, default: 2}
+    PolicyView:
+      type: object
+      properties:
+        enabled: {type: boolean}
+        split_above: {type: integer}
+        merge_below: {type: integer}
+        window_ms: {type: integer}
+        cooldown_ms: {type: integer}
+        at_once: {type: integer}
+        reasons: {type: array, items: {type: string}, description: "what it made of the cluster when it last looked"}
+        deeds: {type: array, items: {type: object, properties: {at_ms: {type: integer}, what: {type: string}}}}
+    Sample:
+      type: object
+      properties:
+        at_ms: {type: integer}
+        bands: {type: array, items: {type: integer}, description: "for 256 equal parts of the ring, the appends a second of the busiest partition there"}
+    CopyReport:
+      type: object
+      properties:
+        ledgers: {type: integer}
+        short_ledgers: {type: integer}
+        short_entries: {type: integer}
+        fewest_copies: {type: integer}
+        awaited: {type: array, items: {type: integer}, description: "nodes that are down and hold a copy of a short ledger"}
+        draining: {type: object, additionalProperties: {type: integer}, description: "by draining node, the ledgers that still count on it"}
     SplitOrder:
       type: object
       required: [partition]

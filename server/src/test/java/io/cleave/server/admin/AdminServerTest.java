@@ -3,6 +3,7 @@ package io.cleave.server.admin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.Coordinator;
+import io.cleave.core.coordinator.HeatHistory;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Table;
@@ -11,6 +12,8 @@ import io.cleave.server.admin.api.Http;
 import io.cleave.server.admin.api.LocationView;
 import io.cleave.server.admin.api.NodeView;
 import io.cleave.server.admin.api.PartitionView;
+import io.cleave.server.admin.api.PolicyOrder;
+import io.cleave.server.admin.api.PolicyView;
 import io.cleave.server.admin.api.SplitOrder;
 import io.cleave.server.admin.api.SplitView;
 import io.cleave.server.admin.api.StatusView;
@@ -65,6 +68,8 @@ class AdminServerTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            GET  | /                   | ``                                  | 200 | <title>Cleave
+            GET  | /console/../x.js    | ``                                  | 404 | openapi.yaml
             GET  | /livez              | ``                                  | 200 | live
             GET  | /metrics            | ``                                  | 200 | cleave_lease_holder 0
             GET  | /readyz             | ``                                  | 503 | quorum of the store
@@ -94,11 +99,12 @@ class AdminServerTest {
         assertThat(send("POST", "/v1/splits", " ".repeat(70_000)).status()).isEqualTo(413);
     }
 
-    @Test
-    void anotherSitesPageIsRefused() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"localhost:9640, https://elsewhere.example", "rebound.example:9640, http://rebound.example:9640"})
+    void anotherSitesPageIsRefused(String host, String origin) throws IOException {
         try (Socket socket = new Socket("127.0.0.1", server.port())) {
             String request =
-                    "POST /v1/splits/1/abort HTTP/1.0\r\nHost: cleave:9640\r\nOrigin: https://elsewhere.example\r\n\r\n";
+                    "POST /v1/splits/1/abort HTTP/1.0\r\nHost: %s\r\nOrigin: %s\r\n\r\n".formatted(host, origin);
             socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
             assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII))
                     .contains(" 403 ");
@@ -121,6 +127,10 @@ class AdminServerTest {
                 SplitView.ChildView.class,
                 SplitOrder.class,
                 CommitView.class,
+                PolicyOrder.class,
+                PolicyView.class,
+                HeatHistory.Sample.class,
+                CopyReport.class,
                 LocationView.class)) {
             assertThat(section(description, "    ", view.getSimpleName()))
                     .contains(Arrays.stream(view.getRecordComponents())

@@ -6,6 +6,7 @@ import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Partition;
+import io.cleave.core.table.Policy;
 import io.cleave.core.table.Snapshot;
 import io.cleave.core.table.Table;
 import java.util.List;
@@ -65,7 +66,9 @@ final class Members {
                 List.of(),
                 List.of(new Partition(0, HashRange.ALL, Incarnation.NONE, 1, List.of())),
                 List.of(),
-                1));
+                1,
+                1,
+                Policy.OFF));
         return this;
     }
 }

@@ -2,6 +2,7 @@ package io.cleave.server.admin.api;
 
 import io.cleave.client.Credentials;
 import io.cleave.core.ring.Address;
+import io.cleave.server.log.CopyReport;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -87,6 +88,18 @@ public final class AdminClient {
 
     public NodeView drain(int node, boolean draining) {
         return post("/v1/nodes/" + node + (draining ? "/drain" : "/undrain"), Map.of(), NodeView.class);
+    }
+
+    public CopyReport copies() {
+        return get("/v1/copies", CopyReport.class);
+    }
+
+    public PolicyView policy() {
+        return get("/v1/policy", PolicyView.class);
+    }
+
+    public PolicyView setPolicy(PolicyOrder order) {
+        return post("/v1/policy", order, PolicyView.class);
     }
 
     public LocationView locate(String topic) {

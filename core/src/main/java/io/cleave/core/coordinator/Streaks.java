@@ -1,0 +1,29 @@
+package io.cleave.core.coordinator;
+
+import io.cleave.core.table.Partition;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * For how long each partition has met a condition.
+ */
+final class Streaks {
+    private final Map<Long, Long> lengthsMs = new HashMap<>();
+
+    void add(Partition partition, long ms, long longestMs) {
+        long length = Math.min(longestMs, of(partition) + ms);
+        if (length > 0) {
+            lengthsMs.put(partition.id(), length);
+        } else {
+            lengthsMs.remove(partition.id());
+        }
+    }
+
+    long of(Partition partition) {
+        return lengthsMs.getOrDefault(partition.id(), 0L);
+    }
+
+    void follow(Holdings holdings) {
+        lengthsMs.keySet().removeIf(id -> holdings.partition(id) == null);
+    }
+}

@@ -1,0 +1,22 @@
+package io.cleave.core.table;
+
+/**
+ * When the coordinator splits and merges by itself. It is in the table, so that every lease holder follows the same one
+ * and the history says who set it.
+ *
+ * @param splitAbove the appends a second above which a partition is hot; 0 is never
+ * @param mergeBelow the appends a second below which two neighbours, taken together, are cold; 0 is never
+ * @param windowMs how long a partition must stay hot to be split
+ * @param cooldownMs how long neighbours must stay cold to be merged, and the rest after an attempt that came to nothing
+ * @param atOnce the most splits and merges that it has open at a time
+ */
+public record Policy(int splitAbove, int mergeBelow, long windowMs, long cooldownMs, int atOnce) {
+    public static final Policy OFF = new Policy(0, 0, 10_000, 300_000, 2);
+
+    /** Who asks for its splits and merges. */
+    public static final String NAME = "(policy)";
+
+    public boolean isOn() {
+        return splitAbove > 0 || mergeBelow > 0;
+    }
+}

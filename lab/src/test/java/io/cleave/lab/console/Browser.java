@@ -1,0 +1,115 @@
+package io.cleave.lab.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.cleave.lab.os.Programs;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.WebDriverException;
+import org.openqa.selenium.WebElement;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogEntry;
+import org.openqa.selenium.logging.LogType;
+
+/** A headless Chromium. Its screenshots are left in target/screenshots. */
+final class Browser implements AutoCloseable {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+    private final ChromeDriver driver;
+
+    Browser() {
+        assumeTrue(
+                System.getenv("CI") != null
+                        || (Programs.find("chromium").isPresent()
+                                && Programs.find("chromedriver").isPresent()),
+                "needs chromium and chromedriver on the PATH: on Debian, the packages chromium and chromium-driver");
+        ChromeOptions options = new ChromeOptions()
+                .setBinary(Programs.find("chromium").orElseThrow())
+                .addArguments(
+                        "--headless",
+                        "--disable-gpu",
+                        "--disable-quic",
+                        "--no-first-run",
+                        "--disable-sync",
+                        "--hide-scrollbars")
+                .addArguments(
+                        "--disable-background-networking", "--disable-component-update", "--window-size=1440,1330");
+        if (System.getProperty("user.name").equals("root")) {
+            options.addArguments("--no-sandbox");
+        }
+        options.setAcceptInsecureCerts(true);
+        File program = new File(Programs.find("chromedriver").orElseThrow());
+        driver = new ChromeDriver(
+                new ChromeDriverService.Builder().usingDriverExecutable(program).build(), options);
+    }
+
+    void open(String url) {
+        driver.get(url);
+    }
+
+    void click(String selector) {
+        retry(() -> {
+            assertThat(find(selector).isEnabled()).as(selector + " is enabled").isTrue();
+            find(selector).click();
+        });
+    }
+
+    void type(String selector, String text) {
+        retry(() -> {
+            find(selector).clear();
+            find(selector).sendKeys(text);
+        });
+    }
+
+    void awaitText(String selector, String... parts) {
+        retry(() -> assertThat(find(selector).getText()).contains(parts));
+    }
+
+    int count(String selector) {
+        return driver.findElements(By.cssSelector(selector)).size();
+    }
+
+    /** Awaits a promise, if that is what the script returns. */
+    String run(String script) {
+        return String.valueOf(driver.executeScript(script));
+    }
+
+    /** Script errors, and anything that the content policy blocked. The API's refusals aren't among them. */
+    List<String> errors() {
+        return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
+                .map(LogEntry::getMessage)
+                .filter(message -> !message.contains("/v1/"))
+                .toList();
+    }
+
+    void screenshot(String name) throws IOException {
+        Path folder = Files.createDirectories(Path.of("target/screenshots"));
+        Files.write(folder.resolve(name + ".png"), driver.getScreenshotAs(OutputType.BYTES));
+    }
+
+    private WebElement find(String selector) {
+        return driver.findElement(By.cssSelector(selector));
+    }
+
+    private static void retry(Runnable step) {
+        await().atMost(PATIENCE)
+                .pollInSameThread()
+                .ignoreExceptionsInstanceOf(WebDriverException.class)
+                .untilAsserted(step::run);
+    }
+
+    @Override
+    public void close() {
+        driver.quit();
+    }
+}

@@ -1,0 +1,110 @@
+package io.cleave.lab.console;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.sun.net.httpserver.HttpServer;
+import io.cleave.core.ring.Address;
+import io.cleave.lab.os.Programs;
+import io.cleave.server.admin.AdminServer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The console and the alerts, against the admin API of a cluster of the largest size that we aim for. */
+class LargeClusterIT {
+    private static final Path ALERTS = Path.of("../deploy/alerts.yaml");
+
+    private final PaperCluster cluster = new PaperCluster();
+    private final AdminServer admin = AdminServer.start(new Address("127.0.0.1", 0), cluster, Optional.empty());
+    private final String url = "http://127.0.0.1:" + admin.port();
+
+    @AfterEach
+    void close() {
+        admin.close();
+    }
+
+    @Test
+    void theHotPartitionStandsOutOfThousands() throws IOException {
+        try (Browser browser = new Browser()) {
+            cluster.run(Duration.ofMinutes(10));
+            browser.open(url);
+            browser.awaitText("#figures", "4,096", "400 of 400");
+            browser.awaitText("#partitions tbody tr", "1500", "45,000");
+            browser.awaitText("#peak", "45,000");
+            browser.awaitText("#versions", "266 of 400");
+            browser.screenshot("large");
+
+            assertThat(browser.count(".node")).isEqualTo(400);
+            assertThat(browser.count("*"))
+                    .as("elements, which mustn't grow with the partitions")
+                    .isLessThan(1000);
+            browser.click("#map canvas");
+            browser.awaitText("#filter", "around");
+            assertThat(browser.errors()).isEmpty();
+        }
+    }
+
+    @Test
+    void anotherSitesPageCanNeitherChangeNorReadAnything() throws IOException {
+        HttpServer elsewhere = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+        elsewhere.createContext("/", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.close();
+        });
+        elsewhere.start();
+        try (Browser browser = new Browser()) {
+            browser.open("http://localhost:" + elsewhere.getAddress().getPort());
+
+            // A request that got in would be left waiting for its commit, since this cluster has no store.
+            browser.run("return fetch('%s/v1/nodes/1/drain', {method: 'POST', mode: 'no-cors'}).then(() => 0)"
+                    .formatted(url));
+            assertThat(browser.run("return fetch('%s/v1/status').then(() => 'read', () => 'refused')".formatted(url)))
+                    .isEqualTo("refused");
+            cluster.whileLeading(coordinator -> assertThat(coordinator.decide()).isEmpty());
+        } finally {
+            elsewhere.stop(0);
+        }
+    }
+
+    @Test
+    void everyAlertIsOnAMetricThatExists() throws IOException {
+        String metrics = metrics();
+
+        assertThat(Pattern.compile("cleave_\\w+")
+                        .matcher(Files.readString(ALERTS))
+                        .results()
+                        .map(MatchResult::group))
+                .isNotEmpty()
+                .allSatisfy(name -> assertThat(metrics).contains("# TYPE " + name + " "));
+    }
+
+    @Test
+    void promtoolAcceptsTheAlertsAndTheMetrics() throws IOException {
+        assumeTrue(
+                System.getenv("CI") != null || Programs.find("promtool").isPresent(),
+                "needs promtool, which Debian has in its package prometheus");
+        String promtool = Programs.find("promtool").orElseThrow();
+
+        Programs.run(List.of(promtool, "check", "rules", ALERTS.toString()), "");
+        Programs.run(List.of(promtool, "check", "metrics"), metrics());
+    }
+
+    private String metrics() throws IOException {
+        cluster.run(Duration.ofSeconds(2));
+        try (InputStream in = URI.create(url + "/metrics").toURL().openStream()) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+package io.cleave.lab.console;
+
+import io.cleave.core.Clock;
+import io.cleave.core.coordinator.Coordinator;
+import io.cleave.core.coordinator.Settings;
+import io.cleave.core.log.Logs;
+import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Control.PartitionLoad;
+import io.cleave.core.ring.Address;
+import io.cleave.core.table.Change;
+import io.cleave.core.table.Commit;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Leader;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.NodeInfo;
+import io.cleave.core.table.Partition;
+import io.cleave.core.table.Table;
+import io.cleave.server.admin.Candidate;
+import io.cleave.server.log.CopyReport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** A real coordinator that is sent the heartbeats of 400 nodes and 4,096 partitions, on a clock that the test moves. */
+final class PaperCluster implements Candidate, Clock, Logs {
+    static final int HOT = 1500;
+
+    private static final int NODES = 400;
+    private static final int PARTITIONS = 4096;
+    private static final Address NOWHERE = new Address("coordinator-1", 9630);
+
+    private final Random random = new Random(1);
+    private final Table table = dealtTable();
+    private final Coordinator coordinator;
+    private long nowMs;
+
+    PaperCluster() {
+        Duration minute = Duration.ofMinutes(1);
+        coordinator = new Coordinator(
+                new Settings(minute, minute, minute, NODES),
+                table,
+                this,
+                random,
+                (to, message) -> {},
+                this,
+                Runnable::run);
+    }
+
+    synchronized void run(Duration time) {
+        for (long second = 0; second < time.toSeconds(); second++) {
+            table.members().forEach(member -> coordinator.receive(NOWHERE, heartbeat(member)));
+            for (int step = 0; step < 5; step++) {
+                nowMs += 200;
+                coordinator.tick();
+            }
+        }
+    }
+
+    private Control.Heartbeat heartbeat(Member member) {
+        List<PartitionLoad> loads = IntStream.iterate(member.id(), id -> id < PARTITIONS, id -> id + NODES)
+                .mapToObj(id -> {
+                    double rate = id == HOT ? Math.min(45_000, nowMs / 10.0) : 125 * random.nextDouble();
+                    return new PartitionLoad(
+                            id,
+                            id == HOT ? 50_000 : 476,
+                            rate,
+                            200 * rate,
+                            new Control.TopicLoad("topic-" + id, rate / 11));
+                })
+                .toList();
+        return new Control.Heartbeat(
+                member.incarnation(), 1, member.id() % 3 == 0 ? 1 : 2, true, 0, loads, List.of(), List.of());
+    }
+
+    private static Table dealtTable() {
+        List<Change> founding = new ArrayList<>(List.of(
+                new Change.Seed("paper", PARTITIONS),
+                new Change.Lead(new Leader(1, "coordinator-1", NOWHERE, NOWHERE))));
+        for (int id = 0; id < NODES; id++) {
+            NodeInfo info = new NodeInfo(id, "machine-" + id % 50, NOWHERE, NOWHERE, NOWHERE);
+            founding.add(new Change.PutMember(new Member(info, 0, new Incarnation(id, 1), true, false)));
+        }
+        Table seeded = Table.UNSEEDED.apply(new Commit(1, 1, 1, 0, 0, "", "", founding));
+        List<Change> deal = seeded.partitions().stream()
+                .<Change>map(each -> new Change.PutPartition(new Partition(
+                        each.id(), each.range(), new Incarnation((int) each.id() % NODES, 1), 2, List.of())))
+                .toList();
+        return seeded.apply(new Commit(2, 2, 1, 0, 0, "", "", deal));
+    }
+
+    @Override
+    public Table table() {
+        return table;
+    }
+
+    @Override
+    public synchronized boolean whileLeading(Consumer<Coordinator> task) {
+        task.accept(coordinator);
+        coordinator.decide();
+        return true;
+    }
+
+    @Override
+    public CompletableFuture<CopyReport> copies() {
+        return CompletableFuture.completedFuture(new CopyReport(NODES, 0, 0, 3, List.of(), Map.of()));
+    }
+
+    @Override
+    public List<Commit> commitsAfter(long version, int limit) {
+        return List.of();
+    }
+
+    @Override
+    public synchronized long nanos() {
+        return nowMs * 1_000_000;
+    }
+
+    @Override
+    public synchronized long wallMillis() {
+        return nowMs;
+    }
+
+    @Override
+    public CompletableFuture<Long> close(long logId) {
+        throw new AssertionError("nobody is evicted");
+    }
+
+    @Override
+    public Writer open(long logId, Listener listener) {
+        throw new AssertionError("a coordinator writes no log");
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readEntry(long logId, long entry) {
+        throw new AssertionError("a coordinator reads no log");
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
+        throw new AssertionError("a coordinator reads no log");
+    }
+}

@@ -1,0 +1,18 @@
+package io.cleave.server.admin.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The body of a request to set the policy, which it replaces whole. An empty one turns the policy off.
+ *
+ * @param splitAbove appends a second; 0 is never
+ * @param mergeBelow appends a second of two neighbours together; 0 is never, and absent is a quarter of the other limit
+ */
+public record PolicyOrder(
+        int splitAbove,
+        @Nullable Integer mergeBelow,
+        @Nullable Long windowMs,
+        @Nullable Long cooldownMs,
+        @Nullable Integer atOnce) {
+    public static final PolicyOrder OFF = new PolicyOrder(0, null, null, null, null);
+}

@@ -1,0 +1,20 @@
+package io.cleave.server.admin.api;
+
+import io.cleave.core.coordinator.Overview;
+import java.util.List;
+
+/**
+ * The policy that splits and merges by itself, and its reasoning.
+ *
+ * @param reasons what it made of the cluster when it last looked, which it does twice a second
+ * @param deeds oldest first, what it has asked for under this lease holder
+ */
+public record PolicyView(
+        boolean enabled,
+        int splitAbove,
+        int mergeBelow,
+        long windowMs,
+        long cooldownMs,
+        int atOnce,
+        List<String> reasons,
+        List<Overview.Deed> deeds) {}
