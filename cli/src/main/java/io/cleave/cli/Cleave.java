@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
             TopicCommands.class,
             RingCommands.class,
             KeysCommands.class,
+            TableCommands.class,
             ServerCommand.class
         })
 public final class Cleave {

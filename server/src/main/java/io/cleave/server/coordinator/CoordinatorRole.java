@@ -80,7 +80,9 @@ public final class CoordinatorRole implements Candidate, AutoCloseable {
 
     @Override
     public List<Commit> commitsAfter(long version, int limit) {
-        return new TableReader(process.store()).commitsAfter(version, limit);
+        TableReader reader = new TableReader(process.store());
+        long forgotten = Math.min(limit, Math.max(0, reader.oldestCommit() - 1 - version));
+        return reader.commitsAfter(version + forgotten, (int) (limit - forgotten));
     }
 
     private void receive(Address from, Control message) {

@@ -28,6 +28,11 @@ record Layout(String root) {
         return root + "/table";
     }
 
+    /** Exists from the beginning of a restore until its end. */
+    String restoring() {
+        return root + "/restoring";
+    }
+
     String commits() {
         return table() + "/commits";
     }

@@ -93,6 +93,11 @@ public final class TableReader {
         });
     }
 
+    /** The history begins here. */
+    public long oldestCommit() {
+        return archive().oldestCommit();
+    }
+
     Layout.Archive archive() {
         return Codec.decode(
                 Layout.Archive.class, session.call(client -> client.getData(layout.archive(), false, null)));

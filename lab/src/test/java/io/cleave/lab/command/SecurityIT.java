@@ -1,0 +1,292 @@
+package io.cleave.lab.command;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.cleave.client.CleaveClient;
+import io.cleave.client.ClientOptions;
+import io.cleave.client.Credentials;
+import io.cleave.core.ring.Address;
+import io.cleave.lab.cluster.ClusterSpec;
+import io.cleave.lab.cluster.Doors;
+import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.server.admin.api.Http;
+import io.cleave.server.config.Role;
+import io.cleave.server.config.Setting;
+import io.cleave.server.security.KeyFolder;
+import io.cleave.server.security.Keys;
+import io.cleave.server.security.Right;
+import io.cleave.server.store.StoreSession;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.SaslAuthenticationException;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.apache.zookeeper.ZKUtil;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** One secure cluster, as its users find it and as an outsider does. */
+@Timeout(120)
+class SecurityIT {
+    private static LocalCluster cluster;
+    private static KeyFolder keys;
+    private static Outsider outsider;
+    private static Keys member;
+
+    @BeforeAll
+    static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
+        Invocation.of("keys", "create", folder.resolve("keys").toString(), "--hosts", "127.0.0.1")
+                .succeeded();
+        keys = new KeyFolder(folder.resolve("keys"));
+        member = new Keys(keys.serverFolder("127.0.0.1"));
+        outsider = new Outsider(keys.authority(), folder.resolve("forged"));
+        cluster = LocalCluster.start(
+                folder, ClusterSpec.ofNodes(3).withCoordinators(2).securedBy(keys.path()));
+    }
+
+    @AfterAll
+    static void noSecretWasLoggedOrPassed() throws IOException {
+        try (LocalCluster ending = cluster) {
+            String commandLines = Invocation.runningIn(
+                            keys.path().resolveSibling("").toString())
+                    .stream()
+                    .map(process -> process.info().commandLine().orElse(""))
+                    .collect(Collectors.joining("\n"));
+            assertThat(commandLines).contains("ServerMain").doesNotContain("cleave1_", "--insecure");
+            String privateKey = Files.readAllLines(member.identityFile()).get(2);
+            for (ServerProcess process : ending.processes()) {
+                assertThat(process.hasCrashed()).isFalse();
+                assertThat(String.join("\n", process.folder().logged("")))
+                        .doesNotContain("cleave1_", privateKey, Outsider.hex("cleave1_"));
+            }
+        }
+    }
+
+    @Test
+    void noPortAmongMembersAnswersAnOutsider() throws IOException {
+        Map<Address, byte[]> questions = new LinkedHashMap<>();
+        for (ServerProcess process : cluster.processes()) {
+            if (process.has(Role.STORE)) {
+                // Clients, followers, elections and roll calls.
+                for (int i = 0; i < 4; i++) {
+                    questions.put(new Address("127.0.0.1", process.host().firstPort() + i), Outsider.STORE_STATUS);
+                }
+            } else {
+                questions.put(process.config().address(Setting.PEER_PORT), new byte[Long.BYTES]);
+            }
+        }
+        questions.entrySet().parallelStream()
+                .forEach(question -> assertThat(outsider.learnsAt(question.getKey(), question.getValue()))
+                        .as("what %s told", question.getKey())
+                        .isEmpty());
+
+        // The same questions do get answers with a member's certificate.
+        int store = cluster.storeMembers().get(0).host().firstPort();
+        for (Address port : List.of(
+                new Address("127.0.0.1", store),
+                new Address("127.0.0.1", store + 3),
+                cluster.node(0).config().address(Setting.PEER_PORT))) {
+            assertThat(Outsider.ask(member.context(), port, port.port() == store ? Outsider.STORE_STATUS : new byte[0]))
+                    .isNotEmpty();
+        }
+    }
+
+    @Test
+    void anOutsiderCannotFenceALog() throws IOException {
+        for (ServerProcess node : cluster.nodes()) {
+            Address bookie = node.config().address(Setting.BOOKIE_PORT);
+            assertThat(Outsider.fenceInPlainText(bookie)).isEqualTo(Outsider.UNAUTHORIZED);
+            for (var identity : outsider.identities()) {
+                assertThat(Outsider.fenceOverTls(identity, bookie, false)).isEqualTo(Outsider.NO_ANSWER);
+            }
+            assertThat(Outsider.fenceOverTls(member.context(), bookie, false))
+                    .isNotIn(Outsider.UNAUTHORIZED, Outsider.NO_ANSWER);
+            assertThat(Outsider.fenceOverTls(member.context(), bookie, true))
+                    .as("a request that began before TLS did")
+                    .isEqualTo(Outsider.NO_ANSWER);
+        }
+    }
+
+    @Test
+    void everythingInTheStoreIsOnlyTheClusters() throws Exception {
+        try (StoreSession store = new StoreSession(cluster.storeConfig())) {
+            await().until(store::isConnected);
+            List<String> paths = ZKUtil.listSubTreeBFS(store.current(), store.root());
+            assertThat(paths).contains("/cleave/table", "/cleave/fence", "/cleave/lease", "/cleave/logs");
+            for (String path : paths) {
+                assertThat(store.current().getACL(path, null))
+                        .as(path)
+                        .allMatch(acl -> acl.getId().getScheme().equals("x509"));
+            }
+        }
+    }
+
+    @Test
+    void theClientPortAnswersNothingBeforeAToken() {
+        byte[] metadataOfAllTopics = {0, 0, 0, 14, 0, 3, 0, 0, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0};
+        byte[] hugeLength = {127, 0, 0, 0};
+        byte[] tokenInPlainText = keys.credentials(Right.CLIENT).token().getBytes(StandardCharsets.UTF_8);
+        for (byte[] question : List.of(metadataOfAllTopics, hugeLength, tokenInPlainText)) {
+            assertThat(outsider.learnsAt(cluster.kafkaAddresses().get(0), question))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void kafkasOwnClientNeedsAClientToken() throws Exception {
+        Properties settings = settingsOf("client");
+        assertThat(send(settings, "stock")).isZero();
+
+        for (String wrong : List.of("guess", keys.credentials(Right.OPERATOR).token())) {
+            Properties changed = settingsOf("client");
+            changed.replaceAll((key, value) -> value.toString().replaceAll("cleave1_\\w+", wrong));
+            assertThatThrownBy(() -> send(changed, "stock")).hasCauseInstanceOf(SaslAuthenticationException.class);
+        }
+    }
+
+    @Test
+    void tokensComeAndGoWithoutARestart() throws Exception {
+        keys.addToken("billing", Right.CLIENT);
+        assertThat(send(settingsOf("billing"), "billed")).isZero();
+        keys.revoke("billing");
+        assertThatThrownBy(() -> send(settingsOf("billing"), "billed"))
+                .hasCauseInstanceOf(SaslAuthenticationException.class);
+    }
+
+    @Test
+    void kcatWritesAndOurClientReads() throws Exception {
+        assumeTrue(Files.isExecutable(Path.of("/usr/bin/kcat")), "kcat isn't installed");
+        Path record = Files.writeString(keys.path().resolveSibling("record"), "from kcat");
+        String settings = keys.path().resolve("client.kcat").toString();
+        Process kcat = new ProcessBuilder(
+                        "/usr/bin/kcat",
+                        "-F",
+                        settings,
+                        "-b",
+                        cluster.bootstrapServers(),
+                        "-P",
+                        "-t",
+                        "kcat",
+                        record.toString())
+                .start();
+        try (CleaveClient client = cluster.doors().connect(ClientOptions.DEFAULTS)) {
+            assertThat(kcat.waitFor()).isZero();
+            assertThat(client.read("kcat", 0).get().get(0).value()).asString().isEqualTo("from kcat");
+        } finally {
+            kcat.destroy();
+        }
+    }
+
+    @Test
+    void ourClientNeedsAClientTokenAndTheRightAuthority() {
+        String token = keys.credentials(Right.CLIENT).token();
+        for (Credentials wrong :
+                List.of(keys.credentials(Right.VIEWER), new Credentials(outsider.authority(), token))) {
+            try (CleaveClient client = new Doors(cluster.kafkaAddresses(), wrong)
+                    .connect(ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(1)))) {
+                assertThatThrownBy(client.append("never", new byte[1])::join).isInstanceOf(CompletionException.class);
+            }
+        }
+    }
+
+    @Test
+    void theAdminApiGoesByTheTokensRight() throws IOException {
+        for (Address admin : cluster.adminAddresses()) {
+            assertThat(outsider.learnsInPlainTextAt(
+                            admin, "GET /v1/status HTTP/1.0\r\n\r\n".getBytes(StandardCharsets.UTF_8)))
+                    .isEmpty();
+            assertThat(status(admin, "GET", "/livez", "")).isEqualTo(200);
+            for (String path : List.of("/v1/status", "/v1/history", "/metrics", "/readyz", "/console/../v1/status")) {
+                assertThat(status(admin, "GET", path, "")).isEqualTo(401);
+                assertThat(status(admin, "GET", path, "guess")).isEqualTo(401);
+                assertThat(status(
+                                admin,
+                                "GET",
+                                path,
+                                keys.credentials(Right.CLIENT).token()))
+                        .isEqualTo(403);
+            }
+            String viewer = keys.credentials(Right.VIEWER).token();
+            assertThat(status(admin, "GET", "/v1/status", viewer)).isEqualTo(200);
+            assertThat(status(admin, "POST", "/v1/nodes/0/drain", viewer)).isEqualTo(403);
+            assertThat(status(admin, "POST", "/v1/nodes/0/drain", "")).isEqualTo(401);
+        }
+    }
+
+    @Test
+    void theHistoryNamesTheCallerWhicheverCoordinatorWasAsked() throws Exception {
+        for (int i = 0; i < cluster.adminAddresses().size(); i++) {
+            String name = "alice" + i;
+            Invocation.of(
+                            "partition",
+                            "move",
+                            Integer.toString(i),
+                            "--admin",
+                            cluster.adminAddresses().get(i).toString(),
+                            "--ca",
+                            keys.authority().toString(),
+                            "--token-file",
+                            keys.addToken(name, Right.OPERATOR).toString())
+                    .succeeded();
+            assertThat(cluster.admin().history(100, false))
+                    .anyMatch(commit -> commit.who().equals(name));
+        }
+    }
+
+    @Test
+    void listeningBeyondLoopbackWithoutKeysTakesAFlag(@TempDir Path folder) throws Exception {
+        Path config = Files.writeString(folder.resolve("open.properties"), "host=192.0.2.1\nroles=\n");
+        assertThat(Invocation.of("server", "--config", config.toString()).output())
+                .contains("start with --insecure");
+        assertThat(Invocation.of("server", "--config", config.toString(), "--insecure")
+                        .output())
+                .contains("roles is empty");
+    }
+
+    private static int status(Address admin, String method, String path, String token) throws IOException {
+        Map<String, String> headers = Map.of(Http.AUTHORIZATION, Http.BEARER + token, Http.CALLER, "operator");
+        return Http.send(
+                        outsider.identities().get(0).getSocketFactory(),
+                        admin,
+                        method,
+                        path,
+                        headers,
+                        new byte[0],
+                        Duration.ofSeconds(30))
+                .status();
+    }
+
+    private static Properties settingsOf(String token) throws IOException {
+        Properties settings = new Properties();
+        try (Reader file = Files.newBufferedReader(keys.path().resolve(token + ".properties"))) {
+            settings.load(file);
+        }
+        settings.put("bootstrap.servers", cluster.bootstrapServers());
+        return settings;
+    }
+
+    private static long send(Properties settings, String topic) throws Exception {
+        try (var producer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+            return producer.send(new ProducerRecord<>(topic, "value")).get().offset();
+        }
+    }
+}

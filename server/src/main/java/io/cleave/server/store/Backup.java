@@ -1,0 +1,128 @@
+package io.cleave.server.store;
+
+import io.cleave.core.bytes.Codec;
+import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.ring.Address;
+import io.cleave.core.table.Snapshot;
+import io.cleave.core.table.Table;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.ZKUtil;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+
+/**
+ * All that a cluster keeps in the store, but for the table's history. It says where records are, and holds none.
+ *
+ * @param running whether a coordinator or a node was running, so that the cluster may have moved on since
+ * @param others what lies beside the table, which is the logs' chains; parents first
+ */
+public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode> others) {
+    private static final int ATTEMPTS = 20;
+    private static final int CONNECT_MS = 500;
+
+    /** @param path below the cluster's root */
+    public record Znode(String path, byte[] data) {}
+
+    /** Reads until the table is the same before and after, so that the chains go with it. */
+    public static Backup take(StoreSession session) {
+        Layout layout = new Layout(session.root());
+        TableReader reader = new TableReader(session);
+        for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
+            catchUp(session);
+            Table table =
+                    reader.load().orElseThrow(() -> new StoreException("there is no table under " + layout.root()));
+            boolean running = session.call(client -> client.exists(layout.lease(), false)) != null
+                    || !stillRunning(table.snapshot()).isEmpty();
+            List<Znode> others = session.call(client -> readOthers(client, layout));
+            if (reader.version() == table.version()) {
+                return new Backup(System.currentTimeMillis(), running, table.snapshot(), others);
+            }
+        }
+        throw new StoreException("the table keeps changing; try again when no split or failover is under way");
+    }
+
+    /** Compressed, which also gives it a checksum. An older file is replaced only by a whole and durable one. */
+    public void writeTo(Path file) throws IOException {
+        Path draft = file.resolveSibling(file.getFileName() + ".new");
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(draft))) {
+            out.write(Codec.encode(Backup.class, this));
+        }
+        try (FileChannel written = FileChannel.open(draft)) {
+            written.force(true);
+        }
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        try (FileChannel folder = FileChannel.open(file.toAbsolutePath().resolveSibling(""))) {
+            folder.force(true);
+        }
+    }
+
+    public static Backup readFrom(Path file) throws IOException {
+        try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
+            return Codec.decode(Backup.class, in.readAllBytes());
+        } catch (MalformedException e) {
+            throw new IOException(e.getMessage(), e);
+        }
+    }
+
+    /** The peer ports of the table's nodes and leader at which something listens. */
+    static List<Address> stillRunning(Snapshot table) {
+        return Stream.concat(
+                        Stream.of(table.leader().peer()),
+                        table.members().stream().map(member -> member.info().peer()))
+                .distinct()
+                .toList()
+                .parallelStream()
+                .filter(Backup::listens)
+                .toList();
+    }
+
+    private static boolean listens(Address address) {
+        try (Socket socket = new Socket()) {
+            socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_MS);
+            return true;
+        } catch (IOException silent) {
+            return false;
+        }
+    }
+
+    /** A write goes through the store's leader even if it fails, so the reads after it aren't stale. */
+    private static void catchUp(StoreSession session) {
+        session.call(client -> {
+            try {
+                return client.setData(session.root() + "/never-made", new byte[0], -1);
+            } catch (KeeperException.NoNodeException expected) {
+                return new Stat();
+            }
+        });
+    }
+
+    private static List<Znode> readOthers(ZooKeeper client, Layout layout)
+            throws KeeperException, InterruptedException {
+        List<Znode> found = new ArrayList<>();
+        for (String child : client.getChildren(layout.root(), false)) {
+            String top = layout.root() + "/" + child;
+            if (Set.of(layout.table(), layout.fence(), layout.lease()).contains(top)) {
+                continue;
+            }
+            for (String path : ZKUtil.listSubTreeBFS(client, top)) {
+                found.add(new Znode(path.substring(layout.root().length()), client.getData(path, false, null)));
+            }
+        }
+        return found;
+    }
+}
