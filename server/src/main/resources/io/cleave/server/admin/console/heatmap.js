@@ -18,7 +18,7 @@ function rgb(share) {
 const PALETTE = Array.from({ length: 256 }, (_, i) => rgb(i / 255));
 
 // The root lifts the faint end, so that ordinary load can be told from none.
-const shade = share => PALETTE[Math.round(255 * Math.min(1, share) ** 0.7)];
+const shade = share => PALETTE[Math.round(255 * Math.min(1, share) ** 0.6)];
 export const colour = share => `rgb(${shade(share)})`;
 
 /** How far round the ring a hash is, from 0 to 1. */

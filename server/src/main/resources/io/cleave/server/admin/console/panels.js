@@ -40,9 +40,9 @@ function showNodes(nodes) {
     const state = !node.live ? 'down' : node.draining ? 'draining' : node.writable ? 'live' : 'starting';
     const title = `node ${node.id} on ${node.machine}: ${state}, ${node.partitions} partitions, `
       + `${grouped(node.topics)} topics, ${grouped(node.appends_per_second)} appends/s, ring v${node.ring_version}`;
-    return h(`span.node.${state}`, { title, style: `--heat: ${colour(Math.max(0.02, share))}` },
+    return h(`span.node.${state}`, { title, style: `--heat: ${colour(0.06 + 0.94 * share)}` },
       roomy && [h('small', `node ${node.id}`), h('b', state === 'live' ? `${grouped(node.appends_per_second)}/s` : state),
-        h('small', `${node.partitions} partitions`)]);
+        h('small', `${node.partitions} partition${node.partitions === 1 ? '' : 's'}`)]);
   };
   $('#nodes').classList.toggle('roomy', roomy);
   show($('#nodes'), [...machines.values()].map(group => h('div.machine', group.map(tile))));
