@@ -3,12 +3,12 @@
 groups:
   - name: cleave
     rules:
-      - alert: CleaveHasNoLeaseHolder
-        expr: absent(cleave_lease_holder == 1)
+      - alert: CleaveCannotChangeItsTable
+        expr: absent(cleave_lease_holder == 1) or cleave_store_answers == 0
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: No coordinator holds the lease. Appends go on, but nothing fails over and nothing splits.
+          summary: There is no lease holder, or no store quorum. Appends go on, but nothing fails over and nothing splits.
           runbook: docs/operations.md#a-lost-store-quorum
 
       - alert: CleaveIsNotServing

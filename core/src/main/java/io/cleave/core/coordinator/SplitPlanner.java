@@ -137,7 +137,7 @@ final class SplitPlanner {
                         100 * Math.min(1, topic.appendsPerSecond() / whole.appendsPerSecond())));
     }
 
-    /** From the pace, or else from the split nearest in size that this cluster remembers having run without one. */
+    /** From the pace, or else from the best of the like splits that ran without one: a slower one may have been held. */
     private Optional<String> expectedTime(Split split) {
         int pace = split.terms().topicsPerSecond();
         Optional<Double> seconds = pace > 0
@@ -146,11 +146,11 @@ final class SplitPlanner {
                         .filter(past ->
                                 past.phase() == Phase.DONE && past.terms().topicsPerSecond() == 0)
                         .filter(past -> movingTopics(past) > movingTopics(split) / 4)
-                        .min(Comparator.comparingLong(past -> Math.abs(movingTopics(past) - movingTopics(split))))
                         .map(past ->
                                 (past.timeline().endedAtMs() - past.timeline().intentAtMs())
                                         / 1000.0
-                                        * Math.max(1, (double) movingTopics(split) / movingTopics(past)));
+                                        * Math.max(1, (double) movingTopics(split) / movingTopics(past)))
+                        .min(Comparator.naturalOrder());
         return seconds.map(time -> String.format(Locale.ROOT, "it should take about %.1f s", time));
     }
 

@@ -32,7 +32,8 @@ final class LeaseHolder {
 
     private static final Duration COUNTING_PATIENCE = Duration.ofSeconds(1);
     private static final Duration FORWARDING_PATIENCE = PATIENCE.plusMillis(250);
-    private static final String UNCOUNTED = "can't count the logs' copies, because the store doesn't answer";
+    private static final String UNCOUNTED =
+            "the store doesn't answer. Until a quorum of it is back appends go on, but nothing fails over or splits, and copies can't be counted";
 
     /** This process doesn't hold the lease. */
     static final class Elsewhere extends RuntimeException {

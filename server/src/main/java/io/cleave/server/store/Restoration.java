@@ -116,7 +116,9 @@ public final class Restoration {
                 table.evicted(),
                 table.partitions(),
                 table.splits(),
-                table.nextId() + VERSIONS_SKIPPED);
+                table.nextId() + VERSIONS_SKIPPED,
+                table.seededPartitions(),
+                table.policy());
     }
 
     private void create(String path, byte[] data) {
