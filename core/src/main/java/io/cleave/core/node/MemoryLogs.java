@@ -1,0 +1,54 @@
+package io.cleave.core.node;
+
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.log.Logs;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Logs that are lists, for a {@link Rehearsal}. Every entry is durable at once. */
+final class MemoryLogs implements Logs {
+    private final Map<Long, List<byte[]>> logs = new HashMap<>();
+
+    @Override
+    public Writer open(long logId, Listener listener) {
+        List<byte[]> entries = entriesOf(logId);
+        return new Writer() {
+            @Override
+            public void append(ByteBuffer entry) {
+                entries.add(new ByteWriter(entry.remaining()).raw(entry).toBytes());
+                listener.durable(entries.size());
+            }
+
+            @Override
+            public void abandon() {}
+        };
+    }
+
+    @Override
+    public CompletableFuture<Long> close(long logId) {
+        return CompletableFuture.completedFuture((long) entriesOf(logId).size());
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readEntry(long logId, long entry) {
+        return CompletableFuture.completedFuture(entriesOf(logId).get((int) entry));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
+        return readEntry(logId, entry).thenApply(bytes -> {
+            ByteReader in = new ByteReader(bytes);
+            in.slice(position);
+            return in.raw(in.int32());
+        });
+    }
+
+    private List<byte[]> entriesOf(long logId) {
+        return logs.computeIfAbsent(logId, id -> new ArrayList<>());
+    }
+}
