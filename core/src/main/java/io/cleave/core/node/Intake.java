@@ -31,8 +31,10 @@ final class Intake {
     /** A copy can be made again, so an unreadable one isn't waited for long. */
     private static final long RESUME_PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
 
-    private static final int REWRITE_STEP_TOPIC_BYTES = 512;
-    private static final int REWRITE_STEPS_AT_ONCE = 4;
+    private static final int REWRITE_BYTES_PER_CHUNK_TOPIC = 512;
+
+    /** Writers are waiting, so an inheritance is streamed into the log, not written one round trip at a time. */
+    private static final int REWRITE_STEPS_IN_FLIGHT = 32;
 
     private final Estate estate;
     private final Surroundings world;
@@ -47,7 +49,7 @@ final class Intake {
     /** What is left to write of a stage that came from a closed log. */
     private @Nullable HashRange unwritten;
 
-    private boolean writing;
+    private int stepsInFlight;
     private boolean inherited;
     private @Nullable Cursor resumeFrom;
 
@@ -71,7 +73,7 @@ final class Intake {
             movingTopics += each.moves() ? each.topics() + 1 : 0;
         }
         double pace = split.terms().topicsPerSecond() * (child.topics() + 1.0) / movingTopics;
-        return rewrite() ? copy().step(split.source(), false, pace) : Long.MAX_VALUE;
+        return rewrite() ? copy().step(split.source(), false, pace) : nextRewriteNanos();
     }
 
     /** A step once the table has given us the partition. Returns when to be called again. */
@@ -80,7 +82,7 @@ final class Intake {
         for (int i = lineage.size() - 1; i >= 0 && !inherited; i--) {
             Tenure tenure = lineage.get(i);
             if (i == 0 && estate.table().isLive(tenure.holder())) {
-                return rewrite() ? copy().step(tenure.holder(), true, 0) : Long.MAX_VALUE;
+                return rewrite() ? copy().step(tenure.holder(), true, 0) : nextRewriteNanos();
             }
             Replay replay = archives.replayOf(tenure.holder());
             if (replay == null) {
@@ -92,7 +94,7 @@ final class Intake {
             }
         }
         rewrite();
-        return Long.MAX_VALUE;
+        return nextRewriteNanos();
     }
 
     boolean isReadyToAdopt() {
@@ -138,14 +140,22 @@ final class Intake {
 
     /** Writes more of a stage that came from a closed log, and returns whether all of it is written. */
     private boolean rewrite() {
-        if (unwritten != null && !writing) {
-            long bytes = (long) chunkTopics * REWRITE_STEP_TOPIC_BYTES * REWRITE_STEPS_AT_ONCE;
+        if (unwritten != null && mayRewrite()) {
+            long bytes = (long) chunkTopics * REWRITE_BYTES_PER_CHUNK_TOPIC;
             long through = stage().writeSome(unwritten.first(), bytes);
             unwritten = through == range.last() ? null : new HashRange(through + 1, range.last());
-            writing = true;
-            estate.log.afterDurable(() -> writing = false, () -> {});
+            stepsInFlight++;
+            estate.log.afterDurable(() -> stepsInFlight--, () -> {});
         }
         return unwritten == null;
+    }
+
+    private boolean mayRewrite() {
+        return unwritten != null && stepsInFlight < REWRITE_STEPS_IN_FLIGHT;
+    }
+
+    private long nextRewriteNanos() {
+        return mayRewrite() ? world.clock().nanos() : Long.MAX_VALUE;
     }
 
     private Copy copy() {

@@ -4,6 +4,7 @@ import io.cleave.core.Invariant;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.NodeSettings;
 import io.cleave.core.node.Rivals;
+import io.cleave.core.node.Rehearsal;
 import io.cleave.core.node.Surroundings;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
@@ -86,6 +87,7 @@ public final class NodeRole implements AutoCloseable {
         role.front.start();
         role.logs.startRepair();
         role.thread.start(role.node, role::afterTick);
+        role.background.execute(() -> Invariant.check(Rehearsal.play(), "a rehearsed split lost an append"));
         return role;
     }
 
