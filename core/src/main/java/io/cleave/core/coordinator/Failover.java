@@ -20,6 +20,8 @@ final class Failover {
     /** Every heir replays the whole dead log, so more of them spread the load but multiply the reading. */
     private static final int HEIRS = 3;
 
+    private static final double DOMINANT_SHARE = 0.8;
+
     private final Settings settings;
     private final Liveness liveness;
     private final Loads loads;
@@ -81,12 +83,14 @@ final class Failover {
 
     private void bequeath(Incarnation dead, Draft draft, Holdings holdings, Placement placement) {
         Member self = holdings.memberOf(dead);
-        List<Member> heirs = liveness.isFit(self.incarnation()) && !self.draining()
-                ? List.of(self)
-                : placement.lightestFirst().stream().limit(HEIRS).toList();
         List<Partition> heaviestFirst = holdings.ownedBy(dead).stream()
                 .sorted(Comparator.comparingDouble(loads::weightOf).reversed())
                 .toList();
+        List<Member> heirs = liveness.isFit(self.incarnation()) && !self.draining()
+                ? List.of(self)
+                : placement.lightestFirst().stream()
+                        .limit(heirsFor(heaviestFirst))
+                        .toList();
         Set<Integer> named = new TreeSet<>();
         int passed = 0;
         for (; passed < heaviestFirst.size() && !draft.isFull(); passed++) {
@@ -105,6 +109,12 @@ final class Failover {
         }
         draft.because(
                 passed == 0 ? "buried " + dead : "%d partitions of %s passed to %s".formatted(passed, dead, named));
+    }
+
+    /** If one partition is nearly all the load, more heirs would share out little, and slow the reading for its heir. */
+    private int heirsFor(List<Partition> heaviestFirst) {
+        double total = heaviestFirst.stream().mapToDouble(loads::weightOf).sum();
+        return !heaviestFirst.isEmpty() && loads.weightOf(heaviestFirst.get(0)) > DOMINANT_SHARE * total ? 1 : HEIRS;
     }
 
     /** Keeps the two ends of a hand-over on different nodes if it can, or the split would relieve nobody. */

@@ -83,7 +83,10 @@ public final class Rehearsal implements Clock, Broker.Watcher {
 
         ownerOf(source).depose();
         owners.remove(addressOf(source));
-        act(member(source, false), new Change.Bury(source), new Change.PutPartition(stays.passedTo(destination, nextRing())));
+        act(
+                member(source, false),
+                new Change.Bury(source),
+                new Change.PutPartition(stays.passedTo(destination, nextRing())));
     }
 
     private void act(Change... changes) {
@@ -113,7 +116,9 @@ public final class Rehearsal implements Clock, Broker.Watcher {
 
     /** Half go to the wrong owner, to be refused or held. */
     private void sendAppends(Owner owner) {
-        int[] topics = random.ints(APPENDS_PER_STEP, 0, TOPICS).map(topic -> topic >> random.nextInt(8)).toArray();
+        int[] topics = random.ints(APPENDS_PER_STEP, 0, TOPICS)
+                .map(topic -> topic >> random.nextInt(8))
+                .toArray();
         List<Append> appends = new ArrayList<>();
         for (int topic : topics) {
             String name = nameOf(topic);
@@ -121,26 +126,32 @@ public final class Rehearsal implements Clock, Broker.Watcher {
         }
         owner.desk.append(table.ringVersion(), appends, results -> {
             for (int i = 0; i < topics.length; i++) {
-                sequences[topics[i]] = (int) Math.max(sequences[topics[i]], results.get(i).offset() + 1);
+                sequences[topics[i]] =
+                        (int) Math.max(sequences[topics[i]], results.get(i).offset() + 1);
             }
         });
     }
 
     private boolean endsAgree() {
-        List<String> names = IntStream.range(0, TOPICS).mapToObj(Rehearsal::nameOf).toList();
+        List<String> names =
+                IntStream.range(0, TOPICS).mapToObj(Rehearsal::nameOf).toList();
         List<Sighting> sightings = new ArrayList<>();
         ownerOf(destination).desk.look(Broker.NO_RING, nanos, names, sightings::addAll);
         for (int step = 0; step < STEPS_PER_ACT; step++) {
             step();
         }
-        int[] ends = sightings.stream().map(Sighting::view).mapToInt(view -> view == null ? 0 : (int) view.end()).toArray();
+        int[] ends = sightings.stream()
+                .map(Sighting::view)
+                .mapToInt(view -> view == null ? 0 : (int) view.end())
+                .toArray();
         return Arrays.equals(ends, sequences);
     }
 
     private Change join(Incarnation incarnation) {
         Address self = addressOf(incarnation);
         Network network = (to, message) -> pending.add(() -> deliver(self, to, Codec.encode(Message.class, message)));
-        Surroundings world = new Surroundings(network, logs, this, random, pending::add, pending::add, this, line -> {});
+        Surroundings world =
+                new Surroundings(network, logs, this, random, pending::add, pending::add, this, line -> {});
         owners.put(self, new Owner(incarnation, world, new NodeSettings(Duration.ofMillis(5), 256 << 10, 512)));
         return member(incarnation, true);
     }
@@ -157,7 +168,8 @@ public final class Rehearsal implements Clock, Broker.Watcher {
                 new Child(2, STAYING, Incarnation.NONE, Incarnation.NONE, 0, 0, 0),
                 new Child(3, MOVING, destination, Incarnation.NONE, 0, 0, 0));
         Split.Terms terms = new Split.Terms(0, false, -1, "", "");
-        return new Change.PutSplit(new Split(1, 0, source, phase, children, terms, 0, new Split.Timeline(0, 0, 0, 0, "")));
+        return new Change.PutSplit(
+                new Split(1, 0, source, phase, children, terms, 0, new Split.Timeline(0, 0, 0, 0, "")));
     }
 
     private static Change member(Incarnation incarnation, boolean live) {
