@@ -1,0 +1,20 @@
+package io.cleave.comparison;
+
+import java.util.concurrent.CompletableFuture;
+
+/** What a {@link Trial} needs of a system. Topics are numbered from 0, the busiest first. */
+public interface Peer {
+    /** Independent clients that share the topics out between them. Cleave's workload has as many. */
+    int CLIENTS = 4;
+
+    /** Returns once the servers run, the topics exist, and the clients know where each of them is. */
+    void start(Servers servers, int topics) throws Exception;
+
+    CompletableFuture<?> append(int topic, byte[] payload);
+
+    /** Moves half the topics to an idle server as an operator would, and returns how many once it serves them all. */
+    int moveHalf() throws Exception;
+
+    /** Shows the audit every record of every topic, in each topic's order. */
+    void readBack(Audit audit) throws Exception;
+}

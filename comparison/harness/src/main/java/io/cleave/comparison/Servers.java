@@ -1,0 +1,91 @@
+package io.cleave.comparison;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+
+/** A peer's processes. Each is a JVM with this one's class path, works in the run's folder, and ends with this one. */
+public final class Servers {
+    private final Path folder;
+    private final List<Process> processes = new CopyOnWriteArrayList<>();
+    /** Below the range that outgoing connections draw from, so that a port found free stays free. */
+    private int nextPort = ThreadLocalRandom.current().nextInt(20_000, 30_000);
+
+    Servers(Path folder) {
+        this.folder = folder;
+        Runtime.getRuntime().addShutdownHook(new Thread(this::killAll));
+    }
+
+    public int freePort() {
+        for (int tries = 0; tries < 1000; tries++) {
+            try (ServerSocket probe = new ServerSocket(nextPort++)) {
+                return probe.getLocalPort();
+            } catch (IOException taken) {
+                continue;
+            }
+        }
+        throw new IllegalStateException("no free port");
+    }
+
+    /** Fills each ${key} of a resource in, and returns the path of the file made from it. */
+    public String configure(String name, String resource, Map<String, ?> values) throws IOException {
+        try (InputStream in = ClassLoader.getSystemResourceAsStream(resource)) {
+            String text = new String(in.readAllBytes(), StandardCharsets.UTF_8)
+                    .replace("${data}", folder.resolve("data").resolve(name).toString());
+            for (Map.Entry<String, ?> value : values.entrySet()) {
+                text = text.replace(
+                        "${" + value.getKey() + "}", value.getValue().toString());
+            }
+            return Files.writeString(folder.resolve(name + ".properties"), text).toString();
+        }
+    }
+
+    public Process start(String name, String jvmOptions, String... mainAndArguments) throws IOException {
+        List<String> command = new ArrayList<>();
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        command.addAll(List.of(jvmOptions.split(" ")));
+        command.addAll(List.of("-XX:+PerfDisableSharedMem", "-Djava.net.preferIPv4Stack=true"));
+        command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+        command.addAll(List.of(mainAndArguments));
+        Process process = new ProcessBuilder(command)
+                .directory(folder.toFile())
+                .redirectErrorStream(true)
+                .redirectOutput(folder.resolve(name + ".log").toFile())
+                .start();
+        processes.add(process);
+        return process;
+    }
+
+    /** Runs a tool to its end. */
+    public void run(String name, String jvmOptions, String... mainAndArguments) throws Exception {
+        Process tool = start(name, jvmOptions, mainAndArguments);
+        if (!tool.waitFor(Await.PATIENCE.toSeconds(), TimeUnit.SECONDS) || tool.exitValue() != 0) {
+            throw new IllegalStateException(name + " failed; see its log in " + folder);
+        }
+        processes.remove(tool);
+    }
+
+    /** Fails if a server has died, since the figures would then be those of another experiment. */
+    Duration cpuUsed() {
+        return processes.stream()
+                .map(process -> process.info()
+                        .totalCpuDuration()
+                        .orElseThrow(() -> new IllegalStateException("a server died; see the logs in " + folder)))
+                .reduce(Duration.ZERO, Duration::plus);
+    }
+
+    private void killAll() {
+        processes.forEach(Process::destroyForcibly);
+        processes.forEach(process -> process.onExit().join());
+    }
+}
