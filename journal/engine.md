@@ -55,8 +55,8 @@ p99s of an entry's wait, leaving out the first two seconds.
 
 We expected the flushes to matter, and they do. We guessed wrong about journal files: large ones looked cheaper, but
 gave a 40 ms spike every four seconds, each time one was deleted. Without BookKeeper, deleting a 266 MB file held up
-another file's fsync for 20 and 41 ms in two tries. Journal files are now 8 MB. **Retention will meet the same trap**
-when it deletes entry logs, and should shorten them in steps.
+another file's fsync for 20 and 41 ms in two tries. Journal files are now 8 MB. [Retention](retention.md) would meet the same
+trap when it deletes entry logs, so it shortens them in steps.
 
 A timer makes flushes grow with the load and wastes fsyncs on an idle node, so `SmoothStorage` flushes after every 2 MB.
 

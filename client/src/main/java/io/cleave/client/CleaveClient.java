@@ -6,6 +6,7 @@ import io.cleave.client.net.Engine;
 import io.cleave.client.net.Login;
 import io.cleave.client.read.BulkReads;
 import io.cleave.client.read.Creations;
+import io.cleave.client.read.Cursor;
 import io.cleave.client.read.Deletions;
 import io.cleave.client.read.EndOffsets;
 import io.cleave.client.read.Errands;
@@ -37,6 +38,9 @@ import java.util.stream.Collectors;
  */
 public final class CleaveClient implements AutoCloseable {
     public static final int MAX_VALUE_BYTES = 1 << 20;
+
+    /** In place of an offset: the oldest record that hasn't expired. */
+    public static final long EARLIEST = Cursor.EARLIEST;
 
     private static final String CLOSED = "the client was closed";
 
@@ -136,7 +140,10 @@ public final class CleaveClient implements AutoCloseable {
                                 Map.Entry::getKey, end -> end.getValue().join())));
     }
 
-    /** Some records from {@code offset} on, about a megabyte at most. Empty only if the topic ends there. */
+    /**
+     * Some records from {@code offset} on, about a megabyte at most. Empty only if the topic ends there. Fails with {@link
+     * ExpiredException} if they are gone.
+     */
     public CompletableFuture<List<TopicRecord>> read(String topic, long offset) {
         checkPlace(topic, offset);
         Page page = new Page(topic, offset);
@@ -218,7 +225,7 @@ public final class CleaveClient implements AutoCloseable {
 
     static void checkPlace(String topic, long offset) {
         checkName(topic);
-        if (offset < 0) {
+        if (offset < 0 && offset != EARLIEST) {
             throw new IllegalArgumentException("offsets start at 0, not " + offset);
         }
     }

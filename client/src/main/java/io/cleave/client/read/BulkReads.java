@@ -113,7 +113,7 @@ public final class BulkReads implements Activity {
         private long firstEnd = -1;
 
         WholeTopic(String topic, Job job) {
-            super(topic, 0);
+            super(topic, EARLIEST);
             this.job = job;
         }
 

@@ -2,6 +2,7 @@ package io.cleave.client.read;
 
 import io.cleave.client.CleaveException;
 import io.cleave.client.ClientListener;
+import io.cleave.client.ExpiredException;
 import io.cleave.client.TopicRecord;
 import io.cleave.core.Invariant;
 import java.util.List;
@@ -16,15 +17,21 @@ import org.apache.kafka.common.utils.Utils;
 
 /** A reader's place in one topic. Whichever node answers, and however often, each record passes it exactly once. */
 public abstract class Cursor extends Errand {
+    public static final long EARLIEST = -2;
+
     static final int MAX_RESPONSE_BYTES = 4 << 20;
     private static final int MAX_TOPIC_BYTES = 1 << 20;
     private static final byte[] EMPTY = {};
 
     long offset;
 
+    /** True until the first record, for a reader that asked for whatever is left. After it, a jump would be a gap. */
+    private boolean maySkip;
+
     Cursor(String topic, long offset) {
         super(topic);
-        this.offset = offset;
+        maySkip = offset == EARLIEST;
+        this.offset = maySkip ? 0 : offset;
     }
 
     abstract void deliver(TopicRecord record);
@@ -41,6 +48,9 @@ public abstract class Cursor extends Errand {
 
     Next take(FetchResponseData.PartitionData answer, ClientListener listener, int node, long askedAtNanos) {
         Errors error = Errors.forCode(answer.errorCode());
+        if (error == Errors.OFFSET_OUT_OF_RANGE && answer.logStartOffset() > offset) {
+            return behind(answer.logStartOffset());
+        }
         boolean missing = error == Errors.UNKNOWN_TOPIC_OR_PARTITION;
         if (error != Errors.NONE && !missing) {
             return retryOrFail(error);
@@ -63,6 +73,15 @@ public abstract class Cursor extends Errand {
         return reached(end);
     }
 
+    private Next behind(long start) {
+        if (!maySkip) {
+            fail(new ExpiredException(topic, offset, start));
+            return Next.DONE;
+        }
+        offset = start;
+        return Next.MORE;
+    }
+
     private void deliverNew(RecordBatch batch) {
         batch.ensureValid();
         for (Record record : batch) {
@@ -71,6 +90,7 @@ public abstract class Cursor extends Errand {
                 deliver(new TopicRecord(
                         topic, offset, record.timestamp(), record.hasValue() ? Utils.toArray(record.value()) : EMPTY));
                 offset++;
+                maySkip = false;
             }
         }
     }

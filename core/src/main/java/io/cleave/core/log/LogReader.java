@@ -9,4 +9,7 @@ public interface LogReader {
 
     /** The bytes that follow, and are counted by, the big-endian 32-bit length at {@code position} in an entry. */
     CompletableFuture<byte[]> readRecord(long logId, long entry, int position);
+
+    /** The first entry that hasn't expired, as of a moment ago. Reading an earlier one fails with {@link Expired}. */
+    CompletableFuture<Long> firstKept(long logId);
 }

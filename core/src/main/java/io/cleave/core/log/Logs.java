@@ -25,6 +25,9 @@ public interface Logs extends LogReader {
         /** Copies the next entry and returns at once. It is retried until it is durable or the log is closed. */
         void append(ByteBuffer entry);
 
+        /** No heir will replay anything before this entry, so what lies there may go once it is old enough. */
+        void checkpointed(long replayFrom);
+
         /** Stops trying, and frees what it holds. */
         void abandon();
     }

@@ -85,8 +85,11 @@ public final class OwnLog {
         return bytesCut + open.size();
     }
 
+    /** An heir goes by the last entry that it finds, so the checkpoint before is needed until this one is durable. */
     public void checkpointComplete(long beganAtEntry) {
         replayFrom = beganAtEntry;
+        wanted = true;
+        afterDurable(() -> writer.checkpointed(beganAtEntry), () -> {});
     }
 
     /** Runs one of the two, once everything added so far is durable or never will be known to be. */

@@ -1,10 +1,12 @@
 package io.cleave.core.node;
 
+import io.cleave.core.Clock;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.topic.Topic;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -16,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A checkpoint has no single moment. Each topic's metadata is whole where it is written, and a replay that starts
  * where the checkpoint began ignores a topic's appends until it has met that metadata. The work is paced by the log's
- * own growth, so it never comes as a burst, costs an idle node nothing, and keeps up with any overload.
+ * own growth, so it never comes as a burst, and keeps up with any overload. Only when the last checkpoint is so old
+ * that it would hold back retention is the work paced by the clock.
  */
 final class Checkpointer {
     /** Other bytes for each byte of checkpoint. More would spare the disks and lengthen a failover. */
@@ -26,6 +29,8 @@ final class Checkpointer {
     private static final int ENTRY_COST = 2048;
 
     private static final int MAX_STEP_BYTES = 128 << 10;
+    private static final int OVERDUE_STEP_BYTES = 16 << 10;
+    private static final long OVERDUE_STEP_NANOS = Duration.ofMillis(20).toNanos();
 
     /** Topics still to write: the stage's, or the held ones if there is no stage. */
     private record Sweep(@Nullable Stage stage, HashRange left) {}
@@ -33,31 +38,48 @@ final class Checkpointer {
     private final Estate estate;
     private final OwnLog log;
     private final HashRange covered;
+    private final Clock clock;
     private final int leastGrowth;
+    private final long maxAgeNanos;
     private final Deque<Sweep> sweeps = new ArrayDeque<>();
     private long beganAtEntry;
     private long beganAtSize;
     private long paidUpToSize;
+    private long dueAtNanos;
 
-    Checkpointer(Estate estate, OwnLog log, HashRange covered, int leastGrowth) {
+    Checkpointer(Estate estate, OwnLog log, HashRange covered, Clock clock, NodeSettings settings) {
         this.covered = covered;
         this.estate = estate;
         this.log = log;
-        this.leastGrowth = leastGrowth;
+        this.clock = clock;
+        leastGrowth = settings.checkpointBytes();
+        maxAgeNanos = settings.checkpointAge().toNanos();
+        dueAtNanos = clock.nanos() + maxAgeNanos;
+    }
+
+    /** When it needs an entry to be cut, if there is no other reason for one. */
+    long dueAtNanos() {
+        return dueAtNanos;
     }
 
     /** Adds this entry's share. Called just before each entry is cut. */
     void step() {
-        if (sweeps.isEmpty() && size() - beganAtSize >= leastGrowth) {
+        long now = clock.nanos();
+        boolean overdue = now >= dueAtNanos;
+        if (sweeps.isEmpty() && (overdue || size() - beganAtSize >= leastGrowth)) {
             begin();
         }
         if (sweeps.isEmpty()) {
             return;
         }
-        advance(sweeps.removeFirst(), Math.min(MAX_STEP_BYTES, (size() - paidUpToSize) / PACE));
+        long share = Math.min(MAX_STEP_BYTES, (size() - paidUpToSize) / PACE);
+        advance(sweeps.removeFirst(), overdue ? Math.max(share, OVERDUE_STEP_BYTES) : share);
         paidUpToSize = size();
         if (sweeps.isEmpty()) {
             log.checkpointComplete(beganAtEntry);
+            dueAtNanos = now + maxAgeNanos;
+        } else if (overdue) {
+            dueAtNanos = now + OVERDUE_STEP_NANOS;
         }
     }
 

@@ -25,6 +25,9 @@ final class MemoryLogs implements Logs {
             }
 
             @Override
+            public void checkpointed(long replayFrom) {}
+
+            @Override
             public void abandon() {}
         };
     }
@@ -32,6 +35,11 @@ final class MemoryLogs implements Logs {
     @Override
     public CompletableFuture<Long> close(long logId) {
         return CompletableFuture.completedFuture((long) entriesOf(logId).size());
+    }
+
+    @Override
+    public CompletableFuture<Long> firstKept(long logId) {
+        return CompletableFuture.completedFuture(0L);
     }
 
     @Override

@@ -5,18 +5,20 @@ import java.time.Duration;
 /**
  * @param linger the time between two log writes while they are small; a busy log writes up to five times as often
  * @param checkpointBytes the least that the log grows between the starts of two checkpoints
+ * @param checkpointAge how old the last checkpoint may get, however little the log grows
  * @param chunkTopics the most topics copied or surveyed at a stretch, which bounds how long appends wait behind it
  */
-public record NodeSettings(Duration linger, int checkpointBytes, int chunkTopics, Rivals rivals) {
-    public NodeSettings(Duration linger, int checkpointBytes, int chunkTopics) {
-        this(linger, checkpointBytes, chunkTopics, Rivals.NONE);
+public record NodeSettings(
+        Duration linger, int checkpointBytes, Duration checkpointAge, int chunkTopics, Rivals rivals) {
+    public NodeSettings(Duration linger, int checkpointBytes, Duration checkpointAge, int chunkTopics) {
+        this(linger, checkpointBytes, checkpointAge, chunkTopics, Rivals.NONE);
     }
 
     public NodeSettings with(Rivals chosen) {
-        return new NodeSettings(linger, checkpointBytes, chunkTopics, chosen);
+        return new NodeSettings(linger, checkpointBytes, checkpointAge, chunkTopics, chosen);
     }
 
-    public static NodeSettings withLinger(Duration linger) {
-        return new NodeSettings(linger, 4 << 20, 512);
+    public static NodeSettings of(Duration linger, Duration checkpointAge) {
+        return new NodeSettings(linger, 4 << 20, checkpointAge, 512);
     }
 }

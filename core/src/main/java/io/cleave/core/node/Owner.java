@@ -42,7 +42,7 @@ final class Owner implements Logs.Listener {
             estate.log.writeOnAFixedBeat();
         }
         partitionLogs = new PartitionLogs(estate, world, settings, this);
-        checkpointer = new Checkpointer(estate, estate.log, HashRange.ALL, settings.checkpointBytes());
+        checkpointer = new Checkpointer(estate, estate.log, HashRange.ALL, world.clock(), settings);
         desk = new Desk(
                 estate, world, settings.rivals().logPerPartition() ? partitionLogs::cutEntry : log -> cutEntry());
         giver = new Giver(estate, world, settings.rivals().sealFirst());
@@ -99,8 +99,14 @@ final class Owner implements Logs.Listener {
         if (!surveyors.isEmpty() && surveyors.element().step(4 * settings.chunkTopics(), world.network())) {
             surveyors.remove();
         }
+        if (checkpointer.dueAtNanos() <= now) {
+            estate.log.writeAfter(now);
+        }
         if (estate.log.isFull() || estate.log.dueAtNanos() <= now) {
             cutEntry();
+        }
+        if (checkpointer.dueAtNanos() > now) {
+            wakeAt = Math.min(wakeAt, checkpointer.dueAtNanos());
         }
         return surveyors.isEmpty() ? Math.min(wakeAt, estate.log.dueAtNanos()) : now;
     }

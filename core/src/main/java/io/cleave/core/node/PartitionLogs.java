@@ -31,7 +31,7 @@ final class PartitionLogs {
         Relay relay = new Relay();
         OwnLog log = new OwnLog(logId, world.logs().open(logId, relay), world.clock(), settings.linger());
         relay.log = log;
-        checkpointers.put(log, new Checkpointer(estate, log, range, settings.checkpointBytes()));
+        checkpointers.put(log, new Checkpointer(estate, log, range, world.clock(), settings));
         return log;
     }
 

@@ -152,7 +152,12 @@ public final class Rehearsal implements Clock, Broker.Watcher {
         Network network = (to, message) -> pending.add(() -> deliver(self, to, Codec.encode(Message.class, message)));
         Surroundings world =
                 new Surroundings(network, logs, this, random, pending::add, pending::add, this, line -> {});
-        owners.put(self, new Owner(incarnation, world, new NodeSettings(Duration.ofMillis(5), 256 << 10, 512)));
+        owners.put(
+                self,
+                new Owner(
+                        incarnation,
+                        world,
+                        new NodeSettings(Duration.ofMillis(5), 256 << 10, Duration.ofHours(1), 512)));
         return member(incarnation, true);
     }
 

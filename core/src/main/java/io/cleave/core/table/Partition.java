@@ -27,6 +27,11 @@ public record Partition(long id, HashRange range, Incarnation owner, long epoch,
         return !isSettled() && lineage.get(0).holder().equals(incarnation);
     }
 
+    boolean names(Incarnation incarnation) {
+        return owner.equals(incarnation)
+                || lineage.stream().anyMatch(tenure -> tenure.holder().equals(incarnation));
+    }
+
     public Partition settled() {
         return new Partition(id, range, owner, epoch, List.of());
     }

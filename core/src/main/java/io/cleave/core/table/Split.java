@@ -61,6 +61,13 @@ public record Split(
         return children.size() == 1 ? Kind.MOVE : Kind.SPLIT;
     }
 
+    boolean names(Incarnation incarnation) {
+        return source.equals(incarnation)
+                || children.stream()
+                        .anyMatch(child -> child.destination().equals(incarnation)
+                                || child.stagedIn().equals(incarnation));
+    }
+
     public List<Child> moving() {
         return children.stream().filter(Child::moves).toList();
     }

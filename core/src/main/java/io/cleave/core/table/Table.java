@@ -101,6 +101,17 @@ public final class Table {
         return !isLive(incarnation) && !state.evicted().contains(incarnation);
     }
 
+    /**
+     * Whether an heir or a copy may yet replay this incarnation's log. Once false it stays false, so an old table errs
+     * only towards keeping the log.
+     */
+    public boolean mayReplay(Incarnation writer) {
+        return writer.joinedAt() > version()
+                || !isBuried(writer)
+                || partitions().stream().anyMatch(partition -> partition.names(writer))
+                || openSplits().stream().anyMatch(split -> split.names(writer));
+    }
+
     /** In hash order. */
     public List<Partition> partitions() {
         return state.partitions();

@@ -38,7 +38,7 @@ final class IndexEdge {
     }
 
     void add(long offset, Position batch) {
-        new Pointer(offset, 0, batch).writeTo(pointers, lastLog);
+        new Pointer(offset, 0, false, batch).writeTo(pointers, lastLog);
         lastLog = batch.logId();
         unfolded++;
     }
@@ -55,7 +55,7 @@ final class IndexEdge {
     void fold(Position node) {
         List<Pointer> edge = Pointer.readAll(new ByteReader(pointers.toBytes()));
         List<Pointer> children = lastNodeOf(edge);
-        Pointer parent = new Pointer(children.get(0).offset(), children.get(0).level() + 1, node);
+        Pointer parent = Pointer.toNode(children, node);
         children.clear();
         edge.add(parent);
         pointers.truncate(0);

@@ -28,6 +28,12 @@ record IndexedView(
     private record Found(AppendRecord header, StoredBatch batch) {}
 
     @Override
+    public CompletableFuture<Long> start(LogReader logs) {
+        return new StartFinder(logs, pointer -> childrenOf(logs, pointer))
+                .find(Pointer.readAll(new ByteReader(edge)), end);
+    }
+
+    @Override
     public CompletableFuture<List<StoredBatch>> read(LogReader logs, long offset, int maxBytes) {
         if (offset >= end) {
             return CompletableFuture.completedFuture(List.of());
@@ -42,7 +48,10 @@ record IndexedView(
         if (end == 0 || maxTimestamp < timestamp) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return search(logs, timestamp, 0, end - 1).thenApply(Optional::of);
+        return start(logs)
+                .thenCompose(start -> start == end
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : search(logs, timestamp, start, end - 1).thenApply(Optional::of));
     }
 
     private CompletableFuture<StoredBatch> search(LogReader logs, long timestamp, long low, long high) {

@@ -10,13 +10,17 @@ public interface TopicView {
     /** The offset that the next record would get. */
     long end();
 
+    /** The offset from which no record has expired, which is the end if the last one has. */
+    CompletableFuture<Long> start(LogReader logs);
+
     /**
      * Batches in order, starting with the one that holds {@code offset}: about {@code maxBytes} of them at most, at
-     * least one unless {@code offset} is the end, and perhaps fewer than there are.
+     * least one unless {@code offset} is the end, and perhaps fewer than there are. Fails with {@link
+     * io.cleave.core.log.Expired} only if {@code offset} is before the start.
      */
     CompletableFuture<List<StoredBatch>> read(LogReader logs, long offset, int maxBytes);
 
-    /** The first batch that has a record stamped at or after {@code timestamp}. */
+    /** The first batch from the start on that has a record stamped at or after {@code timestamp}. */
     CompletableFuture<Optional<StoredBatch>> firstAtOrAfter(LogReader logs, long timestamp);
 
     /** The highest timestamp of any record, or -1. */

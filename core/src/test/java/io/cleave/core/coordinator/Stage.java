@@ -307,6 +307,11 @@ final class Stage implements Clock {
 
     private final class Bookies implements Logs {
         @Override
+        public CompletableFuture<Long> firstKept(long logId) {
+            return CompletableFuture.completedFuture(0L);
+        }
+
+        @Override
         public CompletableFuture<Long> close(long logId) {
             if (!bookiesAnswer) {
                 return CompletableFuture.failedFuture(new IllegalStateException("too few copies answer"));

@@ -1,5 +1,7 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.Logs;
 import io.cleave.core.table.Incarnation;
@@ -27,6 +29,7 @@ final class FakeLogs {
     private static final class Log {
         final List<byte[]> entries = new ArrayList<>();
         int durable;
+        long replayFrom;
         boolean opened;
         boolean closed;
     }
@@ -45,6 +48,15 @@ final class FakeLogs {
 
     void onAppend(Consumer<Host> observer) {
         onAppend = observer;
+    }
+
+    /** As retention would, if all that was written so far were old. */
+    long entriesLetGo(Incarnation writer) {
+        return log(writer.logId()).replayFrom;
+    }
+
+    long entriesWritten(Incarnation writer) {
+        return log(writer.logId()).entries.size();
     }
 
     boolean isClosed(Incarnation writer) {
@@ -69,8 +81,17 @@ final class FakeLogs {
             }
 
             @Override
+            public CompletableFuture<Long> firstKept(long logId) {
+                return CompletableFuture.completedFuture(0L);
+            }
+
+            @Override
             public CompletableFuture<byte[]> readEntry(long logId, long entry) {
                 byte[] bytes = durableEntry(logId, entry);
+                world.require(
+                        entry >= log(logId).replayFrom,
+                        () -> "entry %d of log %s was replayed, but its writer had let it go"
+                                .formatted(entry, Incarnation.ofLog(logId)));
                 return remotely(host, life, bytes::clone);
             }
 
@@ -85,6 +106,11 @@ final class FakeLogs {
     /** Reads that take no time and never fail, for the checks. */
     LogReader instant() {
         return new LogReader() {
+            @Override
+            public CompletableFuture<Long> firstKept(long logId) {
+                return CompletableFuture.completedFuture(0L);
+            }
+
             @Override
             public CompletableFuture<byte[]> readEntry(long logId, long entry) {
                 return CompletableFuture.completedFuture(durableEntry(logId, entry));
@@ -181,6 +207,14 @@ final class FakeLogs {
                     "log %s gets entry %d, of %d bytes".formatted(Incarnation.ofLog(logId), count - 1, bytes.length));
             world.after(wire.latency(), () -> store(count));
             onAppend.accept(host);
+        }
+
+        @Override
+        public void checkpointed(long replayFrom) {
+            long promised = EntryHeader.read(new ByteReader(durableEntry(logId, reported - 1)))
+                    .replayFrom();
+            world.require(replayFrom <= promised, () -> host + " let go of entries that an heir may replay");
+            log.replayFrom = replayFrom;
         }
 
         @Override

@@ -178,4 +178,23 @@ class HandoverRulesTest {
             assertThat(s.manage(s.ownerOf(deleted), TopicAction.CHECK, deleted)).isEqualTo(Outcome.NO_SUCH_TOPIC);
         });
     }
+
+    /** The simulated logs refuse to replay what a writer has let go of, so the restart at the end checks the other half. */
+    @Test
+    void rule6_anIdleOwnerLetsGoOfItsOldEntriesButNotOfItsCheckpoint() {
+        Scenario.idle(s -> {
+            s.startSplit(0, true);
+            s.runTo(Moment.CAUGHT_UP);
+            Incarnation source = s.split().source();
+            long written = s.cluster.logs.entriesWritten(source);
+
+            s.world.runFor(2 * Shape.CHECKPOINT_AGE.toNanos());
+
+            assertThat(s.cluster.logs.entriesLetGo(source)).isGreaterThanOrEqualTo(written);
+            s.source().crash();
+            s.destination().crash();
+            s.world.runFor(3 * SECOND);
+            s.ask(new Request.Hold(s.split().id(), false, "operator"));
+        });
+    }
 }

@@ -15,6 +15,8 @@ record Shape(
         NodeSettings limits,
         Settings patience) {
 
+    static final Duration CHECKPOINT_AGE = Duration.ofSeconds(3);
+
     /** For scripted scenarios. */
     static Shape plain() {
         return new Shape(
@@ -24,7 +26,7 @@ record Shape(
                 5,
                 100,
                 Duration.ZERO,
-                new NodeSettings(Duration.ofMillis(1), 16 << 10, 3),
+                new NodeSettings(Duration.ofMillis(1), 16 << 10, CHECKPOINT_AGE, 3),
                 new Settings(Duration.ofSeconds(1), Duration.ofSeconds(2), Duration.ofSeconds(5), 5));
     }
 
@@ -40,6 +42,7 @@ record Shape(
                 new NodeSettings(
                         Duration.ofNanos(world.between(10_000, 20 * World.MS)),
                         (int) world.between(1 << 10, 128 << 10),
+                        CHECKPOINT_AGE,
                         (int) world.between(1, 16)),
                 new Settings(
                         Duration.ofMillis(world.between(500, 1200)),

@@ -32,6 +32,14 @@ class TopicTest {
         public void abandon() {}
 
         @Override
+        public void checkpointed(long replayFrom) {}
+
+        @Override
+        public CompletableFuture<Long> firstKept(long logId) {
+            return CompletableFuture.completedFuture(0L);
+        }
+
+        @Override
         public CompletableFuture<byte[]> readEntry(long logId, long entry) {
             reads++;
             return CompletableFuture.completedFuture(entries.get((int) entry));

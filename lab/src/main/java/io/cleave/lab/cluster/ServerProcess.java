@@ -2,6 +2,7 @@ package io.cleave.lab.cluster;
 
 import io.cleave.core.Invariant;
 import io.cleave.lab.os.Folders;
+import io.cleave.lab.os.Heaps;
 import io.cleave.lab.os.LabException;
 import io.cleave.lab.os.Proc;
 import io.cleave.lab.os.Programs;
@@ -181,6 +182,15 @@ public final class ServerProcess {
             process.info().totalCpuDuration().ifPresent(cpu -> cpuOfThisLife = cpu.toMillis() / 1e3);
         }
         return cpuOfEarlierLives + cpuOfThisLife;
+    }
+
+    /** What is left of the heap after a full collection, which asking causes. 0 if it can't be measured. */
+    public double liveHeapMib() {
+        Process running;
+        synchronized (this) {
+            running = isRunning() ? process : null;
+        }
+        return running == null ? 0 : Heaps.liveMib(running.pid());
     }
 
     public synchronized double rssMib() {

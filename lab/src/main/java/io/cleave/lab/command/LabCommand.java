@@ -8,5 +8,5 @@ import picocli.CommandLine.Command;
         name = "lab",
         mixinStandardHelpOptions = true,
         description = "Run workloads on one machine or several, with faults, and check every append.",
-        subcommands = {RunCommand.class, PartCommand.class, CheckCommand.class})
+        subcommands = {RunCommand.class, PartCommand.class, CheckCommand.class, SoakCommand.class})
 public final class LabCommand implements ExtraCommand {}

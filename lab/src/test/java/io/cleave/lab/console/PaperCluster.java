@@ -136,6 +136,11 @@ final class PaperCluster implements Candidate, Clock, Logs {
     }
 
     @Override
+    public CompletableFuture<Long> firstKept(long logId) {
+        return CompletableFuture.completedFuture(0L);
+    }
+
+    @Override
     public CompletableFuture<byte[]> readEntry(long logId, long entry) {
         throw new AssertionError("a coordinator reads no log");
     }

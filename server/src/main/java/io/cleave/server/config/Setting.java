@@ -27,6 +27,7 @@ public enum Setting {
     RIVAL_FIXED_BATCHING("rival.fixed-batching", Kind.FLAG, "false", "for timing only: writes once every log.linger"),
     RIVAL_COUNT_ENTRIES(
             "rival.count-entries", Kind.FLAG, "false", "for timing only: logs how many entries were written"),
+    RETENTION("retention", Kind.DURATION, "7d", "how long records are kept at least; give every node the same"),
     REPAIR_DELAY("repair.delay", Kind.DURATION, "60s", "how long a node may be away before its copies are made again"),
     REPAIR_RATE("repair.rate", Kind.NUMBER, "8", "the most MiB a second that one node copies or checks for repair"),
     STOP_PATIENCE("stop.patience", Kind.DURATION, "30s", "how long a node that is told to stop may spend handing over"),
@@ -39,6 +40,7 @@ public enum Setting {
     GRACE("coordinator.grace", Kind.DURATION, "10s", "the extra wait when several machines fall silent at once"),
     SPLIT_DEADLINE("split.deadline", Kind.DURATION, "30s", "how long a split may go without progress"),
 
+    HISTORY("table.history", Kind.NUMBER, "50000", "how many of the table's commits the store keeps; 256 at least"),
     PARTITIONS("cluster.partitions", Kind.NUMBER, "64", "how many partitions a new cluster is seeded with"),
     FOUNDING_NODES(
             "cluster.nodes", Kind.NUMBER, "3", "how many nodes a new cluster waits for before it deals them out"),

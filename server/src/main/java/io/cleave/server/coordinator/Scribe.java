@@ -28,9 +28,9 @@ final class Scribe implements AutoCloseable {
     private Future<?> snapshot = CompletableFuture.completedFuture(null);
     private long nextSnapshot;
 
-    Scribe(StoreSession store, long fence) {
+    Scribe(StoreSession store, long fence, int commitsKept) {
         writer = new TableWriter(store);
-        archivist = new Archivist(store, fence);
+        archivist = new Archivist(store, fence, commitsKept);
     }
 
     /** Sends the commit again and again until the store gives a verdict, or the term ends. */

@@ -14,6 +14,7 @@ import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.log.BookieLogs;
 import io.cleave.server.log.CopyReport;
+import io.cleave.server.store.Archivist;
 import io.cleave.server.store.Lease;
 import io.cleave.server.store.TableWriter;
 import java.time.Duration;
@@ -60,7 +61,10 @@ final class Term implements AutoCloseable {
         this.lease = lease;
         table = first;
         fence = first.leader().fence();
-        scribe = new Scribe(process.store(), fence);
+        scribe = new Scribe(
+                process.store(),
+                fence,
+                Math.max(Archivist.SNAPSHOT_EVERY, process.config().number(Setting.HISTORY)));
         logs = new BookieLogs(process.config(), process.store(), this::table);
         coordinator = new Coordinator(
                 settings(process.config()), first, SystemClock.INSTANCE, new Random(), this::send, logs, inbox);

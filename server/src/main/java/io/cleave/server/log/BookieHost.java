@@ -54,6 +54,10 @@ public final class BookieHost implements AutoCloseable {
         bookie.admit(tableVersion);
     }
 
+    DiskSweeper sweeper(Retention retention, ChainStore chains) {
+        return new DiskSweeper(retention, chains, bookie);
+    }
+
     /** False once the bookie has stopped itself because its disk failed. */
     public boolean isRunning() {
         return bookie.isRunning();

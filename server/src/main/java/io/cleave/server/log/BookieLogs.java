@@ -1,21 +1,28 @@
 package io.cleave.server.log;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.cleave.core.log.Logs;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Table;
+import io.cleave.server.SystemClock;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.store.StoreSession;
 import io.netty.buffer.ByteBufAllocator;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated logs, as chains of BookKeeper ledgers on the nodes' bookies. */
 public final class BookieLogs implements Logs, AutoCloseable {
+    private static final long START_PATIENCE_MILLIS = 500;
+
     private final Config config;
     private final Supplier<Table> tables;
     private final Budget budget;
@@ -25,8 +32,11 @@ public final class BookieLogs implements Logs, AutoCloseable {
     private final EntryReader reader;
     private final LogCloser closer;
     private final Map<Long, LogWriter> partitionWriters = new ConcurrentHashMap<>();
+    private final Cache<Long, CompletableFuture<?>> recentChainReads =
+            CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
     private volatile @Nullable LogWriter newestWriter;
     private volatile @Nullable Repairer repairer;
+    private volatile @Nullable Reaper reaper;
 
     public BookieLogs(Config config, StoreSession store, Supplier<Table> tables) {
         this.config = config;
@@ -43,7 +53,10 @@ public final class BookieLogs implements Logs, AutoCloseable {
     @Override
     public Writer open(long logId, Listener listener) {
         RollPolicy policy = new RollPolicy(
-                        Incarnation.ofLog(logId), config.number(Setting.FOUNDING_NODES), new Random())
+                        Incarnation.ofLog(logId),
+                        config.number(Setting.FOUNDING_NODES),
+                        Retention.of(config).grain(),
+                        new Random())
                 .inSlot(Incarnation.slotOf(logId));
         LogWriter writer = new LogWriter(logId, listener, policy, tables, chains, writing, budget);
         writer.start();
@@ -74,6 +87,25 @@ public final class BookieLogs implements Logs, AutoCloseable {
         return read(logId, EntryIds.record(entry, position));
     }
 
+    /** Without the store it goes by what it last knew, which at worst sends a reader to records that have just gone. */
+    @Override
+    public CompletableFuture<Long> firstKept(long logId) {
+        return recentChainReads
+                .asMap()
+                .computeIfAbsent(logId, id -> chains.read(id).orTimeout(START_PATIENCE_MILLIS, TimeUnit.MILLISECONDS))
+                .handle((chain, failure) -> chains.remembered(logId).firstKept());
+    }
+
+    /** Starts this node's share of expiring old ledgers, and the clearing of its own bookie, until {@link #close()}. */
+    public void startRetention(BookieHost bookie) {
+        Retention retention = Retention.of(config);
+        Expirer expirer =
+                new Expirer(config.number(Setting.NODE_ID), retention, chains, SystemClock.INSTANCE, this::replayFrom);
+        Reaper started = new Reaper(retention, tables, expirer, bookie.sweeper(retention, chains));
+        started.start();
+        reaper = started;
+    }
+
     /** Starts this node's share of restoring missing copies, which goes on until {@link #close()}. */
     public void startRepair() {
         CopyFiller filler =
@@ -93,6 +125,10 @@ public final class BookieLogs implements Logs, AutoCloseable {
 
     @Override
     public void close() {
+        Reaper reaping = reaper;
+        if (reaping != null) {
+            reaping.close();
+        }
         Repairer running = repairer;
         if (running != null) {
             running.close();
@@ -105,10 +141,19 @@ public final class BookieLogs implements Logs, AutoCloseable {
         reading.close();
     }
 
+    /** Nobody but its writer knows how much of a live log an heir could do without. */
+    long replayFrom(long logId) {
+        LogWriter writer = newestWriter;
+        return writer != null && writer.logId() == logId ? writer.replayFrom() : 0;
+    }
+
     private CompletableFuture<byte[]> read(long logId, long id) {
         LogWriter writer = Incarnation.slotOf(logId) == 0 ? newestWriter : partitionWriters.get(logId);
-        byte[] recent =
-                writer != null && writer.logId() == logId ? writer.tail().read(id) : null;
+        byte[] recent = writer != null
+                        && writer.logId() == logId
+                        && EntryIds.entryOf(id) >= chains.remembered(logId).firstKept()
+                ? writer.tail().read(id)
+                : null;
         return recent != null ? CompletableFuture.completedFuture(recent) : reader.read(logId, id);
     }
 }

@@ -14,9 +14,13 @@ import java.util.stream.Stream;
  * chain is closing, so a closer knows every ledger that can ever hold an acknowledged entry.
  *
  * @param end the number of entries, once closed
+ * @param lastLedgerId of the last ledger that ever joined, so that one that has left can't join again
  */
-record Chain(State state, List<Ledger> ledgers, long end) {
-    static final Chain UNWRITTEN = new Chain(State.WRITING, List.of(), Ledger.UNKNOWN);
+record Chain(State state, List<Ledger> ledgers, long end, long lastLedgerId) {
+    static final Chain UNWRITTEN = new Chain(State.WRITING, List.of(), Ledger.UNKNOWN, 0);
+
+    /** Stands for a chain that has been removed from the store. It must never pass for an empty or an unwritten log. */
+    static final Chain REMOVED = new Chain(State.CLOSED, List.of(), Long.MAX_VALUE, 0);
 
     enum State {
         WRITING,
@@ -25,12 +29,12 @@ record Chain(State state, List<Ledger> ledgers, long end) {
     }
 
     Chain join(Ledger next) {
-        if (state != State.WRITING || ledger(next.id()).isPresent()) {
+        if (state != State.WRITING || next.id() <= lastLedgerId) {
             return this;
         }
         Ledger joined = ledgers.isEmpty() ? next.startingAt(0) : next;
         return new Chain(
-                state, Stream.concat(ledgers.stream(), Stream.of(joined)).toList(), end);
+                state, Stream.concat(ledgers.stream(), Stream.of(joined)).toList(), end, next.id());
     }
 
     /** Records that the writer has left {@code ended} for the last ledger. */
@@ -39,11 +43,11 @@ record Chain(State state, List<Ledger> ledgers, long end) {
         if (state != State.WRITING || open.size() < 2 || open.get(0).id() != ended.id()) {
             return this;
         }
-        return new Chain(state, replaceOpen(List.of(ended, open.get(1).startingAt(ended.end()))), end);
+        return new Chain(state, replaceOpen(List.of(ended, open.get(1).startingAt(ended.end()))), end, lastLedgerId);
     }
 
     Chain closing() {
-        return state == State.WRITING ? new Chain(State.CLOSING, ledgers, end) : this;
+        return state == State.WRITING ? new Chain(State.CLOSING, ledgers, end, lastLedgerId) : this;
     }
 
     /** Takes the open ledgers with their ends found. The first closer to get here decides. */
@@ -53,7 +57,7 @@ record Chain(State state, List<Ledger> ledgers, long end) {
         }
         long entries =
                 recovered.isEmpty() ? 0 : recovered.get(recovered.size() - 1).end();
-        return new Chain(State.CLOSED, replaceOpen(recovered), entries);
+        return new Chain(State.CLOSED, replaceOpen(recovered), entries, lastLedgerId);
     }
 
     /** Changes which copies an ended ledger has. */
@@ -63,7 +67,39 @@ record Chain(State state, List<Ledger> ledgers, long end) {
                 ledgers.stream()
                         .map(each -> each.id() == ledgerId ? change.apply(each) : each)
                         .toList(),
-                end);
+                end,
+                lastLedgerId);
+    }
+
+    /** Starts the ageing of the ledgers that have ended since the last time. */
+    Chain dated(long nowMs) {
+        return new Chain(
+                state, ledgers.stream().map(ledger -> ledger.dated(nowMs)).toList(), end, lastLedgerId);
+    }
+
+    /** Drops the oldest ledgers, as long as they ended by the given time and hold no entry that a replay needs. */
+    Chain expire(long endedByMs, long replayFrom) {
+        List<Ledger> kept = ledgers.stream()
+                .dropWhile(ledger -> ledger.endedByMs() != Ledger.UNKNOWN
+                        && ledger.endedByMs() <= endedByMs
+                        && ledger.end() <= replayFrom)
+                .toList();
+        return new Chain(state, kept, end, lastLedgerId);
+    }
+
+    long firstKept() {
+        return ledgers.isEmpty() ? Math.max(0, end) : ledgers.get(0).first();
+    }
+
+    /** Of a ledger that this log's writer began. An old chain can only say no too often. */
+    boolean hasDropped(long ledgerId) {
+        return ledgers.isEmpty()
+                ? ledgerId <= lastLedgerId
+                : ledgerId < ledgers.get(0).id();
+    }
+
+    boolean isSpent() {
+        return state == State.CLOSED && ledgers.isEmpty();
     }
 
     Optional<Ledger> ledger(long id) {

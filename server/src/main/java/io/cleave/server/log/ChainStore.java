@@ -4,14 +4,20 @@ import io.cleave.core.bytes.Codec;
 import io.cleave.server.store.StoreSession;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooKeeper;
 
 /** Keeps each log's {@link Chain} in the store, and remembers the newest that it has seen. Safe for any thread. */
 final class ChainStore {
@@ -21,9 +27,15 @@ final class ChainStore {
 
     private record Stored(Chain chain, int version) {}
 
+    /** The store's clock, and every log whose chain was written before that was read. */
+    record Survey(long storeMillis, List<Long> logIds) {}
+
+    private record Removals(RemovedLogs logs, int version) {}
+
     private final StoreSession store;
     private final String folder;
     private final Map<Long, Stored> newest = new ConcurrentHashMap<>();
+    private final AtomicReference<Removals> removals = new AtomicReference<>(new Removals(RemovedLogs.NONE, 0));
 
     ChainStore(StoreSession store) {
         this.store = store;
@@ -33,7 +45,12 @@ final class ChainStore {
     /** Possibly out of date, and empty if the chain was never read. */
     Chain remembered(long logId) {
         Stored stored = newest.get(logId);
-        return stored == null ? Chain.UNWRITTEN : stored.chain();
+        return removed().hasLog(logId) ? Chain.REMOVED : stored == null ? Chain.UNWRITTEN : stored.chain();
+    }
+
+    /** Possibly out of date. */
+    RemovedLogs removed() {
+        return removals().logs();
     }
 
     CompletableFuture<Chain> read(long logId) {
@@ -55,23 +72,55 @@ final class ChainStore {
     }
 
     CompletableFuture<List<Long>> logIds() {
+        return logIds(store.current());
+    }
+
+    /** Reads can be stale, but not those that follow a write in the same session. The write also tells the time. */
+    CompletableFuture<Survey> survey() {
+        ZooKeeper session = store.current();
+        String clock = store.root() + "/clock";
+        CompletableFuture<Long> millis = answer();
+        return create(clock, new byte[0]).thenCompose(created -> {
+            session.setData(
+                    clock,
+                    new byte[0],
+                    -1,
+                    (code, path, context, stat) -> {
+                        if (Code.get(code) == Code.OK) {
+                            millis.complete(stat.getMtime());
+                        } else {
+                            millis.completeExceptionally(KeeperException.create(Code.get(code), path));
+                        }
+                    },
+                    null);
+            return millis.thenCompose(
+                    now -> logIds(session).thenCombine(fetchRemovals(), (ids, ignored) -> new Survey(now, ids)));
+        });
+    }
+
+    /** Removes a spent chain, whose node has no older log left. Says whether that worked. */
+    CompletableFuture<Boolean> remove(long logId, Chain spent) {
+        Removals before = removals();
+        byte[] after = Codec.encode(RemovedLogs.class, before.logs().with(logId, spent));
+        return transact(Op.setData(folder, after, before.version()), Op.delete(path(logId), -1))
+                .thenCompose(code -> fetchRemovals().thenApply(ignored -> code == Code.OK));
+    }
+
+    private CompletableFuture<List<Long>> logIds(ZooKeeper session) {
         CompletableFuture<List<Long>> ids = answer();
-        store.current()
-                .getChildren(
-                        folder,
-                        false,
-                        (code, path, context, names) -> {
-                            switch (Code.get(code)) {
-                                case OK ->
-                                    ids.complete(names.stream()
-                                            .map(Long::valueOf)
-                                            .sorted()
-                                            .toList());
-                                case NONODE -> ids.complete(List.of());
-                                default -> ids.completeExceptionally(KeeperException.create(Code.get(code), path));
-                            }
-                        },
-                        null);
+        session.getChildren(
+                folder,
+                false,
+                (code, path, context, names) -> {
+                    switch (Code.get(code)) {
+                        case OK ->
+                            ids.complete(
+                                    names.stream().map(Long::valueOf).sorted().toList());
+                        case NONODE -> ids.complete(List.of());
+                        default -> ids.completeExceptionally(KeeperException.create(Code.get(code), path));
+                    }
+                },
+                null);
         return ids;
     }
 
@@ -95,22 +144,46 @@ final class ChainStore {
     }
 
     private CompletableFuture<Stored> fetch(long logId) {
-        CompletableFuture<Supplier<Stored>> found = answer();
+        return get(path(logId), (bytes, version) -> new Stored(Codec.decode(Chain.class, bytes), version))
+                .thenCompose(found -> found.isPresent()
+                        ? CompletableFuture.completedFuture(remember(logId, found.get()))
+                        : fetchRemovals()
+                                .thenApply(known -> known.logs().hasLog(logId)
+                                        ? new Stored(Chain.REMOVED, ABSENT)
+                                        : remember(logId, new Stored(Chain.UNWRITTEN, ABSENT))));
+    }
+
+    private CompletableFuture<Removals> fetchRemovals() {
+        return get(
+                        folder,
+                        (bytes, version) -> new Removals(
+                                bytes.length == 0 ? RemovedLogs.NONE : Codec.decode(RemovedLogs.class, bytes), version))
+                .thenApply(found -> {
+                    found.ifPresent(read -> removals.updateAndGet(old -> read.version() >= old.version() ? read : old));
+                    newest.keySet().removeIf(removed()::hasLog);
+                    return removals();
+                });
+    }
+
+    private Removals removals() {
+        return Objects.requireNonNull(removals.get());
+    }
+
+    private <T> CompletableFuture<Optional<T>> get(String node, BiFunction<byte[], Integer, T> decode) {
+        CompletableFuture<Supplier<Optional<T>>> found = answer();
         store.current()
                 .getData(
-                        path(logId),
+                        node,
                         false,
                         (code, path, context, bytes, stat) -> {
                             switch (Code.get(code)) {
-                                case OK ->
-                                    found.complete(
-                                            () -> new Stored(Codec.decode(Chain.class, bytes), stat.getVersion()));
-                                case NONODE -> found.complete(() -> new Stored(Chain.UNWRITTEN, ABSENT));
+                                case OK -> found.complete(() -> Optional.of(decode.apply(bytes, stat.getVersion())));
+                                case NONODE -> found.complete(Optional::empty);
                                 default -> found.completeExceptionally(KeeperException.create(Code.get(code), path));
                             }
                         },
                         null);
-        return found.thenApply(decoder -> remember(logId, decoder.get()));
+        return found.thenApply(Supplier::get);
     }
 
     private Stored remember(long logId, Stored stored) {
@@ -121,9 +194,9 @@ final class ChainStore {
         byte[] bytes = Codec.encode(Chain.class, chain);
         if (expectedVersion == ABSENT) {
             // Never creates the root: in a wiped store, a log must not pass for one that was never written.
-            return create(path(logId), bytes)
+            return createChain(logId, bytes)
                     .thenCompose(code -> code == Code.NONODE
-                            ? create(folder, new byte[0]).thenCompose(ignored -> create(path(logId), bytes))
+                            ? create(folder, new byte[0]).thenCompose(ignored -> createChain(logId, bytes))
                             : CompletableFuture.completedFuture(code));
         }
         CompletableFuture<Code> result = answer();
@@ -137,16 +210,25 @@ final class ChainStore {
         return result;
     }
 
+    /** A writer that slept until its chain was closed, spent and removed must not begin it again. */
+    private CompletableFuture<Code> createChain(long logId, byte[] bytes) {
+        Removals known = removals();
+        return known.logs().hasLog(logId)
+                ? CompletableFuture.completedFuture(Code.BADVERSION)
+                : transact(Op.check(folder, known.version()), creation(path(logId), bytes));
+    }
+
     private CompletableFuture<Code> create(String path, byte[] bytes) {
+        return transact(creation(path, bytes));
+    }
+
+    private Op creation(String path, byte[] bytes) {
+        return Op.create(path, bytes, store.acl(), CreateMode.PERSISTENT);
+    }
+
+    private CompletableFuture<Code> transact(Op... edits) {
         CompletableFuture<Code> result = answer();
-        store.current()
-                .create(
-                        path,
-                        bytes,
-                        store.acl(),
-                        CreateMode.PERSISTENT,
-                        (code, asked, context, name) -> result.complete(Code.get(code)),
-                        null);
+        store.current().multi(List.of(edits), (code, path, context, results) -> result.complete(Code.get(code)), null);
         return result;
     }
 

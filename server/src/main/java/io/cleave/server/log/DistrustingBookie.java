@@ -3,7 +3,9 @@ package io.cleave.server.log;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
@@ -23,6 +25,11 @@ final class DistrustingBookie extends BookieImpl {
             "EntryLookupException", "MissingEntryException", "InvalidEntryLengthException", "WrongEntryException");
 
     private final RecordCutter records;
+    private final SmoothStorage storage;
+
+    /** By writer's node. A fence is deleted with its ledger, so this takes its place until a restart distrusts all. */
+    private final Map<Integer, Long> deletedThrough = new ConcurrentHashMap<>();
+
     private volatile long admittedAt = Long.MAX_VALUE;
 
     DistrustingBookie(
@@ -42,6 +49,7 @@ final class DistrustingBookie extends BookieImpl {
                 NullStatsLogger.INSTANCE,
                 allocator,
                 BookieServiceInfo.NO_INFO);
+        this.storage = storage;
         records = new RecordCutter(super::readEntry, storage, budget.checksumBytes());
     }
 
@@ -49,10 +57,23 @@ final class DistrustingBookie extends BookieImpl {
         admittedAt = Math.min(admittedAt, tableVersion);
     }
 
+    SmoothStorage storage() {
+        return storage;
+    }
+
+    void delete(long ledgerId) throws IOException {
+        deletedThrough.merge(Ledger.writer(ledgerId), ledgerId, Math::max);
+        storage.deleteLedger(ledgerId);
+    }
+
     @Override
     public void addEntry(ByteBuf entry, boolean ackBeforeSync, WriteCallback done, Object context, byte[] key)
             throws IOException, BookieException, InterruptedException {
-        refuseUnlessRunningSince(Ledger.tableVersion(Envelope.ledgerOf(entry)), entry);
+        long ledgerId = Envelope.ledgerOf(entry);
+        refuseIf(
+                Ledger.tableVersion(ledgerId) < admittedAt
+                        || ledgerId <= deletedThrough.getOrDefault(Ledger.writer(ledgerId), -1L),
+                entry);
         super.addEntry(entry, false, done, context, key);
     }
 
@@ -61,7 +82,7 @@ final class DistrustingBookie extends BookieImpl {
     public void recoveryAddEntry(ByteBuf entry, WriteCallback done, Object context, byte[] key)
             throws IOException, BookieException, InterruptedException {
         if (EntryIds.isReceipt(Envelope.idOf(entry))) {
-            refuseUnlessRunningSince(Envelope.stampOf(entry).everywhere(), entry);
+            refuseIf(Envelope.stampOf(entry).everywhere() < admittedAt, entry);
         }
         super.recoveryAddEntry(entry, done, context, key);
     }
@@ -95,8 +116,8 @@ final class DistrustingBookie extends BookieImpl {
         return -1;
     }
 
-    private void refuseUnlessRunningSince(long tableVersion, ByteBuf entry) throws BookieException {
-        if (tableVersion < admittedAt) {
+    private static void refuseIf(boolean unwanted, ByteBuf entry) throws BookieException {
+        if (unwanted) {
             entry.release();
             throw new BookieException.OperationRejectedException();
         }

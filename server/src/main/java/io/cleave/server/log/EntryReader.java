@@ -1,5 +1,6 @@
 package io.cleave.server.log;
 
+import io.cleave.core.log.Expired;
 import io.cleave.core.table.Incarnation;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -95,12 +96,22 @@ final class EntryReader {
         while (inFlight.size() < maxInFlight && !(queuedEntries.isEmpty() && queuedRecords.isEmpty())) {
             Read read = (queuedEntries.isEmpty() ? queuedRecords : queuedEntries).remove();
             inFlight.add(read);
-            findSources(read);
-            askNext(read);
+            beginRound(read);
         }
         if (!sweeping && !inFlight.isEmpty()) {
             sweeping = true;
             bookies.loop().schedule(this::sweep, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Only the chain can say that an entry has expired. That no bookie has it proves nothing. */
+    private void beginRound(Read read) {
+        long entry = EntryIds.entryOf(read.key.id());
+        if (entry < chains.remembered(read.key.logId()).firstKept()) {
+            finish(read).completeExceptionally(new Expired(read.key.logId(), entry));
+        } else {
+            findSources(read);
+            askNext(read);
         }
     }
 
@@ -148,8 +159,7 @@ final class EntryReader {
                     refreshing.remove(logId, refresh);
                     read.nextRoundAt = System.nanoTime() + ROUND_NANOS;
                     if (inFlight.contains(read)) {
-                        findSources(read);
-                        askNext(read);
+                        beginRound(read);
                     }
                 },
                 bookies.loop());

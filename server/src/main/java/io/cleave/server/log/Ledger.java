@@ -1,5 +1,6 @@
 package io.cleave.server.log;
 
+import io.cleave.core.table.Incarnation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,8 +11,10 @@ import java.util.stream.Stream;
  * The entries of a log from {@code first} up to {@code end}, and the bookies that hold them. A bookie knows an entry by
  * its number in the log, and entry n has the same bytes in whichever ledger it turns up. Until the end is known the
  * ledger is open, and its copies are the fixed ensemble that the writer uses.
+ *
+ * @param endedByMs a wall-clock time that none of its entries is younger than, once retention has seen it ended
  */
-record Ledger(long id, long first, long end, List<Copy> copies) {
+record Ledger(long id, long first, long end, List<Copy> copies, long endedByMs) {
     static final long UNKNOWN = -1;
     static final int COPIES = 3;
     static final int SERIALS = 1 << 15;
@@ -30,11 +33,15 @@ record Ledger(long id, long first, long end, List<Copy> copies) {
         return id >>> VERSION_SHIFT;
     }
 
+    static int writer(long id) {
+        return (int) (id / SERIALS & Incarnation.MAX_NODE_ID);
+    }
+
     static Ledger on(long id, List<Integer> ensemble) {
         List<Copy> copies = ensemble.stream()
                 .map(node -> new Copy(node, 0, tableVersion(id), false))
                 .toList();
-        return new Ledger(id, UNKNOWN, UNKNOWN, copies);
+        return new Ledger(id, UNKNOWN, UNKNOWN, copies, UNKNOWN);
     }
 
     /** Two, except in a cluster of one node. */
@@ -55,7 +62,7 @@ record Ledger(long id, long first, long end, List<Copy> copies) {
     }
 
     Ledger startingAt(long entry) {
-        return new Ledger(id, entry, end, copies);
+        return new Ledger(id, entry, end, copies, endedByMs);
     }
 
     /** Takes, for each place in the ensemble, the entry below which that bookie is known to have everything. */
@@ -65,7 +72,11 @@ record Ledger(long id, long first, long end, List<Copy> copies) {
             long whole = Math.max(first, Math.min(entry, wholeAt.applyAsLong(known.size())));
             known.add(new Copy(copy.node(), whole, copy.asOf(), false));
         }
-        return new Ledger(id, first, entry, List.copyOf(known));
+        return new Ledger(id, first, entry, List.copyOf(known), UNKNOWN);
+    }
+
+    Ledger dated(long nowMs) {
+        return isOpen() || endedByMs != UNKNOWN ? this : new Ledger(id, first, end, copies, nowMs);
     }
 
     Optional<Copy> copyOn(int node) {
@@ -75,7 +86,7 @@ record Ledger(long id, long first, long end, List<Copy> copies) {
     Ledger with(Copy copy) {
         List<Copy> all = Stream.concat(without(copy.node()).copies.stream(), Stream.of(copy))
                 .toList();
-        return new Ledger(id, first, end, all);
+        return new Ledger(id, first, end, all, endedByMs);
     }
 
     boolean vouchesFor(int node, long entry) {
@@ -94,6 +105,7 @@ record Ledger(long id, long first, long end, List<Copy> copies) {
                 id,
                 first,
                 end,
-                copies.stream().filter(copy -> copy.node() != node).toList());
+                copies.stream().filter(copy -> copy.node() != node).toList(),
+                endedByMs);
     }
 }

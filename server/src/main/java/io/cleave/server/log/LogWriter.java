@@ -42,6 +42,7 @@ final class LogWriter implements Logs.Writer {
     private @Nullable LedgerWriter current;
     private boolean rolling;
     private boolean stopped;
+    private volatile long replayFrom;
 
     LogWriter(
             long logId,
@@ -81,6 +82,15 @@ final class LogWriter implements Logs.Writer {
         Invariant.check(bytes <= EntryIds.MAX_ENTRY_BYTES, "a log entry is too large");
         tail.add(bookies.allocator().directBuffer(bytes, bytes).writeBytes(entry.duplicate()));
         bookies.loop().execute(this::send);
+    }
+
+    long replayFrom() {
+        return replayFrom;
+    }
+
+    @Override
+    public void checkpointed(long entry) {
+        replayFrom = entry;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.cleave.server.log;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 /** Decides when a writer should move to a new ledger, and on which bookies. */
 final class RollPolicy {
     private static final long MAX_LEDGER_BYTES = 4L << 30;
-    private static final long MAX_LEDGER_NANOS = TimeUnit.HOURS.toNanos(1);
+
     private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** Keeps a bookie that can't keep up, and can't be replaced, from filling the chain with short ledgers. */
@@ -28,6 +29,7 @@ final class RollPolicy {
 
     private final Incarnation writer;
     private final int leastMembers;
+    private final long maxLedgerNanos;
     private final Random random;
     private final Map<Integer, Long> lastStuckAt = new HashMap<>();
     private long lastVersion;
@@ -35,7 +37,8 @@ final class RollPolicy {
     private int firstSerial;
 
     /** @param foundingNodes so that the first node to join a new cluster doesn't take it for a cluster of one */
-    RollPolicy(Incarnation writer, int foundingNodes, Random random) {
+    RollPolicy(Incarnation writer, int foundingNodes, Duration maxLedgerAge, Random random) {
+        this.maxLedgerNanos = maxLedgerAge.toNanos();
         this.writer = writer;
         this.leastMembers = Math.min(Ledger.COPIES, foundingNodes);
         this.random = random;
@@ -104,7 +107,7 @@ final class RollPolicy {
     }
 
     /** A reason to end the ledger even if the next one gets the same bookies. */
-    private static Optional<String> needToEnd(Table table, WriteQuorum current, long bytes, long ageNanos, long now) {
+    private Optional<String> needToEnd(Table table, WriteQuorum current, long bytes, long ageNanos, long now) {
         for (Copy copy : current.ledger().copies()) {
             Member member = table.member(copy.node());
             if (member != null && copy.predates(member)) {
@@ -115,7 +118,7 @@ final class RollPolicy {
                 && current.lanes().stream().anyMatch(lane -> lane.hasHole() && !lane.isStuck(now))) {
             return Optional.of("a bookie has missed entries, and only an ended ledger is repaired");
         }
-        boolean full = bytes >= MAX_LEDGER_BYTES || (bytes > 0 && ageNanos >= MAX_LEDGER_NANOS);
+        boolean full = bytes >= MAX_LEDGER_BYTES || (bytes > 0 && ageNanos >= maxLedgerNanos);
         return full ? Optional.of("the ledger is big or old") : Optional.empty();
     }
 

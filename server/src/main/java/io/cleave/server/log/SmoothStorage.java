@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -12,7 +14,14 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.CheckpointSource;
+import org.apache.bookkeeper.bookie.LedgerDirsManager;
+import org.apache.bookkeeper.bookie.storage.EntryLogger;
 import org.apache.bookkeeper.bookie.storage.ldb.DbLedgerStorage;
+import org.apache.bookkeeper.bookie.storage.ldb.SingleDirectoryDbLedgerStorage;
+import org.apache.bookkeeper.conf.ServerConfiguration;
+import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.stats.StatsLogger;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,16 +38,49 @@ final class SmoothStorage extends DbLedgerStorage {
     private final AtomicLong unflushedBytes = new AtomicLong();
     private final AtomicBoolean flushQueued = new AtomicBoolean();
     private final Path folder;
+    private @Nullable EntryFiles files;
     private volatile boolean started;
 
     SmoothStorage(Path folder) {
         this.folder = folder;
     }
 
+    EntryFiles files() {
+        return Objects.requireNonNull(files);
+    }
+
+    /** The one place where BookKeeper shows its entry logger. */
+    @Override
+    protected SingleDirectoryDbLedgerStorage newSingleDirectoryDbLedgerStorage(
+            ServerConfiguration settings,
+            LedgerManager ledgers,
+            LedgerDirsManager folders,
+            LedgerDirsManager indexFolders,
+            EntryLogger logger,
+            StatsLogger stats,
+            long writeCacheBytes,
+            long readCacheBytes,
+            int readAheadEntries,
+            long readAheadBytes)
+            throws IOException {
+        files = new EntryFiles(folder, logger, List.copyOf(folders.getListeners()));
+        return super.newSingleDirectoryDbLedgerStorage(
+                settings,
+                ledgers,
+                folders,
+                indexFolders,
+                logger,
+                stats,
+                writeCacheBytes,
+                readCacheBytes,
+                readAheadEntries,
+                readAheadBytes);
+    }
+
     /** Where a byte of an entry lies, or empty if the entry has not been flushed yet. */
     Optional<EntryBlocks.Place> placeOf(long ledgerId, long entry, int at) throws IOException {
         long location = getLocation(ledgerId, entry);
-        Path file = folder.resolve(Long.toHexString(location >>> Integer.SIZE) + ".log");
+        Path file = files().path(location >>> Integer.SIZE);
         return location == 0
                 ? Optional.empty()
                 : Optional.of(new EntryBlocks.Place(file, (location & 0xffffffffL) + at));

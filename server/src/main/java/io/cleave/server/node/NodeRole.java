@@ -18,6 +18,7 @@ import io.cleave.server.config.Setting;
 import io.cleave.server.kafka.KafkaFront;
 import io.cleave.server.log.BookieHost;
 import io.cleave.server.log.BookieLogs;
+import io.cleave.server.log.Retention;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -73,7 +74,10 @@ public final class NodeRole implements AutoCloseable {
                 config.flag(Setting.RIVAL_COUNT_ENTRIES));
         node = new Node(
                 info,
-                NodeSettings.withLinger(config.duration(Setting.LOG_LINGER)).with(rivals),
+                NodeSettings.of(
+                                config.duration(Setting.LOG_LINGER),
+                                Retention.of(config).grain())
+                        .with(rivals),
                 world);
     }
 
@@ -86,6 +90,7 @@ public final class NodeRole implements AutoCloseable {
         process.tables().onChange(table -> role.thread.post(node -> node.tableChanged(table)));
         role.front.start();
         role.logs.startRepair();
+        role.logs.startRetention(role.bookie);
         role.thread.start(role.node, role::afterTick);
         role.background.execute(() -> Invariant.check(Rehearsal.play(), "a rehearsed split lost an append"));
         return role;

@@ -17,7 +17,6 @@ public final class Archivist {
     /** How many commits a reader may have to replay. */
     public static final int SNAPSHOT_EVERY = 256;
 
-    private static final int COMMITS_KEPT = 50_000;
     // Small, because the lease holder's commits queue behind these writes.
     private static final int CHUNK_BYTES = 128 << 10;
     private static final int DROPS_AT_ONCE = 256;
@@ -28,11 +27,7 @@ public final class Archivist {
     private final long fence;
     private final int commitsKept;
 
-    public Archivist(StoreSession session, long fence) {
-        this(session, fence, COMMITS_KEPT);
-    }
-
-    Archivist(StoreSession session, long fence, int commitsKept) {
+    public Archivist(StoreSession session, long fence, int commitsKept) {
         this.session = session;
         this.layout = new Layout(session.root());
         this.writer = new TableWriter(session);

@@ -76,6 +76,20 @@ final class LogCluster implements AutoCloseable {
         return closedAtEnd(new BookieLogs(config(Map.of()), session, members::table));
     }
 
+    /** Its writers begin a new ledger several times a second, and it expires nothing by itself. */
+    BookieLogs rollingOften() {
+        return closedAtEnd(new BookieLogs(config(Map.of("retention", "1s")), session, members::table));
+    }
+
+    BookieHost bookie(int node) {
+        return Objects.requireNonNull(running.get(node));
+    }
+
+    /** With nothing cached, as in another process. */
+    ChainStore newChains() {
+        return new ChainStore(session);
+    }
+
     BookieLogs repairing(int node) {
         BookieLogs logs = closedAtEnd(
                 new BookieLogs(config(Map.of("node.id", "" + node, "repair.delay", "300ms")), session, members::table));

@@ -2,13 +2,17 @@ package io.cleave.server.log;
 
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Child;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Partition;
+import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Snapshot;
+import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
+import io.cleave.core.table.Tenure;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,6 +57,49 @@ final class Members {
 
     Members drain(int node) {
         return put(new Member(member(node).info(), 0, member(node).incarnation(), true, true));
+    }
+
+    /** The table as it would be with the ring's one partition still to be inherited from {@code writer}. */
+    Table inheritingFrom(Incarnation writer) {
+        return with(
+                List.of(),
+                new Partition(0, HashRange.ALL, Incarnation.NONE, 1, List.of(new Tenure(writer, 1))),
+                List.of());
+    }
+
+    Table notYetBurying(Incarnation writer) {
+        return with(List.of(writer), table.partitions().get(0), List.of());
+    }
+
+    Table resumingCopyFrom(Incarnation stagedIn) {
+        Child child = new Child(1, HashRange.ALL, Incarnation.NONE, stagedIn, 0, 0, 0);
+        return with(
+                List.of(),
+                table.partitions().get(0),
+                List.of(new Split(
+                        2,
+                        0,
+                        Incarnation.NONE,
+                        Phase.INTENT,
+                        List.of(child),
+                        new Split.Terms(0, false, -1, "", ""),
+                        0,
+                        new Split.Timeline(0, 0, 0, 0, ""))));
+    }
+
+    private Table with(List<Incarnation> evicted, Partition partition, List<Split> splits) {
+        return new Table(new Snapshot(
+                "test",
+                version,
+                1,
+                table.leader(),
+                table.members(),
+                evicted,
+                List.of(partition),
+                splits,
+                3,
+                1,
+                Policy.OFF));
     }
 
     private Members put(Member member) {

@@ -2,6 +2,7 @@ package io.cleave.server.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,6 @@ class RollPolicyTest {
     }
 
     private static RollPolicy policy(Members members, int foundingNodes) {
-        return new RollPolicy(members.member(0).incarnation(), foundingNodes, new Random(1));
+        return new RollPolicy(members.member(0).incarnation(), foundingNodes, Duration.ofHours(1), new Random(1));
     }
 }

@@ -44,6 +44,10 @@ final class WrittenLog implements Logs.Listener {
         return this;
     }
 
+    void checkpointed(long replayFrom) {
+        writer.checkpointed(replayFrom);
+    }
+
     void abandon() {
         writer.abandon();
     }

@@ -75,16 +75,17 @@ public final class Batches {
         }
     }
 
-    /** The first record stamped at or after {@code timestamp}, in a batch that is known to have one. */
+    /** The first record stamped at or after {@code timestamp}. If the record that reached it has expired, the batch's first. */
     static Stamp firstAtOrAfter(StoredBatch stored, long timestamp) {
         ByteBuffer batch = ByteBuffer.wrap(stored.batch());
         ByteBuffer records = Objects.requireNonNull(records(batch, MAX_INFLATED_BYTES));
-        for (int i = 0; ; i++) {
+        for (int i = 0; i < stored.records(); i++) {
             long stamped = batch.getLong(BASE_TIMESTAMP) + skipRecord(records, i);
             if (stamped >= timestamp) {
                 return new Stamp(stored.offset() + i, stamped);
             }
         }
+        return new Stamp(stored.offset(), batch.getLong(BASE_TIMESTAMP));
     }
 
     /** Steps over a record, throwing if a reader couldn't parse it, and returns its timestamp's delta. */

@@ -109,13 +109,27 @@ public final class ListOffsetsApi {
                     refuse(question.answer(), Refusal.ofLook(sightings.get(i).outcome()));
                 } else if (question.isSearch()) {
                     searches.add(search(question, view));
+                } else if (question.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
+                    question.answer().setOffset(view.end());
                 } else {
-                    boolean latest = question.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP;
-                    question.answer().setOffset(latest ? view.end() : 0);
+                    searches.add(findStart(question, view));
                 }
             }
             CompletableFuture.allOf(searches.toArray(CompletableFuture[]::new))
                     .whenCompleteAsync((done, failure) -> step(), thread);
+        }
+
+        private CompletableFuture<?> findStart(Question question, TopicView view) {
+            return view.start(logs)
+                    .whenCompleteAsync(
+                            (start, failure) -> {
+                                if (failure != null) {
+                                    refuse(question.answer(), Errors.KAFKA_STORAGE_ERROR);
+                                } else {
+                                    question.answer().setOffset(start);
+                                }
+                            },
+                            thread);
         }
 
         private CompletableFuture<?> search(Question question, TopicView view) {

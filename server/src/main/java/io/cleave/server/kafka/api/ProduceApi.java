@@ -122,7 +122,7 @@ public final class ProduceApi {
                 Appended result = results.get(i);
                 Refusal refusal = Refusal.of(result.outcome());
                 if (refusal == null) {
-                    awaited.get(i).setBaseOffset(result.offset()).setLogStartOffset(0);
+                    awaited.get(i).setBaseOffset(result.offset());
                 } else {
                     refuse(awaited.get(i), refusal);
                 }

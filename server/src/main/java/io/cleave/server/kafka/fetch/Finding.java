@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.fetch;
 
+import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.topic.Sighting;
 import io.cleave.core.topic.StoredBatch;
@@ -15,10 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What a poll has found out about one topic. */
 final class Finding {
+    private static final long UNKNOWN = -1;
+
     private final Cursor cursor;
     private final @Nullable TopicView view;
     private Errors error;
     private MemoryRecords records = MemoryRecords.EMPTY;
+
+    /** Finding it costs reads, so only a reader that is behind it is told. */
+    private volatile long start = UNKNOWN;
 
     Finding(Cursor cursor, Sighting sighting) {
         this.cursor = cursor;
@@ -56,12 +62,21 @@ final class Finding {
     }
 
     CompletableFuture<List<StoredBatch>> read(LogReader logs, int maxBytes) {
-        return Objects.requireNonNull(view)
-                .read(logs, cursor.offset(), Math.max(1, Math.min(maxBytes, cursor.maxBytes())));
+        TopicView topic = Objects.requireNonNull(view);
+        return topic.read(logs, cursor.offset(), Math.max(1, Math.min(maxBytes, cursor.maxBytes())))
+                .exceptionallyCompose(failure -> !Expired.caused(failure)
+                        ? CompletableFuture.failedFuture(failure)
+                        : topic.start(logs).thenApply(found -> {
+                            start = found;
+                            return List.of();
+                        }));
     }
 
     void give(MemoryRecords read) {
         records = read;
+        if (start > cursor.offset()) {
+            error = Errors.OFFSET_OUT_OF_RANGE;
+        }
     }
 
     void unreadable() {
@@ -77,7 +92,7 @@ final class Finding {
                 .setErrorCode((tooNewAnError ? Errors.NOT_LEADER_OR_FOLLOWER : error).code())
                 .setHighWatermark(view.end())
                 .setLastStableOffset(view.end())
-                .setLogStartOffset(0)
+                .setLogStartOffset(start)
                 .setRecords(records);
     }
 }

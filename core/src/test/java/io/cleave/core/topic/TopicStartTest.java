@@ -1,0 +1,164 @@
+package io.cleave.core.topic;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cleave.core.Clock;
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.log.Expired;
+import io.cleave.core.log.LogReader;
+import io.cleave.core.log.Logs;
+import io.cleave.core.log.OwnLog;
+import io.cleave.core.log.Position;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** A topic that moves among three logs, each of which loses its oldest entries in its own time. */
+class TopicStartTest {
+    private static final int LOGS = 3;
+
+    private final Random random = new Random(6);
+    private final List<List<byte[]>> entries = new ArrayList<>();
+    private final List<OwnLog> logs = new ArrayList<>();
+    private final long[] firstKept = new long[LOGS];
+    private final List<Position> batches = new ArrayList<>();
+    private final Topic topic = Topic.created("orders");
+    private int reads;
+
+    private final LogReader reader = new LogReader() {
+        @Override
+        public CompletableFuture<byte[]> readEntry(long logId, long entry) {
+            reads++;
+            return entry < firstKept[(int) logId]
+                    ? CompletableFuture.failedFuture(new Expired(logId, entry))
+                    : CompletableFuture.completedFuture(entries.get((int) logId).get((int) entry));
+        }
+
+        @Override
+        public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
+            return readEntry(logId, entry).thenApply(bytes -> {
+                ByteReader in = new ByteReader(bytes);
+                in.slice(position);
+                return in.raw(in.int32());
+            });
+        }
+
+        @Override
+        public CompletableFuture<Long> firstKept(long logId) {
+            return CompletableFuture.completedFuture(firstKept[(int) logId]);
+        }
+    };
+
+    TopicStartTest() {
+        for (int id = 0; id < LOGS; id++) {
+            entries.add(new ArrayList<>());
+            logs.add(new OwnLog(id, writerTo(entries.get(id)), STOPPED, Duration.ZERO));
+        }
+    }
+
+    @Test
+    void theStartIsJustAfterTheLastExpiredBatchWhateverOlderOnesAreLeft() {
+        for (int visit = 0; visit < 20; visit++) {
+            append(random.nextInt(LOGS), 1 + random.nextInt(visit % 2 == 0 ? 10 : 600));
+        }
+        for (int round = 0; round < 300; round++) {
+            Arrays.setAll(
+                    firstKept,
+                    id -> random.nextInt(4) == 0
+                            ? 0
+                            : random.nextInt(entries.get(id).size() + 1));
+            long expected = IntStream.range(0, batches.size())
+                            .filter(i -> batches.get(i).entry()
+                                    < firstKept[(int) batches.get(i).logId()])
+                            .max()
+                            .orElse(-1)
+                    + 1L;
+
+            assertThat(topic.view().start(reader).join()).isEqualTo(expected);
+
+            assertThat(offsetsFrom(expected))
+                    .isEqualTo(
+                            LongStream.range(expected, batches.size()).boxed().toList());
+            assertThat(topic.view()
+                            .firstAtOrAfter(reader, 0)
+                            .join()
+                            .map(StoredBatch::offset)
+                            .orElse(topic.view().end()))
+                    .isEqualTo(expected);
+            if (expected > 0) {
+                assertThatThrownBy(() -> offsetsFrom(expected - 1)).hasCauseInstanceOf(Expired.class);
+            }
+        }
+    }
+
+    @Test
+    void findingTheStartTakesAReadForEachLevelAndNoneIfNothingHasExpired() {
+        append(0, 5000);
+        assertThat(topic.view().start(reader).join()).isZero();
+        assertThat(reads).isZero();
+
+        firstKept[0] = 1234;
+
+        assertThat(topic.view().start(reader).join()).isEqualTo(1234);
+        assertThat(reads).isLessThanOrEqualTo(3);
+    }
+
+    private List<Long> offsetsFrom(long start) {
+        List<Long> offsets = new ArrayList<>();
+        while (start + offsets.size() < batches.size()) {
+            topic.view()
+                    .read(reader, start + offsets.size(), 1 << 20)
+                    .join()
+                    .forEach(batch -> offsets.add(batch.offset()));
+        }
+        return offsets;
+    }
+
+    private void append(int logId, int count) {
+        OwnLog log = logs.get(logId);
+        for (int i = 0; i < count; i++) {
+            batches.add(new Position(logId, log.entriesCut(), 0));
+            topic.store(
+                    new Append(topic.name(), topic.hash(), Append.NO_PRODUCER, 0, 0, 1, 1, ByteBuffer.allocate(8)),
+                    log,
+                    0);
+            log.cut();
+        }
+    }
+
+    private static Logs.Writer writerTo(List<byte[]> entries) {
+        return new Logs.Writer() {
+            @Override
+            public void append(ByteBuffer entry) {
+                entries.add(new ByteWriter(0).raw(entry).toBytes());
+            }
+
+            @Override
+            public void checkpointed(long replayFrom) {}
+
+            @Override
+            public void abandon() {}
+        };
+    }
+
+    private static final Clock STOPPED = new Clock() {
+        @Override
+        public long nanos() {
+            return 0;
+        }
+
+        @Override
+        public long wallMillis() {
+            return 0;
+        }
+    };
+}

@@ -1,0 +1,74 @@
+package io.cleave.server.log;
+
+import io.cleave.core.table.Table;
+import java.io.IOException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Retention's thread. Each pass first records in the store what has expired, and only then deletes anything. */
+final class Reaper implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Reaper.class);
+
+    /** Soon, so that a node that keeps restarting still gets its turn, but not while it is busy inheriting. */
+    private static final long FIRST_PASS_MILLIS = 60_000;
+
+    private final long pauseMillis;
+    private final Supplier<Table> tables;
+    private final Expirer expirer;
+    private final DiskSweeper sweeper;
+    private final Thread thread = new Thread(this::run, "log-retention");
+    private boolean failing;
+
+    Reaper(Retention retention, Supplier<Table> tables, Expirer expirer, DiskSweeper sweeper) {
+        this.pauseMillis = retention.betweenPasses().toMillis();
+        this.tables = tables;
+        this.expirer = expirer;
+        this.sweeper = sweeper;
+    }
+
+    void start() {
+        thread.setDaemon(true);
+        thread.start();
+    }
+
+    /** Waits, because the bookie's index must not be closed under a pass. */
+    @Override
+    public void close() {
+        thread.interrupt();
+        try {
+            thread.join(5_000);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void run() {
+        try {
+            Thread.sleep(Math.min(FIRST_PASS_MILLIS, pauseMillis));
+            while (true) {
+                pass(tables.get());
+                Thread.sleep(pauseMillis);
+            }
+        } catch (InterruptedException closed) {
+            LOG.debug("retention has stopped");
+        }
+    }
+
+    private void pass(Table table) throws InterruptedException {
+        try {
+            // Until there is a table, the store may be another cluster's, and its chains say nothing of this disk.
+            if (table.version() > 0) {
+                sweeper.sweep(expirer.expire(table));
+            }
+            failing = false;
+        } catch (IOException | ExecutionException | TimeoutException | RuntimeException e) {
+            if (!failing && !thread.isInterrupted()) {
+                LOG.warn("nothing expires for now: {}", e.toString());
+            }
+            failing = true;
+        }
+    }
+}
