@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -17,6 +18,9 @@ import java.nio.file.StandardOpenOption;
  */
 public final class ClusterIdentity implements AutoCloseable {
     private static final String STAMP = "cluster-id";
+
+    /** Says how the folder is laid out. A name, unlike a content, can't be left half written. */
+    private static final String FORMAT = "format-1";
 
     private final Path folder;
     private final FileChannel lock;
@@ -32,6 +36,7 @@ public final class ClusterIdentity implements AutoCloseable {
     public static ClusterIdentity open(Path folder) {
         try {
             Files.createDirectories(folder);
+            checkFormat(folder);
             String stamped = readStamp(folder.resolve(STAMP));
             FileChannel lock =
                     FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -75,6 +80,19 @@ public final class ClusterIdentity implements AutoCloseable {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private static void checkFormat(Path folder) throws IOException {
+        try (DirectoryStream<Path> marks = Files.newDirectoryStream(folder, "format-*")) {
+            for (Path mark : marks) {
+                if (!mark.endsWith(FORMAT)) {
+                    throw new ConfigException(
+                            "data.dir has the mark %s, and this version of Cleave reads only %s; run the version that wrote it"
+                                    .formatted(mark, FORMAT));
+                }
+            }
+        }
+        Files.write(folder.resolve(FORMAT), new byte[0], StandardOpenOption.CREATE);
     }
 
     private static boolean tryLock(FileChannel file) throws IOException {

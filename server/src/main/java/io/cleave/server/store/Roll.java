@@ -2,22 +2,26 @@ package io.cleave.server.store;
 
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.server.peer.Sparingly;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLHandshakeException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** How store members ask each other for their {@link Standing}: a member that connects is sent it, and nothing is read. */
 final class Roll implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Roll.class);
+    private static final Sparingly COMPLAINTS = new Sparingly(Duration.ofSeconds(10));
     private static final int TIMEOUT_MS = 500;
     private static final int MAX_ANSWER_BYTES = 256;
     private static final int MAX_ASKERS = 64;
@@ -82,10 +86,17 @@ final class Roll implements AutoCloseable {
             socket.connect(address, TIMEOUT_MS);
             socket.setSoTimeout(TIMEOUT_MS);
             socket.setTcpNoDelay(true);
-            return Optional.of(
-                            Codec.decode(Standing.class, socket.getInputStream().readNBytes(MAX_ANSWER_BYTES)))
+            byte[] answer = socket.getInputStream().readNBytes(MAX_ANSWER_BYTES);
+            return Optional.of(answer)
+                    .filter(bytes -> bytes.length > 0)
+                    .map(bytes -> Codec.decode(Standing.class, bytes))
                     .filter(standing -> standing.id() == id);
-        } catch (IOException | MalformedException away) {
+        } catch (MalformedException | SSLHandshakeException e) {
+            if (COMPLAINTS.isDue()) {
+                LOG.warn("can't understand store member {}, so it counts as absent: {}", id, e.getMessage());
+            }
+            return Optional.empty();
+        } catch (IOException away) {
             return Optional.empty();
         }
     }
