@@ -19,6 +19,7 @@ import java.util.zip.CRC32C;
  * beginning of every topic's story.
  */
 public final class History {
+    private static final byte FORMAT = 1;
     private static final int MAX_BLOCK_BYTES = 1 << 20;
 
     private final Path folder;
@@ -66,6 +67,7 @@ public final class History {
             while (left > 0) {
                 int length = in.readInt();
                 int checksum = in.readInt();
+                int format = in.readByte();
                 if (length <= 0 || length > MAX_BLOCK_BYTES) {
                     throw new EOFException("a block of " + length + " bytes");
                 }
@@ -74,16 +76,21 @@ public final class History {
                 if (checksumOf(block) != checksum) {
                     throw new EOFException("a block with the wrong checksum");
                 }
+                if (format != FORMAT) {
+                    throw new IllegalStateException("%s is in format %d, and this version reads only format %d"
+                            .formatted(file, format, FORMAT));
+                }
                 new Block.Decoder(block).forEach(consumer);
-                left -= 2 * Integer.BYTES + length;
+                left -= 2 * Integer.BYTES + 1 + length;
             }
         }
     }
 
     static byte[] framed(byte[] block) {
-        return ByteBuffer.allocate(2 * Integer.BYTES + block.length)
+        return ByteBuffer.allocate(2 * Integer.BYTES + 1 + block.length)
                 .putInt(block.length)
                 .putInt(checksumOf(block))
+                .put(FORMAT)
                 .put(block)
                 .array();
     }

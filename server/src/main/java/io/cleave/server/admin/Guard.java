@@ -41,6 +41,7 @@ final class Guard {
 
     /** The console's own files say nothing about the cluster, and it takes them to ask for a token. */
     private static boolean isPublic(Call call) {
-        return call.method().equals("GET") && call.path().matches("/livez|/|/console/[\\w.-]*");
+        return Console.isFile(call)
+                || (call.method().equals("GET") && call.path().equals("/livez"));
     }
 }
