@@ -73,6 +73,8 @@
         <version>3.6.1</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- One test class at a time for every ten cores, and at least one. Clusters claim their own ports. -->
+          <forkCount>0.1C</forkCount>
         </configuration>
         <executions>
           <execution>

@@ -41,7 +41,7 @@ class AppenderTest {
     }
 
     @Test
-    void aRefusalThatBringsANewerRingIsSentAgainWithNoTimePassing() {
+    void bug13_aRefusalThatBringsANewerRingIsSentAgainWithNoTimePassing() {
         cluster.move("a", 1);
         Written append = writer.append("a");
 

@@ -38,6 +38,7 @@ public final class Coordinator {
     private final Attention time;
     private final Loads loads = new Loads();
     private final Liveness liveness;
+    private final Earshot earshot;
     private final Membership membership;
     private final Founding founding;
     private final LogClosings closings;
@@ -71,6 +72,7 @@ public final class Coordinator {
         this.random = random;
         time = new Attention(clock);
         liveness = new Liveness(settings, time, table);
+        earshot = new Earshot(settings, time);
         membership = new Membership(liveness);
         founding = new Founding(settings, liveness);
         closings = new LogClosings(time, logs, thread);
@@ -93,9 +95,14 @@ public final class Coordinator {
     public void receive(Address from, Control message) {
         Table table = holdings.table();
         if (message instanceof Control.Join join) {
+            earshot.heard(join.info().machine());
             membership.asked(join, table);
             notices.remind(from, Incarnation.NONE, table);
         } else if (message instanceof Control.Heartbeat heartbeat) {
+            Member member = table.member(heartbeat.from().node());
+            if (member != null) {
+                earshot.heard(member.info().machine());
+            }
             liveness.heard(heartbeat);
             loads.heard(heartbeat, holdings);
             progress.heard(heartbeat, holdings);
@@ -167,6 +174,15 @@ public final class Coordinator {
         decision.onLanding().forEach(Runnable::run);
     }
 
+    /**
+     * Whether it has heard too few nodes for so long that another candidate should have the lease.
+     *
+     * @param madeWayBefore whether this candidate's last term ended for that reason
+     */
+    public boolean shouldMakeWay(boolean madeWayBefore) {
+        return earshot.isDeaf(madeWayBefore);
+    }
+
     /** Ends the term, and answers the requests that are still waiting. */
     public void resign() {
         requests.resign();
@@ -190,6 +206,7 @@ public final class Coordinator {
 
     private void followTable() {
         liveness.follow(holdings.table());
+        earshot.follow(holdings.table());
         membership.follow(holdings.table());
         closings.follow(holdings.table());
         progress.follow(holdings);

@@ -12,6 +12,7 @@ import io.cleave.core.topic.TopicAction;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -24,6 +25,9 @@ final class Desk {
 
     /** Far longer than a hand-over takes, and short enough not to hold up the rest of a connection for a failover. */
     private static final long HOLD_NANOS = Duration.ofMillis(250).toNanos();
+
+    /** Peers that ask about topics give up and ask again, so their questions would pile up behind a stalled log. */
+    private static final long STALLED_NANOS = Duration.ofSeconds(1).toNanos();
 
     private record Held(Request<?, ?> request, long untilNanos) {}
 
@@ -82,6 +86,10 @@ final class Desk {
     }
 
     void manage(TopicAction action, List<String> names, Consumer<List<Outcome>> answer) {
+        if (estate.log.stalledNanos() > STALLED_NANOS) {
+            answer.accept(Collections.nCopies(names.size(), Outcome.NOT_OWNER));
+            return;
+        }
         submit(new Request<>(Broker.NO_RING, world.clock().nanos(), names, Outcome.NOT_OWNER, answer) {
             @Override
             long hashOf(String name) {

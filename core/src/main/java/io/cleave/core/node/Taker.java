@@ -97,6 +97,7 @@ final class Taker {
             if (owned != null && task.intake().isReadyToAdopt()) {
                 each.remove();
                 adopt(owned, task.intake().pauseMicros());
+                cutIfFull();
                 onAdopted.run();
             }
             cutIfFull();

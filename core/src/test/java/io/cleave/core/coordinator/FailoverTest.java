@@ -85,6 +85,29 @@ class FailoverTest {
     }
 
     @Test
+    void aCoordinatorThatHearsOnlyOneMachineMakesWay() {
+        silence(0, 3);
+        stage.run(20_000);
+        assertThat(stage.shouldMakeWay(false)).isFalse();
+
+        silence(1, 4);
+        stage.run(4100);
+        assertThat(stage.shouldMakeWay(false)).isTrue();
+        assertThat(stage.shouldMakeWay(true)).isTrue();
+    }
+
+    @Test
+    void aCoordinatorThatMadeWayInVainStaysUntilItsSplitsHaveEnded() {
+        Split split = stage.granted(new Request.Divide(0, new Cut.ByTopics(2), List.of(), Stage.PLAIN, false));
+        silence(0, 1, 2, 3, 4, 5);
+        stage.replaceCoordinator();
+        while (!stage.shouldMakeWay(true)) {
+            stage.run(100);
+        }
+        assertThat(stage.table.openSplits()).noneMatch(open -> open.id() == split.id());
+    }
+
+    @Test
     void theCoordinatorsOwnPauseIsNobodysSilence() {
         stage.freeze(8000);
         silence(0);
@@ -117,7 +140,7 @@ class FailoverTest {
 
     /** Prior art, bug 17: missed probes on busy nodes fed a loop of moves. */
     @Test
-    void busyNodesWithLateHeartbeatsAreLeftAlone() {
+    void bug17_busyNodesWithLateHeartbeatsAreLeftAlone() {
         int before = stage.commits.size();
         for (int round = 0; round < 60; round++) {
             Stage.Actor busy = stage.nodes.get(round % 6);

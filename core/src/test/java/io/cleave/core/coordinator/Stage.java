@@ -98,6 +98,10 @@ final class Stage implements Clock {
         coordinator = newTerm();
     }
 
+    boolean shouldMakeWay(boolean madeWayBefore) {
+        return coordinator.shouldMakeWay(madeWayBefore);
+    }
+
     void run(long ms) {
         for (long end = nowMs + ms; nowMs < end; ) {
             nowMs += STEP_MS;

@@ -84,7 +84,7 @@ class FollowerTest {
     }
 
     @Test
-    void messagesStaySmallInAHugeRing() {
+    void bug23_messagesStaySmallInAHugeRing() {
         found(8, 65_536, Duration.ZERO);
 
         commit(List.of(new Change.PutPartition(leader.follower.table().partitionOf(0))));

@@ -25,6 +25,7 @@ import java.util.function.Supplier;
  */
 final class FakeLogs {
     private static final long RETRY = 50 * World.MS;
+    private static final int MAX_ENTRY_BYTES = (4 << 20) - 4096;
 
     private static final class Log {
         final List<byte[]> entries = new ArrayList<>();
@@ -198,6 +199,8 @@ final class FakeLogs {
         @Override
         public void append(ByteBuffer entry) {
             byte[] bytes = new byte[entry.remaining()];
+            world.require(
+                    bytes.length <= MAX_ENTRY_BYTES, () -> host + " wrote an entry of " + bytes.length + " bytes");
             entry.duplicate().get(bytes);
             if (!log.closed) {
                 log.entries.add(bytes);

@@ -37,9 +37,9 @@ final class Scenario {
     private final Client client;
     private long splitId = -1;
 
-    private Scenario(long seed) {
+    private Scenario(long seed, Shape shape) {
         world = new World(seed, null);
-        cluster = new Cluster(world, Shape.plain());
+        cluster = new Cluster(world, shape);
         wire = cluster.wire;
         client = new Client(cluster);
         await("the ring is dealt out", cluster::isAtRest);
@@ -57,8 +57,12 @@ final class Scenario {
 
     /** As {@link #busy}, but with no requests other than the script's. */
     static void idle(Consumer<Scenario> script) {
+        idle(Shape.plain(), script);
+    }
+
+    static void idle(Shape shape, Consumer<Scenario> script) {
         for (long seed = 0; seed < SEEDS; seed++) {
-            Scenario scenario = new Scenario(seed);
+            Scenario scenario = new Scenario(seed, shape);
             script.accept(scenario);
             scenario.cluster.heal();
             scenario.cluster.settleAndReadBack();

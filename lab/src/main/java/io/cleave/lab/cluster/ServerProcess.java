@@ -83,12 +83,21 @@ public final class ServerProcess {
 
     /** Returns at once, and does nothing if it is running. Only its very first start founds a store. */
     public synchronized void start() {
+        start(founding && lives == 0);
+    }
+
+    /** Starts a store member as an operator would who took the cluster for a new one. */
+    public synchronized void startFounding() {
+        start(true);
+    }
+
+    private void start(boolean found) {
         if (retired || isRunning()) {
             return;
         }
         awaitExit();
         if (here) {
-            process = Programs.startTied(folder.command(host.enter(), sizing, founding && lives == 0));
+            process = Programs.startTied(folder.command(host.enter(), sizing, found));
         }
         killed = false;
         pauses = 0;
@@ -209,7 +218,7 @@ public final class ServerProcess {
         Folders.delete(folder.scratch());
     }
 
-    synchronized void awaitExit() {
+    public synchronized void awaitExit() {
         if (process != null) {
             process.onExit().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
         }

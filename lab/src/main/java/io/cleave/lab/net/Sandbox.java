@@ -24,7 +24,17 @@ public final class Sandbox {
 
     /** Runs a main class in a new sandbox, and returns its exit code. */
     public static int run(Class<?> main, List<String> arguments) throws InterruptedException {
+        return run(List.of(), main, arguments);
+    }
+
+    /** As {@link #run}, and whatever is mounted in there is its own too. */
+    public static int runWithOwnMounts(Class<?> main, List<String> arguments) throws InterruptedException {
+        return run(List.of("--mount"), main, arguments);
+    }
+
+    private static int run(List<String> namespaces, Class<?> main, List<String> arguments) throws InterruptedException {
         List<String> command = new ArrayList<>(unshare());
+        command.addAll(namespaces);
         command.addAll(Programs.likeThisJvm(
                 List.of("-D" + INSIDE + "=true", "-Djava.net.preferIPv4Stack=true"), main, arguments));
         Process inner = Programs.startTied(new ProcessBuilder(command).inheritIO());

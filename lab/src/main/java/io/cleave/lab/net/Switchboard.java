@@ -89,6 +89,17 @@ public final class Switchboard implements Hosts {
         return filtering(rules);
     }
 
+    /** Drops only what passes between the two parties on one port, at either end. */
+    public Disturbance cutPort(Party one, Party other, int port) {
+        List<String> rules = new ArrayList<>();
+        for (String end : List.of("sport", "dport")) {
+            String verdict = "tcp %s %d drop".formatted(end, port);
+            rules.addAll(rules(one, other, verdict));
+            rules.addAll(rules(other, one, verdict));
+        }
+        return filtering(rules);
+    }
+
     /** Delays the packets from one party to the other, and loses a share of them. */
     public Disturbance slow(Party from, Party to, Duration delay, double loss) {
         Set<Integer> sources = Stream.concat(from.addresses().stream(), from.clients() ? Stream.of(HUB) : Stream.of())

@@ -30,7 +30,8 @@ class WorkloadsIT {
                 "full-restart",
                 "node-loss",
                 "bad-disks",
-                "bad-network"
+                "bad-network",
+                "one-way-cuts"
             })
     void keepsEveryPromise(String name) throws Exception {
         Path file = Path.of("../workloads/ci", name + ".yaml");

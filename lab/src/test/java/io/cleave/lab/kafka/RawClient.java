@@ -1,5 +1,6 @@
 package io.cleave.lab.kafka;
 
+import io.cleave.client.wire.Tags;
 import io.cleave.core.ring.Address;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -22,17 +23,18 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.RequestUtils;
 
 /** A socket that sends whatever it is told to. */
-final class RawClient implements AutoCloseable {
+public final class RawClient implements AutoCloseable {
     /** Produce, Fetch and Metadata all have this version. */
     static final short VERSION = 12;
 
     private final Socket socket;
 
-    RawClient(Address node) throws IOException {
+    public RawClient(Address node) throws IOException {
         socket = new Socket(node.host(), node.port());
         socket.setSoTimeout((int) Stock.PATIENCE.toMillis());
     }
@@ -41,7 +43,7 @@ final class RawClient implements AutoCloseable {
         return new RawClient(stock.cluster().kafkaAddresses().get(stock.ownerOf(topic)));
     }
 
-    static ProduceRequestData produceRequest(String topic, MemoryRecords records) {
+    public static ProduceRequestData produceRequest(String topic, MemoryRecords records) {
         ProduceRequestData request = new ProduceRequestData().setAcks((short) -1);
         request.topicData()
                 .add(new TopicProduceData()
@@ -58,7 +60,15 @@ final class RawClient implements AutoCloseable {
                         .toList());
     }
 
-    static byte[] frame(ApiMessage request) {
+    public static <M extends ApiMessage> M onRing(long version, M request) {
+        request.unknownTaggedFields()
+                .add(new RawTaggedField(
+                        Tags.RING_VERSION,
+                        ByteBuffer.allocate(Long.BYTES).putLong(version).array()));
+        return request;
+    }
+
+    public static byte[] frame(ApiMessage request) {
         RequestHeaderData header =
                 new RequestHeaderData().setRequestApiKey(request.apiKey()).setRequestApiVersion(VERSION);
         ByteBuffer body = RequestUtils.serialize(
@@ -69,12 +79,12 @@ final class RawClient implements AutoCloseable {
                 .array();
     }
 
-    Errors produce(ProduceRequestData request) throws IOException {
+    public Errors produce(ProduceRequestData request) throws IOException {
         return Errors.forCode(
                 onlyAnswer(call(request, new ProduceResponseData())).errorCode());
     }
 
-    static PartitionProduceResponse onlyAnswer(ProduceResponseData response) {
+    public static PartitionProduceResponse onlyAnswer(ProduceResponseData response) {
         return response.responses().iterator().next().partitionResponses().get(0);
     }
 
@@ -88,11 +98,11 @@ final class RawClient implements AutoCloseable {
         return receive(response);
     }
 
-    void send(byte[] bytes) throws IOException {
+    public void send(byte[] bytes) throws IOException {
         socket.getOutputStream().write(bytes);
     }
 
-    <M extends ApiMessage> M receive(M response) throws IOException {
+    public <M extends ApiMessage> M receive(M response) throws IOException {
         ByteBufferAccessor frame = new ByteBufferAccessor(receiveFrame());
         new ResponseHeaderData(frame, ApiKeys.forId(response.apiKey()).responseHeaderVersion(VERSION));
         response.read(frame, VERSION);

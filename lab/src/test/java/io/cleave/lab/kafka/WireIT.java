@@ -1,5 +1,6 @@
 package io.cleave.lab.kafka;
 
+import static io.cleave.lab.kafka.RawClient.onRing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.client.wire.Tags;
@@ -14,9 +15,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -127,7 +125,6 @@ class WireIT {
 
     @Test
     void connectionsThatStallAreDroppedWhenOthersNeedTheirMemory() throws Exception {
-        ExecutorService threads = Executors.newCachedThreadPool();
         byte[] neverFinished = ByteBuffer.allocate(64 << 10).putInt(8 << 20).array();
         List<RawClient> stalled = new ArrayList<>();
         try (RawClient honest = RawClient.toOwner(stock, "crowded")) {
@@ -140,13 +137,11 @@ class WireIT {
             }
             assertThat(honest.produce(RawClient.produceRequest("crowded", records(Compression.NONE, 1_000_000))))
                     .isEqualTo(Errors.NONE);
-            // Only as many are dropped as it takes to end the wait, and it could be any of them.
-            assertThat(threads.invokeAny(stalled.stream()
-                            .<Callable<Boolean>>map(client -> client::isClosedByNode)
-                            .toList()))
-                    .isTrue();
+            // Some went to make room for that append, and the rest go when their time is up.
+            for (RawClient client : stalled) {
+                assertThat(client.isClosedByNode()).isTrue();
+            }
         } finally {
-            threads.shutdown();
             for (RawClient client : stalled) {
                 client.close();
             }
@@ -230,14 +225,6 @@ class WireIT {
 
     private static MemoryRecords records(Compression codec, int bytes) {
         return MemoryRecords.withRecords(codec, new SimpleRecord(new byte[bytes]));
-    }
-
-    private static <M extends ApiMessage> M onRing(long version, M request) {
-        request.unknownTaggedFields()
-                .add(new RawTaggedField(
-                        Tags.RING_VERSION,
-                        ByteBuffer.allocate(Long.BYTES).putLong(version).array()));
-        return request;
     }
 
     private static RingUpdate ringUpdate(ApiMessage response) {

@@ -30,6 +30,7 @@ public final class CoordinatorRole implements Candidate, AutoCloseable {
     private static final Duration LOOK_AGAIN = Duration.ofSeconds(5);
     private static final Duration AFTER_STORE_ERROR = Duration.ofMillis(50);
     private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
+    private static final Duration STAND_ASIDE = Duration.ofSeconds(1);
     private static final Duration SHUTDOWN = Duration.ofSeconds(2);
 
     private final ProcessContext process;
@@ -39,6 +40,9 @@ public final class CoordinatorRole implements Candidate, AutoCloseable {
     private final Thread thread = new Thread(this::run, "coordinator");
     private volatile @Nullable Term term;
     private volatile boolean closed;
+
+    /** Whether its last term ended because it heard too few nodes. If so, every other candidate goes first. */
+    private boolean madeWay;
 
     private CoordinatorRole(ProcessContext process) {
         this.process = process;
@@ -110,7 +114,7 @@ public final class CoordinatorRole implements Candidate, AutoCloseable {
             }
             if (lease.awaitFree(LOOK_AGAIN)) {
                 takeover.checkFitToLead();
-                Thread.sleep(headStartForOthersMs());
+                Thread.sleep(headStartForOthersMs() + (madeWay ? STAND_ASIDE.toMillis() : 0));
                 OptionalLong fence = lease.take();
                 if (fence.isPresent()) {
                     serve(fence.getAsLong());
@@ -148,7 +152,7 @@ public final class CoordinatorRole implements Candidate, AutoCloseable {
                         table.get().version());
                 try (Term serving = new Term(process, lease, table.get())) {
                     term = serving;
-                    serving.serve();
+                    madeWay = serving.serve(madeWay);
                 }
             }
         } finally {

@@ -95,8 +95,8 @@ final class Term implements AutoCloseable {
         });
     }
 
-    /** Returns when the lease is lost. */
-    void serve() throws InterruptedException {
+    /** Returns false when the lease is lost, and true when it should be given up because too few nodes are heard. */
+    boolean serve(boolean madeWayBefore) throws InterruptedException {
         scribe.committed(table);
         tellEveryNode();
         while (!rejected
@@ -107,6 +107,10 @@ final class Term implements AutoCloseable {
             // Time without a store doesn't count against nodes or splits.
             if (process.store().isConnected()) {
                 coordinator.tick();
+                if (!writing && coordinator.shouldMakeWay(madeWayBefore)) {
+                    LOG.warn("hears too few nodes to repair anything, and offers the lease to another coordinator");
+                    return true;
+                }
                 if (!writing) {
                     coordinator.decide().ifPresent(this::write);
                 }
@@ -115,6 +119,7 @@ final class Term implements AutoCloseable {
         }
         inDoubt = true;
         putFenceToTheTest();
+        return false;
     }
 
     private void putFenceToTheTest() throws InterruptedException {
