@@ -21,7 +21,7 @@ public final class OwnLog {
     /** A busy log writes up to this many times in one linger: once more for every so many bytes in its entries. */
     private static final int MAX_WRITES_PER_LINGER = 5;
 
-    private static final int BYTES_WORTH_A_WRITE = 3 << 10;
+    private static final int BYTES_WORTH_A_WRITE = 8 << 10;
 
     private record Waiter(long entries, Runnable durable, Runnable lost) {}
 

@@ -39,7 +39,7 @@ public final class NodeRole implements AutoCloseable {
     private static final Duration LINGER = Duration.ofMillis(300);
 
     private final ProcessContext process;
-    private final NodeThread thread = new NodeThread();
+    private final NodeThread thread;
     private final Semaphore messageRoom = new Semaphore(MAX_QUEUED_MESSAGES);
     private final ThreadPoolExecutor background = new ThreadPoolExecutor(
             2, 2, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), task -> new Thread(task, "node-background"));
@@ -54,6 +54,7 @@ public final class NodeRole implements AutoCloseable {
         this.process = process;
         Config config = process.config();
         NodeInfo info = config.nodeInfo();
+        thread = new NodeThread(config.duration(Setting.LOG_LINGER));
         background.allowCoreThreadTimeOut(true);
         bookie = BookieHost.start(config);
         logs = new BookieLogs(config, process.store(), process.tables()::current);

@@ -7,6 +7,7 @@ import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Sighting;
 import io.cleave.core.topic.TopicAction;
+import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -19,13 +20,15 @@ final class NodeThread implements Broker, AutoCloseable {
     /** So that heartbeats and log writes go out on time however much is queued. */
     private static final int MAX_TASKS_PER_TICK = 64;
 
-    /** An append would wait this long for the next log write anyway, and a wake-up costs more than serving it does. */
-    private static final long SOON_NANOS = 1_000_000;
-
+    private final long lingerNanos;
     private final Queue<Consumer<Node>> mailbox = new ConcurrentLinkedQueue<>();
     private volatile @Nullable Thread sleeper;
     private volatile long wakeAtNanos;
     private volatile boolean closed;
+
+    NodeThread(Duration linger) {
+        lingerNanos = linger.toNanos();
+    }
 
     void start(Node node, Runnable afterTick) {
         new Thread(() -> run(node, afterTick), "node").start();
@@ -55,8 +58,9 @@ final class NodeThread implements Broker, AutoCloseable {
     @Override
     public void append(long ringVersion, List<Append> appends, Consumer<List<Appended>> answer) {
         mailbox.add(node -> node.append(ringVersion, appends, answer));
+        // A wake-up costs more than serving the append does, and it would wait for the next log write anyway.
         Thread asleep = sleeper;
-        if (asleep != null && wakeAtNanos - System.nanoTime() > SOON_NANOS) {
+        if (asleep != null && wakeAtNanos - System.nanoTime() > lingerNanos) {
             LockSupport.unpark(asleep);
         }
     }
