@@ -20,7 +20,7 @@ class LogBoundsTest {
     @Test
     void anHeirOfManyPartitionsCutsEntriesBetweenThem() {
         Shape plain = Shape.plain();
-        NodeSettings shipped = NodeSettings.withLinger(Duration.ofMillis(1));
+        NodeSettings shipped = NodeSettings.of(Duration.ofMillis(1), Duration.ofHours(1));
         Shape wide = new Shape(5, 5, 1, 200, 10, Duration.ZERO, shipped, plain.patience());
         Scenario.idle(wide, s -> {
             NodeHost node = s.cluster.nodes.get(0);
