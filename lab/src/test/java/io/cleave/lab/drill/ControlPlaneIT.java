@@ -52,7 +52,8 @@ class ControlPlaneIT {
                 Party.of(cluster.processes()).without(Party.of(cluster.nodes())).processes();
 
         cluster.storeMembers().forEach(ServerProcess::pause);
-        await("the lease has lapsed", () -> timesLogged(cluster.coordinators(), "may have lost the lease") > 0);
+        // Two leases, so that every session has run out. A frozen store can't say when that is.
+        Thread.sleep(6000);
         load.awaitProgress();
         control.forEach(ServerProcess::kill);
         load.awaitProgress();
