@@ -48,6 +48,16 @@ put off by half a timeout at most. Only two that are both past the timeout count
 least loaded. A node that comes back later, or is added, is filled by ordinary moves once it has been well for five
 timeouts. Those wait while an operator's split is open, and give way if an operator wants the same partition.
 
+## A lease holder that hears nobody
+
+At first, one that reached the store but no node kept the lease and repaired nothing. Now it gives the lease up after
+four timeouts in which it has heard fewer than two machines (`Earshot`). Two, because a holder that is also a node always
+hears itself. From then on it lets every other candidate go first by a second.
+
+It can't tell its own deafness from the nodes' absence. If every holder left after four timeouts, no term would outlast
+its grace, no deadline would run, and a split would stay open for as long as the nodes were away. So one that wins the
+lease again, and still hears too few, stays for a grace and a deadline more.
+
 ## Measured
 
 Small runs with real processes, of 4 or 5 nodes, on a 32-core machine that was also running other clusters:
@@ -59,8 +69,8 @@ Small runs with real processes, of 4 or 5 nodes, on a 32-core machine that was a
 
 ## Known gaps
 
-- A node that the coordinator hears but clients can't reach is not evicted.
-- A lease holder that reaches the store but no node keeps the lease, and repairs nothing until the cut heals.
+- A node that the coordinator hears but clients can't reach is not evicted. Nothing that clients say is trusted to evict,
+  and an idle node looks the same. Its topics wait until the cut heals, or an operator drains or stops it.
 - At first, a hand-over between two live nodes that couldn't reach each other waited out the split's deadline, 30 s
   in which that child's appends were held. The last rule in the table was added for it.
 - Rebalancing once began 80 ms after a failover, while the heirs were still replaying. It now waits for them.

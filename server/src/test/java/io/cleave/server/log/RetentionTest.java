@@ -127,7 +127,7 @@ class RetentionTest {
 
     /** Prior art: BookKeeper 4462, where a deposed owner's writes succeeded on a ledger that had been deleted. */
     @Test
-    void aFenceOutlivesItsLedgerAndItsChain() throws Exception {
+    void bug7_aFenceOutlivesItsLedgerAndItsChain() throws Exception {
         WrittenLog sleeper = cluster.write(0, cluster.newStaleLogs()).save(10);
         cluster.members.rejoin(0);
         cluster.newLogs().close(sleeper.id).join();
@@ -146,7 +146,7 @@ class RetentionTest {
 
     /** Prior art: Pulsar 19444, where a delayed deletion took a ledger that was still listed. */
     @Test
-    void aBookieDeletesOnlyWhatTheStoreSaysHasGoneAndNoIdComesBack() throws Exception {
+    void bug9_aBookieDeletesOnlyWhatTheStoreSaysHasGoneAndNoIdComesBack() throws Exception {
         WrittenLog old = closedLog();
         Ledger dropped = cluster.lastLedger(old);
         WrittenLog next = cluster.write(0).save(10);
