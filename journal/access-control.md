@@ -55,5 +55,11 @@ ZooKeeper data versions, which can't be set, only counted up, so the restore cou
 table versions, so a cluster that ran on after the backup has left ledgers on the bookies under the very names that the
 restored one would choose next. A restore that may lose anything therefore skips a million versions.
 
+Following the guide found two faults that the tests, with their one store member, had not. Counting to a million left a large
+transaction log, ZooKeeper reads its whole newest log to say where it ends, and the roll call asked that at every answer.
+After a restart no member answered within the 500 ms allowed, and the store took over three minutes to come back. The answer is now kept until
+the log changes. And a client that had never been connected retried a stopped store about every 10 ms, with a stack trace
+each time; it now rests between rounds.
+
 Rebuilding the table from the nodes' disks would lose nothing, and wasn't attempted. [The guide](../docs/backup.md) says
 what is lost instead.

@@ -30,7 +30,7 @@ final class MemberDisk {
 
     FileTxnSnapLog open() throws IOException {
         Files.createDirectories(data);
-        return new FileTxnSnapLog(data.toFile(), data.toFile()) {
+        return new MemberFiles(data.toFile()) {
             /** ZooKeeper doesn't sync most snapshots, yet can't start without its first: a power loss could cost every member that. */
             @Override
             public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync)

@@ -7,17 +7,19 @@ import org.apache.zookeeper.client.HostProvider;
 import org.apache.zookeeper.client.StaticHostProvider;
 
 /**
- * Tries the store's members in turn, without the stock second's rest after each round. The client already waits up to a
- * second before every attempt, and a failover may be waiting for the connection.
+ * Tries the store's members in turn, with a shorter rest after each round than the stock second, since a failover may be
+ * waiting for the connection. Without any rest, a client that has never been connected would spin.
  */
 record MemberRotation(HostProvider stock) implements HostProvider {
+    private static final long REST_MS = 100;
+
     MemberRotation(String members) {
         this(new StaticHostProvider(new ConnectStringParser(members).getServerAddresses()));
     }
 
     @Override
     public InetSocketAddress next(long restMs) {
-        return stock.next(0);
+        return stock.next(REST_MS);
     }
 
     @Override
