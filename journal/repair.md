@@ -34,8 +34,8 @@ that whole copy. Damage that nobody reads stays unnoticed: there is no backgroun
 
 ## Moving copies
 
-After `repair.delay` (60 s) of being down, draining or refusing, a node's copies are made again on a machine that has
-none. The delay spares a rolling restart from moving data. The old copy stays listed until three others are sound. Its
+After `repair.delay` (60 s) of being down or refusing, and at once if it is draining, a node's copies are made again on a
+machine that has none. The delay spares a rolling restart from moving data. The old copy stays listed until three others are sound. Its
 bytes stay on that disk until the ledger [expires](retention.md).
 
 A node copies at most `repair.rate` (8 MiB/s). That figure is a cautious guess, a quarter of a hot node's writes, and was

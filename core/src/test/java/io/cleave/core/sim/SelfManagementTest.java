@@ -7,10 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.coordinator.Request;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.TopicNames;
+import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -81,6 +84,7 @@ class SelfManagementTest {
 
     @Test
     void bothKeepThePromisesWhileThingsFail() {
+        Set<Split.Kind> finished = EnumSet.noneOf(Split.Kind.class);
         for (long seed = 0; seed < SEEDS_WITH_FAULTS; seed++) {
             World world = new World(seed, null);
             Cluster cluster = new Cluster(world, Shape.draw(world));
@@ -98,7 +102,12 @@ class SelfManagementTest {
 
             cluster.heal();
             cluster.settleAndReadBack();
+            cluster.store.table().splits().stream()
+                    .filter(split -> split.phase() == Phase.DONE)
+                    .forEach(split -> finished.add(split.kind()));
         }
+
+        assertThat(finished).contains(Split.Kind.SPLIT, Split.Kind.MERGE, Split.Kind.REBALANCE);
     }
 
     /** A hundred batches a second, of two records on average. */

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /** The console and the alerts, against the admin API of a cluster of the largest size that we aim for. */
 class LargeClusterIT {
-    private static final Path ALERTS = Path.of("../deploy/alerts.yaml");
+    private static final Path ALERTS = Path.of("../release/conf/alerts.yaml");
 
     private final PaperCluster cluster = new PaperCluster();
     private final AdminServer admin = AdminServer.start(new Address("127.0.0.1", 0), cluster, Optional.empty());
