@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.cleave.cli.Cleave;
 import io.cleave.lab.net.Sandbox;
 import io.cleave.lab.os.Programs;
 import io.cleave.lab.run.Stage;
 import io.cleave.lab.workload.Workload;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +64,43 @@ class WorkloadsIT {
                 folder.resolve("out.json").toString());
         assertThat(run.exitCode()).isEqualTo(PlainCommand.COULD_NOT_RUN);
         assertThat(run.output()).contains("traffic.rat");
+    }
+
+    @Test
+    void saysWhatItNeedsWhereItCannotMakeNamespaces() throws Exception {
+        ProcessBuilder withoutTools = new ProcessBuilder(Programs.likeThisJvm(
+                        List.of(), Cleave.class, List.of("lab", "run", "../workloads/ci/bad-network.yaml")))
+                .redirectErrorStream(true);
+        withoutTools.environment().put("PATH", folder.toString());
+        Process lab = Programs.startTied(withoutTools);
+
+        assertThat(lab.getInputStream()).asString(StandardCharsets.UTF_8).contains("user namespaces", "nftables");
+        assertThat(lab.waitFor()).isEqualTo(PlainCommand.COULD_NOT_RUN);
+    }
+
+    @Test
+    void leavesNeitherProcessesNorDataIfItIsInterrupted() throws Exception {
+        assumeTrue(System.getenv("CI") != null || Sandbox.isPossible(), "needs network namespaces");
+        Path output = folder.resolve("output");
+        Path cluster = folder.resolve("out.run/cluster");
+        Process lab = Invocation.start(
+                output,
+                "lab",
+                "run",
+                "../workloads/ci/bad-network.yaml",
+                "--report",
+                folder.resolve("out.json").toString());
+        try {
+            await().atMost(Duration.ofMinutes(3))
+                    .until(() -> Files.readString(output).contains("slow:"));
+        } finally {
+            lab.destroy();
+        }
+
+        assertThat(lab.waitFor(3, TimeUnit.MINUTES)).isTrue();
+        assertThat(Invocation.runningIn(folder.toString())).isEmpty();
+        assertThat(cluster.resolve("node-0/server.log")).exists();
+        assertThat(cluster.resolve("node-0/data")).doesNotExist();
     }
 
     @Test
