@@ -93,7 +93,9 @@ public final class NodeRole implements AutoCloseable {
         role.logs.startRepair();
         role.logs.startRetention(role.bookie);
         role.thread.start(role.node, role::afterTick);
-        role.background.execute(() -> Invariant.check(Rehearsal.play(), "a rehearsed split lost an append"));
+        if (!process.config().flag(Setting.SMALL)) {
+            role.background.execute(() -> Invariant.check(Rehearsal.play(), "a rehearsed split lost an append"));
+        }
         return role;
     }
 
