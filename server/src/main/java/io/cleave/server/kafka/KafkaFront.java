@@ -70,6 +70,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
 
     public void start() {
         port.listen(self.kafka());
+        // Kafka's table of APIs loads some 500 classes, which the first appends to a restarted node would wait for.
+        queryThreads.execute(Api::advertised);
     }
 
     @Override
