@@ -26,11 +26,15 @@ One run of each, on a 32-core machine that other work kept at the load average s
 | SIGTERM | 40 to 65 | their own processes | 6 | 1.1 to 1.8 s | 54 ms |
 | SIGTERM | about 80 | in every node | 4, and the stop of a fifth | 1.6 to 3.5 s | 1,204 ms |
 | SIGTERM | over 100 | in every node | 2, and the stop of a third | 2.9 to 10.2 s | 4,325 ms |
-| SIGKILL | 90 to 150 | their own processes | 4 | | 2,966 ms |
+| SIGTERM, after the fix below | about 70 | in every node | 5 | 1.6 to 4.6 s | 171 ms |
+| SIGKILL | 90 to 150 | their own processes | 4 or 5 | | 2,966 ms |
 
-Only the first meets the aim. In the second, stopping the lease holder cost nothing that showed; the long wait came when a
-restarted node was given its first partition back, although it had adopted that within 100 ms. We suspect its cold JVM, or
-the clients' first connections to it, and haven't shown either. In the third the machine was so starved that a node was
-evicted for silence before any restart.
+In the third the machine was so starved that a node was evicted for silence before any restart.
 
 `cleave down` of five nodes took 1.4 s.
+
+## What we had wrong
+
+We expected the stop to be the hard part. In the second run the long wait came instead when a restarted node was given
+its first partition back. Its first request made Kafka's library load some 500 message classes: the first append to each
+of four new nodes took 57 to 470 ms. A node now loads them as it starts, and the same appends took 53 to 70 ms.
