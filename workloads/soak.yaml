@@ -1,0 +1,579 @@
+# Half an hour of random faults under load, with splits back to back. Made by `soak.py 1`.
+name: soak
+seed: 1
+cluster: {nodes: 8, machines: 4, coordinators: 2, partitions: 32}
+topics:
+  count: 100000
+  hot: [{topics: 20000, share: 0.5}]
+traffic: {rate: 4000, duration: 1800s, writers_per_topic: 2, zipf: 0.6, new_topics_per_s: 5, tailed_topics: 500, replayed_topics_per_s: 5}
+events:
+  - {at: 2000ms, do: split, partition: busiest, ways: 2, topics_per_s: 312}
+  - {at: 7000ms, do: split, partition: random, ways: 3, topics_per_s: 303}
+  - {at: 10000ms, do: cut, target: store_leader, from: all, one_way: true, for: 3427ms}
+  - {at: 12000ms, do: split, partition: random, ways: 2, topics_per_s: 294}
+  - {at: 12308ms, do: abort}
+  - {at: 15742ms, do: kill, target: source, for: 2719ms}
+  - {at: 17000ms, do: split, partition: random, ways: 3, topics_per_s: 285}
+  - {at: 22000ms, do: split, partition: busiest, ways: 3, topics_per_s: 277}
+  - {at: 27000ms, do: split, partition: busiest, ways: 2, topics_per_s: 270}
+  - {at: 28706ms, do: cut, target: destination, from: coordinator, one_way: false, for: 7531ms}
+  - {at: 32000ms, do: split, partition: busiest, ways: 2, topics_per_s: 263}
+  - {at: 34257ms, do: abort}
+  - {at: 37000ms, do: split, partition: random, ways: 2, topics_per_s: 256}
+  - {at: 40857ms, do: pause, target: coordinator, for: 2561ms}
+  - {at: 42000ms, do: split, partition: busiest, ways: 2, topics_per_s: 250}
+  - {at: 46047ms, do: pause, target: source, for: 6682ms}
+  - {at: 47000ms, do: split, partition: random, ways: 2, topics_per_s: 243}
+  - {at: 52000ms, do: split, partition: busiest, ways: 3, topics_per_s: 238}
+  - {at: 57000ms, do: split, partition: busiest, ways: 3, topics_per_s: 232}
+  - {at: 57096ms, do: cut, target: store_follower, from: all, one_way: false, for: 4645ms}
+  - {at: 62000ms, do: split, partition: busiest, ways: 2, topics_per_s: 227}
+  - {at: 67000ms, do: split, partition: random, ways: 2, topics_per_s: 222}
+  - {at: 72000ms, do: split, partition: random, ways: 2, topics_per_s: 217}
+  - {at: 72004ms, do: pause, target: machine, for: 5664ms}
+  - {at: 77000ms, do: split, partition: random, ways: 3, topics_per_s: 212}
+  - {at: 82000ms, do: split, partition: busiest, ways: 3, topics_per_s: 208}
+  - {at: 82752ms, do: kill, target: node, for: 3s, disk: old}
+  - {at: 87000ms, do: split, partition: random, ways: 3, topics_per_s: 204}
+  - {at: 88149ms, do: cut, target: destination, from: coordinator, one_way: false, for: 632ms}
+  - {at: 92000ms, do: split, partition: random, ways: 2, topics_per_s: 200}
+  - {at: 94722ms, do: abort}
+  - {at: 97000ms, do: split, partition: busiest, ways: 2, topics_per_s: 196}
+  - {at: 99658ms, do: kill, target: source, for: 7659ms}
+  - {at: 102000ms, do: split, partition: random, ways: 2, topics_per_s: 192}
+  - {at: 107000ms, do: split, partition: busiest, ways: 3, topics_per_s: 188}
+  - {at: 107963ms, do: pause, target: machine, for: 6476ms}
+  - {at: 109873ms, do: abort}
+  - {at: 112000ms, do: split, partition: random, ways: 2, topics_per_s: 185}
+  - {at: 116061ms, do: kill, target: store_follower, for: 1229ms}
+  - {at: 117000ms, do: split, partition: busiest, ways: 2, topics_per_s: 181}
+  - {at: 122000ms, do: split, partition: busiest, ways: 3, topics_per_s: 178}
+  - {at: 127000ms, do: split, partition: random, ways: 3, topics_per_s: 175}
+  - {at: 129151ms, do: cut, target: source, from: coordinator, one_way: false, for: 1295ms}
+  - {at: 132000ms, do: split, partition: busiest, ways: 3, topics_per_s: 172}
+  - {at: 137000ms, do: split, partition: busiest, ways: 2, topics_per_s: 169}
+  - {at: 142000ms, do: split, partition: busiest, ways: 3, topics_per_s: 166}
+  - {at: 143157ms, do: pause, target: machine, for: 1731ms}
+  - {at: 147000ms, do: split, partition: busiest, ways: 3, topics_per_s: 163}
+  - {at: 151184ms, do: kill, target: machine, for: 2995ms}
+  - {at: 152000ms, do: split, partition: random, ways: 3, topics_per_s: 161}
+  - {at: 157000ms, do: split, partition: random, ways: 3, topics_per_s: 158}
+  - {at: 161096ms, do: cut, target: machine, from: coordinator, one_way: false, for: 6633ms}
+  - {at: 162000ms, do: split, partition: busiest, ways: 2, topics_per_s: 156}
+  - {at: 166540ms, do: kill, target: source, for: 4299ms}
+  - {at: 167000ms, do: split, partition: busiest, ways: 2, topics_per_s: 153}
+  - {at: 172000ms, do: split, partition: random, ways: 2, topics_per_s: 151}
+  - {at: 175516ms, do: kill, target: source, for: 6845ms}
+  - {at: 177000ms, do: split, partition: busiest, ways: 2, topics_per_s: 149}
+  - {at: 182000ms, do: split, partition: random, ways: 2, topics_per_s: 147}
+  - {at: 187000ms, do: split, partition: random, ways: 2, topics_per_s: 144}
+  - {at: 188709ms, do: pause, target: source, for: 5765ms}
+  - {at: 192000ms, do: split, partition: busiest, ways: 2, topics_per_s: 142}
+  - {at: 197000ms, do: split, partition: busiest, ways: 2, topics_per_s: 140}
+  - {at: 202000ms, do: split, partition: busiest, ways: 2, topics_per_s: 138}
+  - {at: 204374ms, do: kill, target: destination, for: 7066ms}
+  - {at: 207000ms, do: split, partition: random, ways: 3, topics_per_s: 136}
+  - {at: 212000ms, do: split, partition: random, ways: 3, topics_per_s: 135}
+  - {at: 217000ms, do: split, partition: random, ways: 3, topics_per_s: 133}
+  - {at: 218104ms, do: cut, target: machine, from: clients, one_way: true, for: 6072ms}
+  - {at: 222000ms, do: split, partition: busiest, ways: 2, topics_per_s: 131}
+  - {at: 227000ms, do: split, partition: busiest, ways: 3, topics_per_s: 129}
+  - {at: 231751ms, do: kill, target: store_leader, for: 3s, disk: old}
+  - {at: 232000ms, do: split, partition: busiest, ways: 2, topics_per_s: 128}
+  - {at: 232757ms, do: abort}
+  - {at: 237000ms, do: split, partition: busiest, ways: 3, topics_per_s: 126}
+  - {at: 242000ms, do: split, partition: random, ways: 2, topics_per_s: 125}
+  - {at: 243698ms, do: pause, target: store_follower, for: 3105ms}
+  - {at: 247000ms, do: split, partition: random, ways: 2, topics_per_s: 123}
+  - {at: 252000ms, do: split, partition: busiest, ways: 3, topics_per_s: 121}
+  - {at: 252206ms, do: pause, target: machine, for: 476ms}
+  - {at: 257000ms, do: split, partition: random, ways: 3, topics_per_s: 120}
+  - {at: 258335ms, do: abort}
+  - {at: 262000ms, do: split, partition: busiest, ways: 2, topics_per_s: 119}
+  - {at: 265739ms, do: pause, target: machine, for: 7965ms}
+  - {at: 267000ms, do: split, partition: busiest, ways: 2, topics_per_s: 117}
+  - {at: 272000ms, do: split, partition: random, ways: 2, topics_per_s: 116}
+  - {at: 274517ms, do: pause, target: source, for: 4108ms}
+  - {at: 277000ms, do: split, partition: random, ways: 2, topics_per_s: 114}
+  - {at: 280539ms, do: abort}
+  - {at: 282000ms, do: split, partition: busiest, ways: 2, topics_per_s: 113}
+  - {at: 285237ms, do: restart_all, for: 2s, cut_from_store: 0.25, cut_for: 15s}
+  - {at: 287000ms, do: split, partition: random, ways: 2, topics_per_s: 112}
+  - {at: 292000ms, do: split, partition: busiest, ways: 3, topics_per_s: 111}
+  - {at: 296934ms, do: pause, target: machine, for: 4223ms}
+  - {at: 297000ms, do: split, partition: busiest, ways: 2, topics_per_s: 109}
+  - {at: 302000ms, do: split, partition: random, ways: 2, topics_per_s: 108}
+  - {at: 307000ms, do: split, partition: random, ways: 2, topics_per_s: 107}
+  - {at: 312000ms, do: split, partition: busiest, ways: 2, topics_per_s: 106}
+  - {at: 312397ms, do: pause, target: source, for: 2855ms}
+  - {at: 317000ms, do: split, partition: random, ways: 2, topics_per_s: 105}
+  - {at: 317963ms, do: abort}
+  - {at: 322000ms, do: split, partition: random, ways: 2, topics_per_s: 104}
+  - {at: 323536ms, do: cut, target: destination, from: clients, one_way: false, for: 4901ms}
+  - {at: 327000ms, do: split, partition: busiest, ways: 2, topics_per_s: 103}
+  - {at: 329548ms, do: kill, target: coordinator, for: 3539ms}
+  - {at: 332000ms, do: split, partition: random, ways: 2, topics_per_s: 102}
+  - {at: 337000ms, do: split, partition: random, ways: 2, topics_per_s: 101}
+  - {at: 337354ms, do: abort}
+  - {at: 337868ms, do: cut, target: source, from: clients, one_way: true, for: 1540ms}
+  - {at: 342000ms, do: split, partition: busiest, ways: 2, topics_per_s: 100}
+  - {at: 347000ms, do: split, partition: busiest, ways: 2, topics_per_s: 99}
+  - {at: 349332ms, do: kill, target: destination, for: 6288ms}
+  - {at: 352000ms, do: split, partition: random, ways: 2, topics_per_s: 98}
+  - {at: 356360ms, do: pause, target: store_leader, for: 3447ms}
+  - {at: 357000ms, do: split, partition: busiest, ways: 2, topics_per_s: 97}
+  - {at: 362000ms, do: split, partition: random, ways: 2, topics_per_s: 96}
+  - {at: 367000ms, do: split, partition: busiest, ways: 2, topics_per_s: 95}
+  - {at: 367478ms, do: abort}
+  - {at: 371806ms, do: cut, target: machine, from: all, one_way: true, for: 2370ms}
+  - {at: 372000ms, do: split, partition: busiest, ways: 2, topics_per_s: 94}
+  - {at: 377000ms, do: split, partition: random, ways: 2, topics_per_s: 93}
+  - {at: 380956ms, do: kill, target: destination, for: 3s, disk: old}
+  - {at: 382000ms, do: split, partition: busiest, ways: 2, topics_per_s: 92}
+  - {at: 387000ms, do: split, partition: random, ways: 2, topics_per_s: 91}
+  - {at: 391603ms, do: cut, target: machine, from: all, one_way: true, for: 3505ms}
+  - {at: 392000ms, do: split, partition: busiest, ways: 3, topics_per_s: 90}
+  - {at: 396294ms, do: cut, target: coordinator, from: all, one_way: false, for: 6414ms}
+  - {at: 397000ms, do: split, partition: busiest, ways: 2, topics_per_s: 90}
+  - {at: 401943ms, do: pause, target: store_follower, for: 5189ms}
+  - {at: 402000ms, do: split, partition: busiest, ways: 2, topics_per_s: 89}
+  - {at: 402637ms, do: abort}
+  - {at: 407000ms, do: split, partition: busiest, ways: 2, topics_per_s: 88}
+  - {at: 412000ms, do: split, partition: random, ways: 2, topics_per_s: 87}
+  - {at: 416142ms, do: cut, target: source, from: all, one_way: false, for: 1442ms}
+  - {at: 417000ms, do: split, partition: busiest, ways: 2, topics_per_s: 86}
+  - {at: 422000ms, do: split, partition: busiest, ways: 3, topics_per_s: 86}
+  - {at: 427000ms, do: split, partition: random, ways: 2, topics_per_s: 85}
+  - {at: 430205ms, do: kill, target: source, for: 2144ms}
+  - {at: 432000ms, do: split, partition: random, ways: 2, topics_per_s: 84}
+  - {at: 437000ms, do: split, partition: random, ways: 2, topics_per_s: 84}
+  - {at: 440190ms, do: abort}
+  - {at: 440630ms, do: cut, target: store_follower, from: all, one_way: true, for: 1025ms}
+  - {at: 442000ms, do: split, partition: random, ways: 2, topics_per_s: 83}
+  - {at: 447000ms, do: split, partition: random, ways: 3, topics_per_s: 82}
+  - {at: 450191ms, do: kill, target: destination, for: 2678ms}
+  - {at: 450671ms, do: abort}
+  - {at: 452000ms, do: split, partition: random, ways: 2, topics_per_s: 81}
+  - {at: 457000ms, do: split, partition: random, ways: 2, topics_per_s: 81}
+  - {at: 461611ms, do: pause, target: node, for: 726ms}
+  - {at: 462000ms, do: split, partition: busiest, ways: 2, topics_per_s: 80}
+  - {at: 467000ms, do: split, partition: random, ways: 2, topics_per_s: 80}
+  - {at: 472000ms, do: split, partition: busiest, ways: 3, topics_per_s: 79}
+  - {at: 474383ms, do: abort}
+  - {at: 475859ms, do: pause, target: machine, for: 5489ms}
+  - {at: 477000ms, do: split, partition: random, ways: 2, topics_per_s: 78}
+  - {at: 482000ms, do: split, partition: random, ways: 2, topics_per_s: 78}
+  - {at: 487000ms, do: split, partition: random, ways: 2, topics_per_s: 77}
+  - {at: 490805ms, do: cut, target: machine, from: coordinator, one_way: true, for: 6098ms}
+  - {at: 492000ms, do: split, partition: busiest, ways: 2, topics_per_s: 76}
+  - {at: 497000ms, do: split, partition: busiest, ways: 2, topics_per_s: 76}
+  - {at: 501745ms, do: cut, target: source, from: node, one_way: true, for: 6239ms}
+  - {at: 502000ms, do: split, partition: random, ways: 2, topics_per_s: 75}
+  - {at: 507000ms, do: split, partition: busiest, ways: 2, topics_per_s: 75}
+  - {at: 510282ms, do: kill, target: store_follower, for: 4248ms}
+  - {at: 512000ms, do: split, partition: random, ways: 3, topics_per_s: 74}
+  - {at: 514734ms, do: kill, target: store_follower, for: 1674ms}
+  - {at: 517000ms, do: split, partition: busiest, ways: 2, topics_per_s: 74}
+  - {at: 522000ms, do: split, partition: random, ways: 2, topics_per_s: 73}
+  - {at: 527000ms, do: split, partition: busiest, ways: 2, topics_per_s: 72}
+  - {at: 530347ms, do: kill, target: store_leader, for: 3s, disk: empty}
+  - {at: 532000ms, do: split, partition: busiest, ways: 2, topics_per_s: 72}
+  - {at: 537000ms, do: split, partition: random, ways: 2, topics_per_s: 71}
+  - {at: 537611ms, do: kill, target: node, for: 1100ms}
+  - {at: 542000ms, do: split, partition: busiest, ways: 2, topics_per_s: 71}
+  - {at: 547000ms, do: split, partition: busiest, ways: 2, topics_per_s: 70}
+  - {at: 550656ms, do: pause, target: store_follower, for: 4301ms}
+  - {at: 552000ms, do: split, partition: busiest, ways: 2, topics_per_s: 70}
+  - {at: 555785ms, do: pause, target: store_leader, for: 5855ms}
+  - {at: 557000ms, do: split, partition: busiest, ways: 2, topics_per_s: 69}
+  - {at: 562000ms, do: split, partition: random, ways: 3, topics_per_s: 69}
+  - {at: 566929ms, do: pause, target: coordinator, for: 1856ms}
+  - {at: 567000ms, do: split, partition: random, ways: 3, topics_per_s: 68}
+  - {at: 570378ms, do: abort}
+  - {at: 572000ms, do: split, partition: busiest, ways: 2, topics_per_s: 68}
+  - {at: 573721ms, do: pause, target: source, for: 5695ms}
+  - {at: 577000ms, do: split, partition: random, ways: 2, topics_per_s: 68}
+  - {at: 578549ms, do: abort}
+  - {at: 582000ms, do: split, partition: busiest, ways: 2, topics_per_s: 67}
+  - {at: 587000ms, do: split, partition: random, ways: 3, topics_per_s: 67}
+  - {at: 587730ms, do: cut, target: node, from: store, one_way: true, for: 1748ms}
+  - {at: 592000ms, do: split, partition: busiest, ways: 2, topics_per_s: 66}
+  - {at: 597000ms, do: split, partition: busiest, ways: 2, topics_per_s: 66}
+  - {at: 597743ms, do: cut, target: coordinator, from: all, one_way: false, for: 7394ms}
+  - {at: 602000ms, do: split, partition: random, ways: 2, topics_per_s: 65}
+  - {at: 607000ms, do: split, partition: random, ways: 3, topics_per_s: 65}
+  - {at: 611847ms, do: kill, target: source, for: 5592ms}
+  - {at: 612000ms, do: split, partition: random, ways: 2, topics_per_s: 64}
+  - {at: 617000ms, do: split, partition: random, ways: 2, topics_per_s: 64}
+  - {at: 617472ms, do: abort}
+  - {at: 622000ms, do: split, partition: random, ways: 2, topics_per_s: 64}
+  - {at: 627000ms, do: split, partition: busiest, ways: 2, topics_per_s: 63}
+  - {at: 627380ms, do: kill, target: store_follower, for: 702ms}
+  - {at: 632000ms, do: split, partition: random, ways: 2, topics_per_s: 63}
+  - {at: 635035ms, do: pause, target: store, for: 6435ms}
+  - {at: 637000ms, do: split, partition: random, ways: 2, topics_per_s: 62}
+  - {at: 642000ms, do: split, partition: random, ways: 2, topics_per_s: 62}
+  - {at: 647000ms, do: split, partition: random, ways: 2, topics_per_s: 62}
+  - {at: 649415ms, do: cut, target: destination, from: coordinator, one_way: true, for: 6748ms}
+  - {at: 652000ms, do: split, partition: busiest, ways: 3, topics_per_s: 61}
+  - {at: 657000ms, do: split, partition: random, ways: 3, topics_per_s: 61}
+  - {at: 660396ms, do: kill, target: store_follower, for: 602ms}
+  - {at: 662000ms, do: split, partition: busiest, ways: 2, topics_per_s: 60}
+  - {at: 667000ms, do: split, partition: busiest, ways: 2, topics_per_s: 60}
+  - {at: 668436ms, do: cut, target: store_follower, from: all, one_way: false, for: 3317ms}
+  - {at: 672000ms, do: split, partition: random, ways: 2, topics_per_s: 60}
+  - {at: 673326ms, do: cut, target: destination, from: clients, one_way: false, for: 7641ms}
+  - {at: 677000ms, do: split, partition: busiest, ways: 2, topics_per_s: 59}
+  - {at: 682000ms, do: split, partition: busiest, ways: 3, topics_per_s: 59}
+  - {at: 687000ms, do: split, partition: random, ways: 3, topics_per_s: 59}
+  - {at: 688355ms, do: kill, target: store_follower, for: 3s, disk: old}
+  - {at: 692000ms, do: split, partition: random, ways: 3, topics_per_s: 58}
+  - {at: 697000ms, do: split, partition: random, ways: 2, topics_per_s: 58}
+  - {at: 702000ms, do: split, partition: random, ways: 2, topics_per_s: 58}
+  - {at: 703427ms, do: restart_all, for: 2s, cut_from_store: 0.25, cut_for: 15s}
+  - {at: 707000ms, do: split, partition: random, ways: 2, topics_per_s: 57}
+  - {at: 712000ms, do: split, partition: busiest, ways: 2, topics_per_s: 57}
+  - {at: 717000ms, do: split, partition: busiest, ways: 2, topics_per_s: 57}
+  - {at: 718345ms, do: cut, target: machine, from: all, one_way: true, for: 3256ms}
+  - {at: 722000ms, do: split, partition: busiest, ways: 2, topics_per_s: 56}
+  - {at: 723640ms, do: kill, target: store_follower, for: 2898ms}
+  - {at: 727000ms, do: split, partition: random, ways: 2, topics_per_s: 56}
+  - {at: 732000ms, do: split, partition: random, ways: 2, topics_per_s: 56}
+  - {at: 737000ms, do: split, partition: random, ways: 3, topics_per_s: 55}
+  - {at: 737862ms, do: kill, target: destination, for: 5287ms}
+  - {at: 742000ms, do: split, partition: busiest, ways: 2, topics_per_s: 55}
+  - {at: 747000ms, do: split, partition: busiest, ways: 2, topics_per_s: 55}
+  - {at: 750917ms, do: pause, target: source, for: 3552ms}
+  - {at: 752000ms, do: split, partition: random, ways: 2, topics_per_s: 54}
+  - {at: 757000ms, do: split, partition: busiest, ways: 2, topics_per_s: 54}
+  - {at: 762000ms, do: split, partition: busiest, ways: 2, topics_per_s: 54}
+  - {at: 763420ms, do: kill, target: source, for: 7708ms}
+  - {at: 767000ms, do: split, partition: busiest, ways: 2, topics_per_s: 54}
+  - {at: 772000ms, do: split, partition: random, ways: 3, topics_per_s: 53}
+  - {at: 774030ms, do: kill, target: source, for: 5551ms}
+  - {at: 777000ms, do: split, partition: random, ways: 2, topics_per_s: 53}
+  - {at: 778881ms, do: abort}
+  - {at: 782000ms, do: split, partition: random, ways: 2, topics_per_s: 53}
+  - {at: 786691ms, do: cut, target: store_follower, from: all, one_way: true, for: 685ms}
+  - {at: 787000ms, do: split, partition: random, ways: 2, topics_per_s: 52}
+  - {at: 791592ms, do: pause, target: store_follower, for: 2884ms}
+  - {at: 792000ms, do: split, partition: random, ways: 2, topics_per_s: 52}
+  - {at: 797000ms, do: split, partition: random, ways: 3, topics_per_s: 52}
+  - {at: 800899ms, do: cut, target: source, from: all, one_way: false, for: 3281ms}
+  - {at: 802000ms, do: split, partition: busiest, ways: 2, topics_per_s: 52}
+  - {at: 806865ms, do: pause, target: store, for: 4862ms}
+  - {at: 807000ms, do: split, partition: busiest, ways: 3, topics_per_s: 51}
+  - {at: 812000ms, do: split, partition: random, ways: 2, topics_per_s: 51}
+  - {at: 817000ms, do: split, partition: random, ways: 2, topics_per_s: 51}
+  - {at: 822000ms, do: split, partition: busiest, ways: 3, topics_per_s: 51}
+  - {at: 822541ms, do: cut, target: machine, from: all, one_way: true, for: 1917ms}
+  - {at: 827000ms, do: split, partition: random, ways: 2, topics_per_s: 50}
+  - {at: 832000ms, do: split, partition: busiest, ways: 3, topics_per_s: 50}
+  - {at: 832616ms, do: kill, target: node, for: 3s, disk: empty}
+  - {at: 837000ms, do: split, partition: busiest, ways: 2, topics_per_s: 50}
+  - {at: 838972ms, do: pause, target: destination, for: 752ms}
+  - {at: 842000ms, do: split, partition: random, ways: 2, topics_per_s: 50}
+  - {at: 847000ms, do: split, partition: random, ways: 2, topics_per_s: 49}
+  - {at: 852000ms, do: split, partition: busiest, ways: 2, topics_per_s: 49}
+  - {at: 854079ms, do: pause, target: store_leader, for: 5505ms}
+  - {at: 857000ms, do: split, partition: random, ways: 3, topics_per_s: 49}
+  - {at: 861119ms, do: cut, target: source, from: all, one_way: true, for: 4821ms}
+  - {at: 862000ms, do: split, partition: random, ways: 2, topics_per_s: 49}
+  - {at: 867000ms, do: split, partition: random, ways: 3, topics_per_s: 48}
+  - {at: 872000ms, do: split, partition: busiest, ways: 2, topics_per_s: 48}
+  - {at: 874924ms, do: kill, target: store_follower, for: 587ms}
+  - {at: 877000ms, do: split, partition: random, ways: 2, topics_per_s: 48}
+  - {at: 882000ms, do: split, partition: random, ways: 2, topics_per_s: 48}
+  - {at: 882389ms, do: kill, target: store_follower, for: 4318ms}
+  - {at: 887000ms, do: split, partition: busiest, ways: 2, topics_per_s: 47}
+  - {at: 892000ms, do: split, partition: random, ways: 2, topics_per_s: 47}
+  - {at: 897000ms, do: split, partition: busiest, ways: 2, topics_per_s: 47}
+  - {at: 897723ms, do: cut, target: machine, from: clients, one_way: true, for: 901ms}
+  - {at: 902000ms, do: split, partition: random, ways: 2, topics_per_s: 47}
+  - {at: 905357ms, do: abort}
+  - {at: 907000ms, do: split, partition: random, ways: 3, topics_per_s: 46}
+  - {at: 909199ms, do: kill, target: coordinator, for: 7942ms}
+  - {at: 912000ms, do: split, partition: busiest, ways: 2, topics_per_s: 46}
+  - {at: 913477ms, do: cut, target: destination, from: node, one_way: false, for: 469ms}
+  - {at: 917000ms, do: split, partition: random, ways: 2, topics_per_s: 46}
+  - {at: 922000ms, do: split, partition: busiest, ways: 3, topics_per_s: 46}
+  - {at: 924464ms, do: cut, target: destination, from: node, one_way: true, for: 3076ms}
+  - {at: 927000ms, do: split, partition: busiest, ways: 3, topics_per_s: 46}
+  - {at: 932000ms, do: split, partition: random, ways: 2, topics_per_s: 45}
+  - {at: 934634ms, do: cut, target: store_follower, from: all, one_way: false, for: 4349ms}
+  - {at: 937000ms, do: split, partition: busiest, ways: 2, topics_per_s: 45}
+  - {at: 942000ms, do: split, partition: random, ways: 2, topics_per_s: 45}
+  - {at: 946800ms, do: pause, target: store, for: 5016ms}
+  - {at: 947000ms, do: split, partition: busiest, ways: 2, topics_per_s: 45}
+  - {at: 952000ms, do: split, partition: busiest, ways: 3, topics_per_s: 45}
+  - {at: 957000ms, do: split, partition: busiest, ways: 2, topics_per_s: 44}
+  - {at: 960785ms, do: cut, target: store_follower, from: all, one_way: false, for: 5834ms}
+  - {at: 962000ms, do: split, partition: busiest, ways: 2, topics_per_s: 44}
+  - {at: 967000ms, do: split, partition: random, ways: 2, topics_per_s: 44}
+  - {at: 971262ms, do: kill, target: source, for: 2392ms}
+  - {at: 972000ms, do: split, partition: random, ways: 2, topics_per_s: 44}
+  - {at: 977000ms, do: split, partition: busiest, ways: 2, topics_per_s: 44}
+  - {at: 978065ms, do: abort}
+  - {at: 980752ms, do: kill, target: node, for: 3s, disk: old}
+  - {at: 982000ms, do: split, partition: random, ways: 3, topics_per_s: 43}
+  - {at: 987000ms, do: split, partition: busiest, ways: 2, topics_per_s: 43}
+  - {at: 989471ms, do: abort}
+  - {at: 990848ms, do: kill, target: store_leader, for: 2013ms}
+  - {at: 992000ms, do: split, partition: busiest, ways: 2, topics_per_s: 43}
+  - {at: 997000ms, do: split, partition: random, ways: 2, topics_per_s: 43}
+  - {at: 1002000ms, do: split, partition: random, ways: 2, topics_per_s: 43}
+  - {at: 1005196ms, do: cut, target: destination, from: store, one_way: false, for: 744ms}
+  - {at: 1007000ms, do: split, partition: busiest, ways: 2, topics_per_s: 42}
+  - {at: 1012000ms, do: split, partition: busiest, ways: 3, topics_per_s: 42}
+  - {at: 1017000ms, do: split, partition: busiest, ways: 2, topics_per_s: 42}
+  - {at: 1018101ms, do: kill, target: coordinator, for: 2810ms}
+  - {at: 1022000ms, do: split, partition: random, ways: 3, topics_per_s: 42}
+  - {at: 1025806ms, do: pause, target: destination, for: 7492ms}
+  - {at: 1027000ms, do: split, partition: random, ways: 2, topics_per_s: 42}
+  - {at: 1032000ms, do: split, partition: random, ways: 2, topics_per_s: 42}
+  - {at: 1037000ms, do: split, partition: busiest, ways: 2, topics_per_s: 41}
+  - {at: 1037864ms, do: cut, target: destination, from: all, one_way: false, for: 7025ms}
+  - {at: 1042000ms, do: split, partition: busiest, ways: 2, topics_per_s: 41}
+  - {at: 1045954ms, do: kill, target: node, for: 522ms}
+  - {at: 1047000ms, do: split, partition: random, ways: 2, topics_per_s: 41}
+  - {at: 1052000ms, do: split, partition: random, ways: 2, topics_per_s: 41}
+  - {at: 1053479ms, do: pause, target: store_leader, for: 3744ms}
+  - {at: 1057000ms, do: split, partition: busiest, ways: 2, topics_per_s: 41}
+  - {at: 1057752ms, do: abort}
+  - {at: 1062000ms, do: split, partition: busiest, ways: 3, topics_per_s: 40}
+  - {at: 1062371ms, do: pause, target: machine, for: 2197ms}
+  - {at: 1067000ms, do: split, partition: busiest, ways: 3, topics_per_s: 40}
+  - {at: 1072000ms, do: split, partition: random, ways: 2, topics_per_s: 40}
+  - {at: 1072431ms, do: abort}
+  - {at: 1074929ms, do: cut, target: machine, from: clients, one_way: false, for: 3407ms}
+  - {at: 1077000ms, do: split, partition: busiest, ways: 2, topics_per_s: 40}
+  - {at: 1082000ms, do: split, partition: busiest, ways: 3, topics_per_s: 40}
+  - {at: 1082305ms, do: abort}
+  - {at: 1087000ms, do: split, partition: busiest, ways: 2, topics_per_s: 40}
+  - {at: 1087554ms, do: restart_all, for: 2s, cut_from_store: 0.25, cut_for: 15s}
+  - {at: 1092000ms, do: split, partition: busiest, ways: 3, topics_per_s: 40}
+  - {at: 1095875ms, do: cut, target: source, from: coordinator, one_way: true, for: 6138ms}
+  - {at: 1097000ms, do: split, partition: random, ways: 2, topics_per_s: 39}
+  - {at: 1101632ms, do: cut, target: coordinator, from: all, one_way: false, for: 3337ms}
+  - {at: 1102000ms, do: split, partition: busiest, ways: 2, topics_per_s: 39}
+  - {at: 1105754ms, do: abort}
+  - {at: 1107000ms, do: split, partition: busiest, ways: 2, topics_per_s: 39}
+  - {at: 1111508ms, do: kill, target: destination, for: 7992ms}
+  - {at: 1112000ms, do: split, partition: busiest, ways: 2, topics_per_s: 39}
+  - {at: 1115644ms, do: cut, target: destination, from: node, one_way: true, for: 2845ms}
+  - {at: 1117000ms, do: split, partition: busiest, ways: 3, topics_per_s: 39}
+  - {at: 1122000ms, do: split, partition: busiest, ways: 2, topics_per_s: 39}
+  - {at: 1122291ms, do: pause, target: destination, for: 5261ms}
+  - {at: 1127000ms, do: split, partition: busiest, ways: 2, topics_per_s: 38}
+  - {at: 1127521ms, do: kill, target: store_follower, for: 3s, disk: old}
+  - {at: 1132000ms, do: split, partition: busiest, ways: 2, topics_per_s: 38}
+  - {at: 1132973ms, do: abort}
+  - {at: 1133077ms, do: cut, target: source, from: all, one_way: true, for: 7857ms}
+  - {at: 1137000ms, do: split, partition: random, ways: 2, topics_per_s: 38}
+  - {at: 1137547ms, do: abort}
+  - {at: 1137819ms, do: pause, target: source, for: 6294ms}
+  - {at: 1142000ms, do: split, partition: random, ways: 2, topics_per_s: 38}
+  - {at: 1143388ms, do: abort}
+  - {at: 1147000ms, do: split, partition: busiest, ways: 2, topics_per_s: 38}
+  - {at: 1148274ms, do: kill, target: source, for: 3025ms}
+  - {at: 1152000ms, do: split, partition: busiest, ways: 3, topics_per_s: 38}
+  - {at: 1154676ms, do: pause, target: store_follower, for: 2719ms}
+  - {at: 1157000ms, do: split, partition: random, ways: 2, topics_per_s: 38}
+  - {at: 1160868ms, do: pause, target: store_follower, for: 3506ms}
+  - {at: 1162000ms, do: split, partition: random, ways: 2, topics_per_s: 37}
+  - {at: 1167000ms, do: split, partition: random, ways: 2, topics_per_s: 37}
+  - {at: 1168844ms, do: cut, target: destination, from: all, one_way: true, for: 3632ms}
+  - {at: 1172000ms, do: split, partition: random, ways: 2, topics_per_s: 37}
+  - {at: 1177000ms, do: split, partition: random, ways: 2, topics_per_s: 37}
+  - {at: 1180526ms, do: kill, target: node, for: 6538ms}
+  - {at: 1182000ms, do: split, partition: random, ways: 2, topics_per_s: 37}
+  - {at: 1187000ms, do: split, partition: random, ways: 2, topics_per_s: 37}
+  - {at: 1192000ms, do: split, partition: busiest, ways: 2, topics_per_s: 37}
+  - {at: 1195394ms, do: kill, target: source, for: 1101ms}
+  - {at: 1197000ms, do: split, partition: random, ways: 3, topics_per_s: 36}
+  - {at: 1201195ms, do: kill, target: source, for: 653ms}
+  - {at: 1202000ms, do: split, partition: random, ways: 2, topics_per_s: 36}
+  - {at: 1207000ms, do: split, partition: random, ways: 2, topics_per_s: 36}
+  - {at: 1207598ms, do: pause, target: source, for: 2166ms}
+  - {at: 1212000ms, do: split, partition: random, ways: 2, topics_per_s: 36}
+  - {at: 1217000ms, do: split, partition: random, ways: 2, topics_per_s: 36}
+  - {at: 1218512ms, do: abort}
+  - {at: 1220552ms, do: cut, target: destination, from: node, one_way: false, for: 1249ms}
+  - {at: 1222000ms, do: split, partition: busiest, ways: 2, topics_per_s: 36}
+  - {at: 1227000ms, do: split, partition: random, ways: 3, topics_per_s: 36}
+  - {at: 1227577ms, do: pause, target: source, for: 3763ms}
+  - {at: 1232000ms, do: split, partition: random, ways: 2, topics_per_s: 35}
+  - {at: 1235487ms, do: cut, target: store_leader, from: all, one_way: false, for: 3226ms}
+  - {at: 1237000ms, do: split, partition: busiest, ways: 2, topics_per_s: 35}
+  - {at: 1242000ms, do: split, partition: random, ways: 2, topics_per_s: 35}
+  - {at: 1244125ms, do: cut, target: machine, from: coordinator, one_way: true, for: 3790ms}
+  - {at: 1247000ms, do: split, partition: random, ways: 2, topics_per_s: 35}
+  - {at: 1252000ms, do: split, partition: random, ways: 3, topics_per_s: 35}
+  - {at: 1255915ms, do: kill, target: destination, for: 2263ms}
+  - {at: 1257000ms, do: split, partition: busiest, ways: 2, topics_per_s: 35}
+  - {at: 1262000ms, do: split, partition: random, ways: 2, topics_per_s: 35}
+  - {at: 1267000ms, do: split, partition: random, ways: 2, topics_per_s: 35}
+  - {at: 1268972ms, do: kill, target: coordinator, for: 3335ms}
+  - {at: 1272000ms, do: split, partition: random, ways: 3, topics_per_s: 34}
+  - {at: 1276762ms, do: kill, target: store_leader, for: 3s, disk: old}
+  - {at: 1277000ms, do: split, partition: random, ways: 2, topics_per_s: 34}
+  - {at: 1278150ms, do: abort}
+  - {at: 1282000ms, do: split, partition: busiest, ways: 2, topics_per_s: 34}
+  - {at: 1285206ms, do: cut, target: node, from: store, one_way: true, for: 2777ms}
+  - {at: 1287000ms, do: split, partition: busiest, ways: 3, topics_per_s: 34}
+  - {at: 1292000ms, do: split, partition: busiest, ways: 2, topics_per_s: 34}
+  - {at: 1297000ms, do: split, partition: random, ways: 2, topics_per_s: 34}
+  - {at: 1297742ms, do: pause, target: node, for: 1524ms}
+  - {at: 1302000ms, do: split, partition: busiest, ways: 2, topics_per_s: 34}
+  - {at: 1302699ms, do: pause, target: destination, for: 5313ms}
+  - {at: 1307000ms, do: split, partition: busiest, ways: 2, topics_per_s: 34}
+  - {at: 1310026ms, do: cut, target: source, from: all, one_way: true, for: 4175ms}
+  - {at: 1312000ms, do: split, partition: random, ways: 2, topics_per_s: 34}
+  - {at: 1317000ms, do: split, partition: random, ways: 2, topics_per_s: 33}
+  - {at: 1318265ms, do: cut, target: destination, from: all, one_way: true, for: 3983ms}
+  - {at: 1322000ms, do: split, partition: busiest, ways: 3, topics_per_s: 33}
+  - {at: 1324507ms, do: cut, target: source, from: all, one_way: false, for: 4679ms}
+  - {at: 1327000ms, do: split, partition: busiest, ways: 3, topics_per_s: 33}
+  - {at: 1332000ms, do: split, partition: random, ways: 2, topics_per_s: 33}
+  - {at: 1337000ms, do: split, partition: busiest, ways: 2, topics_per_s: 33}
+  - {at: 1340056ms, do: cut, target: destination, from: clients, one_way: false, for: 4459ms}
+  - {at: 1342000ms, do: split, partition: busiest, ways: 3, topics_per_s: 33}
+  - {at: 1345501ms, do: pause, target: store, for: 3375ms}
+  - {at: 1347000ms, do: split, partition: random, ways: 2, topics_per_s: 33}
+  - {at: 1352000ms, do: split, partition: random, ways: 2, topics_per_s: 33}
+  - {at: 1352465ms, do: pause, target: store, for: 7246ms}
+  - {at: 1357000ms, do: split, partition: random, ways: 2, topics_per_s: 33}
+  - {at: 1360782ms, do: pause, target: store, for: 705ms}
+  - {at: 1362000ms, do: split, partition: random, ways: 2, topics_per_s: 32}
+  - {at: 1365948ms, do: pause, target: store_follower, for: 1409ms}
+  - {at: 1367000ms, do: split, partition: random, ways: 2, topics_per_s: 32}
+  - {at: 1371896ms, do: kill, target: source, for: 917ms}
+  - {at: 1372000ms, do: split, partition: random, ways: 3, topics_per_s: 32}
+  - {at: 1377000ms, do: split, partition: random, ways: 2, topics_per_s: 32}
+  - {at: 1382000ms, do: split, partition: busiest, ways: 3, topics_per_s: 32}
+  - {at: 1382866ms, do: kill, target: node, for: 4191ms}
+  - {at: 1387000ms, do: split, partition: busiest, ways: 2, topics_per_s: 32}
+  - {at: 1392000ms, do: split, partition: random, ways: 2, topics_per_s: 32}
+  - {at: 1396520ms, do: pause, target: node, for: 2568ms}
+  - {at: 1397000ms, do: split, partition: random, ways: 2, topics_per_s: 32}
+  - {at: 1400774ms, do: pause, target: source, for: 4278ms}
+  - {at: 1402000ms, do: split, partition: busiest, ways: 2, topics_per_s: 32}
+  - {at: 1407000ms, do: split, partition: busiest, ways: 3, topics_per_s: 31}
+  - {at: 1412000ms, do: split, partition: random, ways: 2, topics_per_s: 31}
+  - {at: 1412090ms, do: cut, target: machine, from: all, one_way: true, for: 5853ms}
+  - {at: 1417000ms, do: split, partition: random, ways: 2, topics_per_s: 31}
+  - {at: 1420199ms, do: cut, target: source, from: all, one_way: false, for: 5011ms}
+  - {at: 1422000ms, do: split, partition: busiest, ways: 3, topics_per_s: 31}
+  - {at: 1424634ms, do: pause, target: store_follower, for: 729ms}
+  - {at: 1427000ms, do: split, partition: random, ways: 2, topics_per_s: 31}
+  - {at: 1427854ms, do: abort}
+  - {at: 1432000ms, do: split, partition: random, ways: 2, topics_per_s: 31}
+  - {at: 1434492ms, do: kill, target: store_follower, for: 3s, disk: empty}
+  - {at: 1437000ms, do: split, partition: random, ways: 3, topics_per_s: 31}
+  - {at: 1442000ms, do: split, partition: random, ways: 3, topics_per_s: 31}
+  - {at: 1446464ms, do: kill, target: source, for: 7945ms}
+  - {at: 1447000ms, do: split, partition: random, ways: 2, topics_per_s: 31}
+  - {at: 1452000ms, do: split, partition: random, ways: 2, topics_per_s: 31}
+  - {at: 1454519ms, do: pause, target: destination, for: 7271ms}
+  - {at: 1457000ms, do: split, partition: random, ways: 3, topics_per_s: 30}
+  - {at: 1462000ms, do: split, partition: busiest, ways: 2, topics_per_s: 30}
+  - {at: 1467000ms, do: split, partition: busiest, ways: 2, topics_per_s: 30}
+  - {at: 1470396ms, do: kill, target: destination, for: 7742ms}
+  - {at: 1472000ms, do: split, partition: busiest, ways: 2, topics_per_s: 30}
+  - {at: 1477000ms, do: split, partition: busiest, ways: 3, topics_per_s: 30}
+  - {at: 1482000ms, do: split, partition: busiest, ways: 2, topics_per_s: 30}
+  - {at: 1484525ms, do: abort}
+  - {at: 1484829ms, do: restart_all, for: 2s, cut_from_store: 0.25, cut_for: 15s}
+  - {at: 1487000ms, do: split, partition: busiest, ways: 2, topics_per_s: 30}
+  - {at: 1492000ms, do: split, partition: random, ways: 2, topics_per_s: 30}
+  - {at: 1497000ms, do: split, partition: busiest, ways: 3, topics_per_s: 30}
+  - {at: 1500254ms, do: pause, target: node, for: 3707ms}
+  - {at: 1502000ms, do: split, partition: busiest, ways: 2, topics_per_s: 30}
+  - {at: 1505644ms, do: cut, target: machine, from: store, one_way: false, for: 3827ms}
+  - {at: 1507000ms, do: split, partition: busiest, ways: 3, topics_per_s: 30}
+  - {at: 1512000ms, do: split, partition: busiest, ways: 2, topics_per_s: 29}
+  - {at: 1513020ms, do: pause, target: node, for: 2396ms}
+  - {at: 1517000ms, do: split, partition: busiest, ways: 3, topics_per_s: 29}
+  - {at: 1521784ms, do: kill, target: machine, for: 4578ms}
+  - {at: 1522000ms, do: split, partition: random, ways: 2, topics_per_s: 29}
+  - {at: 1527000ms, do: split, partition: random, ways: 3, topics_per_s: 29}
+  - {at: 1532000ms, do: split, partition: random, ways: 2, topics_per_s: 29}
+  - {at: 1537000ms, do: split, partition: busiest, ways: 2, topics_per_s: 29}
+  - {at: 1537437ms, do: cut, target: source, from: node, one_way: true, for: 2289ms}
+  - {at: 1542000ms, do: split, partition: random, ways: 2, topics_per_s: 29}
+  - {at: 1542283ms, do: cut, target: store_follower, from: all, one_way: false, for: 4554ms}
+  - {at: 1547000ms, do: split, partition: busiest, ways: 2, topics_per_s: 29}
+  - {at: 1550210ms, do: pause, target: store_leader, for: 4563ms}
+  - {at: 1552000ms, do: split, partition: busiest, ways: 2, topics_per_s: 29}
+  - {at: 1557000ms, do: split, partition: random, ways: 2, topics_per_s: 29}
+  - {at: 1558842ms, do: cut, target: store_follower, from: all, one_way: true, for: 6234ms}
+  - {at: 1559577ms, do: abort}
+  - {at: 1562000ms, do: split, partition: random, ways: 2, topics_per_s: 29}
+  - {at: 1567000ms, do: split, partition: random, ways: 2, topics_per_s: 28}
+  - {at: 1569906ms, do: cut, target: destination, from: store, one_way: true, for: 722ms}
+  - {at: 1572000ms, do: split, partition: random, ways: 2, topics_per_s: 28}
+  - {at: 1577000ms, do: split, partition: busiest, ways: 3, topics_per_s: 28}
+  - {at: 1581645ms, do: kill, target: store_follower, for: 3s, disk: empty}
+  - {at: 1582000ms, do: split, partition: busiest, ways: 2, topics_per_s: 28}
+  - {at: 1587000ms, do: split, partition: random, ways: 2, topics_per_s: 28}
+  - {at: 1592000ms, do: split, partition: random, ways: 2, topics_per_s: 28}
+  - {at: 1595861ms, do: kill, target: destination, for: 3919ms}
+  - {at: 1597000ms, do: split, partition: random, ways: 2, topics_per_s: 28}
+  - {at: 1602000ms, do: split, partition: busiest, ways: 2, topics_per_s: 28}
+  - {at: 1607000ms, do: split, partition: busiest, ways: 3, topics_per_s: 28}
+  - {at: 1611026ms, do: cut, target: destination, from: clients, one_way: true, for: 669ms}
+  - {at: 1612000ms, do: split, partition: busiest, ways: 2, topics_per_s: 28}
+  - {at: 1617000ms, do: split, partition: busiest, ways: 2, topics_per_s: 28}
+  - {at: 1620911ms, do: cut, target: machine, from: clients, one_way: false, for: 368ms}
+  - {at: 1622000ms, do: split, partition: random, ways: 3, topics_per_s: 28}
+  - {at: 1626873ms, do: kill, target: coordinator, for: 2006ms}
+  - {at: 1627000ms, do: split, partition: busiest, ways: 2, topics_per_s: 28}
+  - {at: 1632000ms, do: split, partition: busiest, ways: 2, topics_per_s: 27}
+  - {at: 1634018ms, do: pause, target: node, for: 1686ms}
+  - {at: 1637000ms, do: split, partition: busiest, ways: 2, topics_per_s: 27}
+  - {at: 1642000ms, do: split, partition: busiest, ways: 2, topics_per_s: 27}
+  - {at: 1644671ms, do: pause, target: store_leader, for: 3801ms}
+  - {at: 1647000ms, do: split, partition: random, ways: 3, topics_per_s: 27}
+  - {at: 1652000ms, do: split, partition: busiest, ways: 2, topics_per_s: 27}
+  - {at: 1654910ms, do: cut, target: source, from: clients, one_way: false, for: 4455ms}
+  - {at: 1657000ms, do: split, partition: busiest, ways: 2, topics_per_s: 27}
+  - {at: 1660765ms, do: cut, target: destination, from: all, one_way: false, for: 352ms}
+  - {at: 1662000ms, do: split, partition: random, ways: 2, topics_per_s: 27}
+  - {at: 1667000ms, do: split, partition: random, ways: 2, topics_per_s: 27}
+  - {at: 1672000ms, do: split, partition: random, ways: 2, topics_per_s: 27}
+  - {at: 1672622ms, do: cut, target: node, from: clients, one_way: false, for: 6317ms}
+  - {at: 1677000ms, do: split, partition: busiest, ways: 2, topics_per_s: 27}
+  - {at: 1681930ms, do: pause, target: destination, for: 7142ms}
+  - {at: 1682000ms, do: split, partition: busiest, ways: 2, topics_per_s: 27}
+  - {at: 1687000ms, do: split, partition: busiest, ways: 2, topics_per_s: 27}
+  - {at: 1692000ms, do: split, partition: random, ways: 2, topics_per_s: 27}
+  - {at: 1692389ms, do: kill, target: store_leader, for: 1424ms}
+  - {at: 1695718ms, do: abort}
+  - {at: 1697000ms, do: split, partition: random, ways: 2, topics_per_s: 26}
+  - {at: 1698450ms, do: abort}
+  - {at: 1701776ms, do: kill, target: source, for: 7286ms}
+  - {at: 1702000ms, do: split, partition: busiest, ways: 2, topics_per_s: 26}
+  - {at: 1707000ms, do: split, partition: busiest, ways: 2, topics_per_s: 26}
+  - {at: 1710453ms, do: pause, target: store, for: 7776ms}
+  - {at: 1712000ms, do: split, partition: busiest, ways: 2, topics_per_s: 26}
+  - {at: 1717000ms, do: split, partition: random, ways: 3, topics_per_s: 26}
+  - {at: 1722000ms, do: split, partition: random, ways: 2, topics_per_s: 26}
+  - {at: 1724983ms, do: cut, target: store_follower, from: all, one_way: true, for: 525ms}
+  - {at: 1727000ms, do: split, partition: random, ways: 2, topics_per_s: 26}
+  - {at: 1729132ms, do: abort}
+  - {at: 1731740ms, do: kill, target: node, for: 3s, disk: empty}
+  - {at: 1732000ms, do: split, partition: busiest, ways: 2, topics_per_s: 26}
+  - {at: 1737000ms, do: split, partition: random, ways: 2, topics_per_s: 26}
+  - {at: 1739764ms, do: kill, target: destination, for: 6411ms}
+  - {at: 1742000ms, do: split, partition: random, ways: 2, topics_per_s: 26}
+  - {at: 1747000ms, do: split, partition: random, ways: 3, topics_per_s: 26}
+  - {at: 1752000ms, do: split, partition: busiest, ways: 2, topics_per_s: 26}
+  - {at: 1754930ms, do: kill, target: destination, for: 4111ms}
+  - {at: 1755914ms, do: abort}
+  - {at: 1757000ms, do: split, partition: random, ways: 2, topics_per_s: 26}
+  - {at: 1762000ms, do: split, partition: random, ways: 2, topics_per_s: 26}
+  - {at: 1765422ms, do: kill, target: store_leader, for: 3799ms}
+  - {at: 1767000ms, do: split, partition: busiest, ways: 2, topics_per_s: 25}
+  - {at: 1772000ms, do: split, partition: random, ways: 2, topics_per_s: 25}
+  - {at: 1777000ms, do: split, partition: busiest, ways: 2, topics_per_s: 25}
+expect_at_least: {splits_done: 100}
