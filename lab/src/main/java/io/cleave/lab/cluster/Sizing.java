@@ -33,7 +33,7 @@ record Sizing(int nodes, int cores) {
     }
 
     private boolean isCrowded() {
-        return nodes > cores || cores < 6;
+        return nodes > cores || cores < 4;
     }
 
     /** CPU follows log entries rather than appends, so crowded nodes batch for longer: 400 on 32 cores, for 37 ms. */
