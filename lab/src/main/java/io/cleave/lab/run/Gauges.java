@@ -24,6 +24,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
 
 /** Samples what only the servers can show: their CPU and memory, the rings that nodes use, and who has crashed. */
 final class Gauges implements AutoCloseable {
@@ -44,7 +45,7 @@ final class Gauges implements AutoCloseable {
         this.narrator = narrator;
         this.admin = cluster.admin(Duration.ofMillis(500));
         timer.schedule(this::zeroCpu, clockStart - LabClock.now(), TimeUnit.MICROSECONDS);
-        use = timer.schedule(this::measureUse, trafficEnd - LabClock.now(), TimeUnit.MICROSECONDS);
+        use = timer.schedule(() -> measure(ServerProcess::rssMib), trafficEnd - LabClock.now(), TimeUnit.MICROSECONDS);
         if (duty.operates()) {
             timer.scheduleWithFixedDelay(this::sampleRings, 0, PERIOD_MS, TimeUnit.MILLISECONDS);
         }
@@ -68,14 +69,19 @@ final class Gauges implements AutoCloseable {
         cluster.processes().forEach(process -> cpuAtStart.put(process, process.cpuSeconds()));
     }
 
-    List<ProcessUse> measureUse() {
+    /** Without memory: counting a process's pages takes tens of milliseconds, and holds up its page faults. */
+    List<ProcessUse> cpuSoFar() {
+        return measure(process -> 0);
+    }
+
+    private List<ProcessUse> measure(ToDoubleFunction<ServerProcess> rssMib) {
         return cluster.processes().stream()
                 .filter(ServerProcess::isHere)
                 .map(process -> new ProcessUse(
                         process.name(),
                         process.has(Role.NODE),
                         process.cpuSeconds() - cpuAtStart.getOrDefault(process, 0.0),
-                        process.rssMib()))
+                        rssMib.applyAsDouble(process)))
                 .toList();
     }
 

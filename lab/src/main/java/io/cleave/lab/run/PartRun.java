@@ -205,7 +205,7 @@ public final class PartRun {
                 director.happenings(),
                 earlier.completeSplits(operator.commands()),
                 seenAt.size() < earlier.commitsSeenAt().size() ? earlier.commitsSeenAt() : seenAt,
-                now < clockStart ? List.of() : earlier.completeUse(gauges.measureUse()),
+                now < clockStart ? List.of() : earlier.completeUse(gauges.cpuSoFar()),
                 earlier.outages());
         try {
             PartFiles.write(diaryFile(), PartDiary.class, diary);
