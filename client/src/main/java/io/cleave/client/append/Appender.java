@@ -172,7 +172,7 @@ public final class Appender implements Activity {
         outbox.transport.send(outbox.node, flight.request(), PATIENCE_NANOS, new Transport.Reply() {
             @Override
             public void answered(ApiMessage response) {
-                outbox.flightEnded();
+                outbox.flightEnded(clock.nanos() - flight.sentAtNanos(), lingerNanos);
                 flightEnded(flight, (ProduceResponseData) response);
             }
 

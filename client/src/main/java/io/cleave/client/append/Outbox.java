@@ -10,11 +10,17 @@ final class Outbox {
     private static final int MAX_REQUEST_TOPICS = 1024;
     private static final int FULL_REQUEST_BYTES = 1 << 20;
 
+    /** Round trips are counted in lingers. A node is slow beyond the first, and the second bounds the gap. */
+    private static final int PROMPT_ROUND_TRIP = 5;
+
+    private static final int SLOWEST_ROUND_TRIP = 15;
+
     final Transport transport;
     final int node;
     private final ArrayDeque<Lane> lanes = new ArrayDeque<>();
     private int unanswered;
     private long lastSentNanos = Long.MIN_VALUE;
+    private long roundTripNanos;
     private boolean urgent;
 
     Outbox(Transport transport, int node) {
@@ -41,11 +47,15 @@ final class Outbox {
         urgent = true;
     }
 
-    /** A node that falls behind gets fewer and fuller requests, which is what it needs to catch up. */
+    /**
+     * A node that falls behind gets fewer and fuller requests, which is what it needs to catch up. Each of a thousand
+     * clients has only a request or two unanswered even then, so slow answers count as well as missing ones.
+     */
     long dueNanos(long lingerNanos) {
+        long slowness = 2 * (roundTripNanos - PROMPT_ROUND_TRIP * lingerNanos);
         return urgent || lanes.size() >= MAX_REQUEST_TOPICS
                 ? Long.MIN_VALUE
-                : lastSentNanos + lingerNanos * Math.max(1, unanswered);
+                : lastSentNanos + Math.max(lingerNanos * Math.max(1, unanswered), slowness);
     }
 
     boolean canSend() {
@@ -74,7 +84,8 @@ final class Outbox {
         }
     }
 
-    void flightEnded() {
+    void flightEnded(long tookNanos, long lingerNanos) {
         unanswered--;
+        roundTripNanos += (Math.min(tookNanos, SLOWEST_ROUND_TRIP * lingerNanos) - roundTripNanos) / 4;
     }
 }
