@@ -38,6 +38,7 @@ public final class OwnLog {
     private long stamp = 1;
     private long replayFrom;
     private long lastCutNanos;
+    private long lastDurableNanos;
     private int lastEntryBytes;
     private int recordStart;
     private boolean wanted = true;
@@ -51,6 +52,7 @@ public final class OwnLog {
         this.clock = clock;
         lingerNanos = linger.toNanos();
         lastCutNanos = clock.nanos() - lingerNanos;
+        lastDurableNanos = clock.nanos();
         EntryHeader.reserve(open);
     }
 
@@ -159,6 +161,7 @@ public final class OwnLog {
     public void durable(long entries) {
         for (; entriesDurable < entries; entriesDurable++) {
             inFlightSinceNanos.remove();
+            lastDurableNanos = clock.nanos();
         }
         while (!waiters.isEmpty() && waiters.peek().entries() <= entriesDurable) {
             waiters.remove().durable().run();
@@ -169,9 +172,10 @@ public final class OwnLog {
         return entriesDurable > 0;
     }
 
+    /** A log that is working through a backlog isn't stalled: an heir would get the same load, and a replay on top. */
     public long stalledNanos() {
         Long oldest = inFlightSinceNanos.peek();
-        return oldest == null ? 0 : clock.nanos() - oldest;
+        return oldest == null ? 0 : Math.min(clock.nanos() - oldest, clock.nanos() - lastDurableNanos);
     }
 
     public void abandon() {
