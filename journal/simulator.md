@@ -85,5 +85,6 @@ well as the fence, and a holder writes one commit at a time. Each is tested by i
 
 ## Long runs
 
-At commit 87c23a6, with both bugs fixed, the first 325,000 seeds passed; the run was then stopped for lack of time. A
-million would take about five hours of CPU.
+At commit 645d4d9, with both bugs fixed, **seeds 0 to 999,999 all passed**: 12.4 million simulated seconds, 401 million
+acknowledged appends and 57 million commits. They ran in ten batches (`-Dsim.first=N -Dsim.seeds=100000`) on two machines
+of 8 cores, at 16 to 22 minutes of CPU a batch.

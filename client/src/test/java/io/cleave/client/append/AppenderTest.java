@@ -41,6 +41,37 @@ class AppenderTest {
     }
 
     @Test
+    void aNodeThatAnswersSlowlyGetsFullerRequests() {
+        appendInTurn(Duration.ofMillis(100));
+        assertThat(requestsForOneAppendEachLinger()).isEqualTo(1);
+    }
+
+    @Test
+    void aNodeThatHasRecoveredGetsPromptRequestsAgain() {
+        appendInTurn(Duration.ofMillis(100));
+        appendInTurn(Duration.ZERO);
+        assertThat(requestsForOneAppendEachLinger()).isGreaterThan(2);
+    }
+
+    private void appendInTurn(Duration roundTrip) {
+        for (int i = 0; i < 20; i++) {
+            writer.append("a");
+            writer.pass(roundTrip);
+            network.roundTrip(0);
+            writer.pass(Duration.ofMillis(100));
+        }
+    }
+
+    private long requestsForOneAppendEachLinger() {
+        long before = network.requestsSent();
+        for (int i = 0; i < 10; i++) {
+            writer.append("b");
+            writer.pass(LINGER);
+        }
+        return network.requestsSent() - before;
+    }
+
+    @Test
     void bug13_aRefusalThatBringsANewerRingIsSentAgainWithNoTimePassing() {
         cluster.move("a", 1);
         Written append = writer.append("a");

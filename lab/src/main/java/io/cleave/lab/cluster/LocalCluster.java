@@ -70,7 +70,7 @@ public final class LocalCluster implements AutoCloseable {
      * ended before it closes the cluster, the data stays, and a later call that isn't {@code founding} carries on.
      */
     public static LocalCluster startPart(Path folder, ClusterSpec spec, Fleet fleet, boolean founding) {
-        Sizing sizing = Sizing.ofThisMachine((spec.nodes() + fleet.nodeHosts() - 1) / fleet.nodeHosts());
+        Sizing sizing = Sizing.ofThisPart((spec.nodes() + fleet.nodeHosts() - 1) / fleet.nodeHosts());
         LocalCluster cluster =
                 new LocalCluster(folder, spec.withMachines(fleet.nodeHosts()), fleet.places(), sizing, founding);
         Runtime.getRuntime()

@@ -12,12 +12,16 @@ import java.util.stream.Collectors;
  * fewer, they are tuned to be small and to write less often. CLEAVE_SERVER_OPTS adds JVM options to every process, and
  * CLEAVE_NODE_OPTS to nodes only.
  */
-record Sizing(int nodes, int cores) {
+record Sizing(int nodes, int cores, boolean inFleet) {
     private static final String COMMON = "-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -Djava.net.preferIPv4Stack=true";
 
     private static final String ROOMY_NODE = "-XX:+UseZGC -Xms512m -Xmx4g -XX:SoftMaxHeapSize=512m -XX:ConcGCThreads=2"
             + " -XX:+AlwaysPreTouch"
             + " -XX:MaxDirectMemorySize=2g -XX:ActiveProcessorCount=8";
+
+    /** A fleet's small machine: any of its nodes may get the hot partition, and then has little CPU left to collect with. */
+    private static final String SNUG_NODE = "-XX:+UseZGC -Xms1g -Xmx4g -XX:SoftMaxHeapSize=2g -XX:ConcGCThreads=1"
+            + " -XX:+AlwaysPreTouch -XX:MaxDirectMemorySize=2g";
 
     /** The caps are high and cost nothing until used: one of these nodes will own the hot partition. */
     private static final String SMALL =
@@ -29,15 +33,26 @@ record Sizing(int nodes, int cores) {
             "-XX:+UseSerialGC -Xms128m -Xmn32m -Xmx2g -XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=4";
 
     static Sizing ofThisMachine(int nodes) {
-        return new Sizing(nodes, Runtime.getRuntime().availableProcessors());
+        return new Sizing(nodes, Runtime.getRuntime().availableProcessors(), false);
+    }
+
+    static Sizing ofThisPart(int nodes) {
+        return new Sizing(nodes, Runtime.getRuntime().availableProcessors(), true);
     }
 
     private boolean isCrowded() {
-        return nodes > cores || cores < 4;
+        return nodes > cores || cores < (inFleet ? 4 : 6);
+    }
+
+    private boolean isSnug() {
+        return !isCrowded() && cores < 6;
     }
 
     /** CPU follows log entries rather than appends, so crowded nodes batch for longer: 400 on 32 cores, for 37 ms. */
     Map<Setting, String> settings() {
+        if (isSnug()) {
+            return Map.of(Setting.LOG_LINGER, 5 * nodes + "ms");
+        }
         if (!isCrowded()) {
             // For timing rival designs: CLEAVE_SETTINGS="RIVAL_FIXED_BATCHING=true LOG_LINGER=5ms".
             return Arrays.stream(variable("CLEAVE_SETTINGS").split(" "))
@@ -61,7 +76,7 @@ record Sizing(int nodes, int cores) {
     }
 
     List<String> jvmOptions(boolean node) {
-        String own = node ? (isCrowded() ? SMALL : ROOMY_NODE) : CONTROL;
+        String own = node ? (isCrowded() ? SMALL : isSnug() ? SNUG_NODE : ROOMY_NODE) : CONTROL;
         String extra = variable("CLEAVE_SERVER_OPTS") + " " + (node ? variable("CLEAVE_NODE_OPTS") : "");
         if (extra.matches(".*-XX:\\+Use\\w+GC.*")) {
             own = own.replaceAll("-XX:\\+Use\\w+GC", "");
