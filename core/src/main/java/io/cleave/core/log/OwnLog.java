@@ -42,9 +42,6 @@ public final class OwnLog {
     private int lastEntryBytes;
     private int recordStart;
     private boolean wanted = true;
-    private boolean fixedBeat;
-    private long beatNanos;
-    private boolean beatAwaited;
 
     public OwnLog(long logId, Logs.Writer writer, Clock clock, Duration linger) {
         this.logId = logId;
@@ -118,27 +115,9 @@ public final class OwnLog {
      * append doesn't wait at all.
      */
     public long dueAtNanos() {
-        if (fixedBeat) {
-            return wanted ? nextBeatNanos() : Long.MAX_VALUE;
-        }
         boolean mayWrite = wanted && entriesCut - entriesDurable < MAX_PARTIAL_ENTRIES_IN_FLIGHT;
         int writes = Math.min(MAX_WRITES_PER_LINGER, 1 + Math.max(open.size(), lastEntryBytes) / BYTES_WORTH_A_WRITE);
         return mayWrite ? lastCutNanos + lingerNanos / writes : Long.MAX_VALUE;
-    }
-
-    /** From now on entries are cut once every linger, however idle or far behind the disks are. */
-    public void writeOnAFixedBeat() {
-        fixedBeat = true;
-        beatNanos = clock.nanos();
-    }
-
-    /** Beats with nothing to write are slept through. */
-    private long nextBeatNanos() {
-        if (!beatAwaited) {
-            beatAwaited = true;
-            beatNanos += (Math.floorDiv(clock.nanos() - beatNanos, lingerNanos) + 1) * lingerNanos;
-        }
-        return beatNanos;
     }
 
     public boolean isFull() {
@@ -153,7 +132,6 @@ public final class OwnLog {
         lastEntryBytes = open.size();
         bytesCut += lastEntryBytes;
         wanted = false;
-        beatAwaited = false;
         writer.append(open.view());
         open.truncate(EntryHeader.BYTES);
     }

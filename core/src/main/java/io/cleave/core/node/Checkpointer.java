@@ -37,7 +37,6 @@ final class Checkpointer {
 
     private final Estate estate;
     private final OwnLog log;
-    private final HashRange covered;
     private final Clock clock;
     private final int leastGrowth;
     private final long maxAgeNanos;
@@ -47,10 +46,9 @@ final class Checkpointer {
     private long paidUpToSize;
     private long dueAtNanos;
 
-    Checkpointer(Estate estate, OwnLog log, HashRange covered, Clock clock, NodeSettings settings) {
-        this.covered = covered;
+    Checkpointer(Estate estate, Clock clock, NodeSettings settings) {
         this.estate = estate;
-        this.log = log;
+        this.log = estate.log;
         this.clock = clock;
         leastGrowth = settings.checkpointBytes();
         maxAgeNanos = settings.checkpointAge().toNanos();
@@ -102,10 +100,8 @@ final class Checkpointer {
                 log.end();
             }
         }
-        sweeps.add(new Sweep(null, covered));
-        if (log.equals(estate.log)) {
-            estate.stages.values().forEach(stage -> sweeps.add(new Sweep(stage, stage.range)));
-        }
+        sweeps.add(new Sweep(null, HashRange.ALL));
+        estate.stages.values().forEach(stage -> sweeps.add(new Sweep(stage, stage.range)));
     }
 
     private void advance(Sweep sweep, long bytes) {

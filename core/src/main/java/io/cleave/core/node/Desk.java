@@ -1,6 +1,5 @@
 package io.cleave.core.node;
 
-import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.topic.Append;
@@ -33,12 +32,12 @@ final class Desk {
 
     private final Estate estate;
     private final Surroundings world;
-    private final Consumer<OwnLog> cutEntry;
+    private final Runnable cutEntry;
     private final Queue<Held> held = new ArrayDeque<>();
     private long nowNanos;
     private long nowMillis;
 
-    Desk(Estate estate, Surroundings world, Consumer<OwnLog> cutEntry) {
+    Desk(Estate estate, Surroundings world, Runnable cutEntry) {
         this.estate = estate;
         this.world = world;
         this.cutEntry = cutEntry;
@@ -98,7 +97,7 @@ final class Desk {
 
             @Override
             Outcome serve(String name, Holding holding) {
-                return perform(action, name, holding.log);
+                return perform(action, name);
             }
 
             @Override
@@ -171,18 +170,18 @@ final class Desk {
             return instead;
         }
         if (found == null) {
-            writeWhole(topic, holding.log);
+            writeWhole(topic);
         }
-        long offset = topic.store(append, holding.log, nowMillis);
+        long offset = topic.store(append, estate.log, nowMillis);
         holding.meter.count(append, topic, nowNanos);
-        changed(topic, holding.log);
+        changed(topic);
         return new Appended(Outcome.OK, offset);
     }
 
-    private Outcome perform(TopicAction action, String name, OwnLog log) {
+    private Outcome perform(TopicAction action, String name) {
         Topic topic = existing(TopicNames.hash(name));
         if (topic == null) {
-            return action == TopicAction.CREATE ? replaceWith(Topic.created(name), log) : Outcome.NO_SUCH_TOPIC;
+            return action == TopicAction.CREATE ? replaceWith(Topic.created(name)) : Outcome.NO_SUCH_TOPIC;
         }
         if (!topic.name().equals(name)) {
             return action == TopicAction.CREATE ? Outcome.NAME_COLLIDES : Outcome.NO_SUCH_TOPIC;
@@ -190,26 +189,26 @@ final class Desk {
         return switch (action) {
             case CHECK -> Outcome.OK;
             case CREATE -> Outcome.ALREADY_EXISTS;
-            case DELETE -> replaceWith(topic.tombstone(), log);
+            case DELETE -> replaceWith(topic.tombstone());
         };
     }
 
-    private Outcome replaceWith(Topic topic, OwnLog log) {
-        writeWhole(topic, log);
-        changed(topic, log);
+    private Outcome replaceWith(Topic topic) {
+        writeWhole(topic);
+        changed(topic);
         return Outcome.OK;
     }
 
-    private void writeWhole(Topic topic, OwnLog log) {
-        topic.writeTo(log.begin(RecordKind.TOPICS), log.stamp());
-        log.end();
+    private void writeWhole(Topic topic) {
+        topic.writeTo(estate.log.begin(RecordKind.TOPICS), estate.log.stamp());
+        estate.log.end();
     }
 
-    private void changed(Topic topic, OwnLog log) {
-        estate.topics.put(topic, log.stamp());
+    private void changed(Topic topic) {
+        estate.topics.put(topic, estate.log.stamp());
         world.watcher().changed(topic.hash());
-        if (log.isFull()) {
-            cutEntry.accept(log);
+        if (estate.log.isFull()) {
+            cutEntry.run();
         }
     }
 

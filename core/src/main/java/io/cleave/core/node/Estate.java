@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What one incarnation has: its view of the table, the partitions that it holds, their topics, and its log. */
@@ -46,14 +45,13 @@ final class Estate {
         return index >= 0 && holdings.get(index).partition().range().contains(hash) ? holdings.get(index) : null;
     }
 
-    void follow(Table newer, long nowNanos, Function<HashRange, OwnLog> logFor) {
+    void follow(Table newer, long nowNanos) {
         List<Holding> next = new ArrayList<>();
         for (Partition partition : newer.partitions()) {
             if (partition.owner().equals(self) || partition.isGivenBy(self)) {
                 Holding known = holdingOf(partition.range().first());
                 boolean same = known != null && known.partition().id() == partition.id();
-                OwnLog itsLog = known != null ? known.log : logFor.apply(partition.range());
-                Holding holding = known != null && same ? known : new Holding(self, partition, itsLog, nowNanos);
+                Holding holding = known != null && same ? known : new Holding(self, partition, nowNanos);
                 holding.update(partition);
                 next.add(holding);
             }

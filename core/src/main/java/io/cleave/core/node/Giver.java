@@ -9,7 +9,6 @@ import io.cleave.core.table.Child;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
-import io.cleave.core.topic.Topic;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,15 +19,10 @@ import java.util.TreeMap;
 final class Giver {
     private static final int MAX_CHUNK_BYTES = 256 << 10;
 
-    private record Demanded(Address from, Handover.Demand demand) {}
-
-    private final Map<Long, Demanded> earlyDemands = new TreeMap<>();
-
     private record Asked(Address from, Handover.Pull pull) {}
 
     private final Estate estate;
     private final Surroundings world;
-    private final boolean sealFirst;
 
     /** By partition: pulls made on a table that we haven't seen yet. */
     private final Map<Long, Asked> early = new TreeMap<>();
@@ -36,8 +30,7 @@ final class Giver {
     /** Pulls whose answers wait for the log. Their resends are ignored, so a stalled log piles up no chunks. */
     private final Set<Long> answering = new HashSet<>();
 
-    Giver(Estate estate, Surroundings world, boolean sealFirst) {
-        this.sealFirst = sealFirst;
+    Giver(Estate estate, Surroundings world) {
         this.estate = estate;
         this.world = world;
     }
@@ -52,47 +45,13 @@ final class Giver {
         if (holding == null || !isAuthorised(pull, holding) || !answering.add(pull.id())) {
             return;
         }
-        if (pull.seal() && !holding.frozen) {
+        if (pull.seal()) {
             holding.seal();
             world.watcher().left(holding.partition().range());
         }
-        Handover.Chunk chunk = gather(pull, holding.log.stamp());
-        if (holding.frozen) {
-            answer(from, pull, chunk);
-            return;
-        }
+        Handover.Chunk chunk = gather(pull);
         // Only durable metadata may leave: an heir would never hear of the rest, and would reuse its offsets.
-        holding.log.afterDurable(() -> answer(from, pull, chunk), () -> {});
-        if (sealFirst && pull.seal()) {
-            holding.log.afterDurable(() -> holding.frozen = true, () -> {});
-        }
-    }
-
-    /** The taker's sweep does the sealing. A demand that overtakes it is dropped, and sent again. */
-    void receive(Address from, Handover.Demand demand) {
-        Handover.Pull pull = demand.pull();
-        if (pull.tableVersion() > estate.table().version()) {
-            earlyDemands.put(pull.id(), new Demanded(from, demand));
-            return;
-        }
-        Holding holding = estate.holdingOf(pull.range().first());
-        if (holding == null || holding.isServing() || !isAuthorised(pull, holding)) {
-            return;
-        }
-        ByteWriter out = new ByteWriter(1024);
-        for (long hash : demand.hashes()) {
-            Topic topic = estate.topics.get(hash);
-            if (topic != null) {
-                topic.writeTo(out, holding.log.stamp());
-            }
-        }
-        Handover.Chunk chunk = new Handover.Chunk(
-                pull.id(), 0, holding.log.stamp(), demand.hashes().size(), out.toBytes());
-        if (holding.frozen) {
-            world.network().send(from, chunk);
-        } else {
-            holding.log.afterDurable(() -> world.network().send(from, chunk), () -> {});
-        }
+        estate.log.afterDurable(() -> answer(from, pull, chunk), () -> {});
     }
 
     void tableChanged() {
@@ -102,9 +61,6 @@ final class Giver {
                 receive(asked.from(), asked.pull());
             }
         }
-        List<Demanded> waiting = List.copyOf(earlyDemands.values());
-        earlyDemands.clear();
-        waiting.forEach(each -> receive(each.from(), each.demand()));
     }
 
     private boolean isAuthorised(Handover.Pull pull, Holding holding) {
@@ -122,14 +78,14 @@ final class Giver {
         return false;
     }
 
-    private Handover.Chunk gather(Handover.Pull pull, long stampNow) {
+    private Handover.Chunk gather(Handover.Pull pull) {
         ByteWriter out = new ByteWriter(16 << 10);
         int[] count = {0};
         long through = estate.topics.scan(pull.range(), pull.since(), (topic, stamp) -> {
             topic.writeTo(out, stamp);
             return ++count[0] < pull.limit() && out.size() < MAX_CHUNK_BYTES;
         });
-        return new Handover.Chunk(pull.id(), through, stampNow, count[0], out.toBytes());
+        return new Handover.Chunk(pull.id(), through, estate.log.stamp(), count[0], out.toBytes());
     }
 
     private void answer(Address to, Handover.Pull pull, Handover.Chunk chunk) {

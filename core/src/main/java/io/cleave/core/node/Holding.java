@@ -1,9 +1,7 @@
 package io.cleave.core.node;
 
-import io.cleave.core.log.OwnLog;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
-import org.jspecify.annotations.Nullable;
 
 /** A partition that the table says this incarnation owns or is giving away, and what it has done about that. */
 final class Holding {
@@ -16,21 +14,11 @@ final class Holding {
 
     private final Incarnation self;
     final LoadMeter meter;
-    final OwnLog log;
-
-    /** Set while the range is served topic by topic, as each arrives. */
-    @Nullable
-    DemandLoad loading;
-
-    /** Sealed, with all its changes durable. */
-    boolean frozen;
-
     private Partition partition;
     private boolean sealed;
     private long adoptedAtEpoch = -1;
 
-    Holding(Incarnation self, Partition partition, OwnLog log, long nowNanos) {
-        this.log = log;
+    Holding(Incarnation self, Partition partition, long nowNanos) {
         this.self = self;
         this.partition = partition;
         meter = new LoadMeter(nowNanos);

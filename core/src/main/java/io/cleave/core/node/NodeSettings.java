@@ -8,16 +8,7 @@ import java.time.Duration;
  * @param checkpointAge how old the last checkpoint may get, however little the log grows
  * @param chunkTopics the most topics copied or surveyed at a stretch, which bounds how long appends wait behind it
  */
-public record NodeSettings(
-        Duration linger, int checkpointBytes, Duration checkpointAge, int chunkTopics, Rivals rivals) {
-    public NodeSettings(Duration linger, int checkpointBytes, Duration checkpointAge, int chunkTopics) {
-        this(linger, checkpointBytes, checkpointAge, chunkTopics, Rivals.NONE);
-    }
-
-    public NodeSettings with(Rivals chosen) {
-        return new NodeSettings(linger, checkpointBytes, checkpointAge, chunkTopics, chosen);
-    }
-
+public record NodeSettings(Duration linger, int checkpointBytes, Duration checkpointAge, int chunkTopics) {
     public static NodeSettings of(Duration linger, Duration checkpointAge) {
         return new NodeSettings(linger, 4 << 20, checkpointAge, 512);
     }

@@ -24,7 +24,6 @@ final class Owner implements Logs.Listener {
     private final Surroundings world;
     private final NodeSettings settings;
     private final Checkpointer checkpointer;
-    private final PartitionLogs partitionLogs;
     private final Giver giver;
     private final Taker taker;
     private final Queue<Surveyor> surveyors = new ArrayDeque<>();
@@ -38,28 +37,15 @@ final class Owner implements Logs.Listener {
         estate = new Estate(
                 self,
                 new OwnLog(self.logId(), world.logs().open(self.logId(), this), world.clock(), settings.linger()));
-        if (settings.rivals().fixedBatching()) {
-            estate.log.writeOnAFixedBeat();
-        }
-        partitionLogs = new PartitionLogs(estate, world, settings, this);
-        checkpointer = new Checkpointer(estate, estate.log, HashRange.ALL, world.clock(), settings);
-        desk = new Desk(
-                estate, world, settings.rivals().logPerPartition() ? partitionLogs::cutEntry : log -> cutEntry());
-        giver = new Giver(estate, world, settings.rivals().sealFirst());
-        taker = new Taker(
-                estate,
-                world,
-                checkpointer,
-                settings.chunkTopics(),
-                settings.rivals().sealFirst());
+        checkpointer = new Checkpointer(estate, world.clock(), settings);
+        desk = new Desk(estate, world, this::cutEntry);
+        giver = new Giver(estate, world);
+        taker = new Taker(estate, world, checkpointer, settings.chunkTopics());
         loadReportedAtNanos = world.clock().nanos();
     }
 
     void tableChanged(Table table) {
-        estate.follow(
-                table,
-                world.clock().nanos(),
-                settings.rivals().logPerPartition() ? partitionLogs::open : range -> estate.log);
+        estate.follow(table, world.clock().nanos());
         taker.tableChanged();
         giver.tableChanged();
         desk.retryHeld();
@@ -68,10 +54,8 @@ final class Owner implements Logs.Listener {
     void receive(Address from, Handover message) {
         if (message instanceof Handover.Pull pull) {
             giver.receive(from, pull);
-        } else if (message instanceof Handover.Demand demand) {
-            giver.receive(from, demand);
         } else {
-            taker.receive((Handover.Chunk) message, desk::retryHeld);
+            taker.receive((Handover.Chunk) message);
         }
     }
 
@@ -95,7 +79,6 @@ final class Owner implements Logs.Listener {
     long step() {
         long now = world.clock().nanos();
         long wakeAt = Math.min(taker.step(desk::retryHeld), desk.expireHeld(now));
-        wakeAt = Math.min(wakeAt, partitionLogs.step(now));
         if (!surveyors.isEmpty() && surveyors.element().step(4 * settings.chunkTopics(), world.network())) {
             surveyors.remove();
         }
@@ -140,7 +123,6 @@ final class Owner implements Logs.Listener {
         if (!deposed) {
             deposed = true;
             estate.log.abandon();
-            partitionLogs.abandon();
             desk.abandonHeld();
             world.watcher().left(HashRange.ALL);
         }
@@ -174,11 +156,6 @@ final class Owner implements Logs.Listener {
         List<Control.PartitionLoad> loads = new ArrayList<>();
         if (now - loadReportedAtNanos >= LOAD_REPORT_NANOS) {
             loadReportedAtNanos = now;
-            if (settings.rivals().countEntries()) {
-                long entries = estate.log.entriesCut() + partitionLogs.entriesCut();
-                world.events()
-                        .accept("entries=" + entries + " at=" + world.clock().wallMillis());
-            }
             for (Holding holding : estate.holdings()) {
                 if (holding.isServing()) {
                     Partition partition = holding.partition();

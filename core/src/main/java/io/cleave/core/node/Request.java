@@ -18,8 +18,7 @@ abstract class Request<T, R> {
     private final List<@Nullable R> results;
     private final Consumer<List<R>> answer;
     private final R refusal;
-    private final List<OwnLog> logs = new ArrayList<>(1);
-    private int logsAwaited;
+    private boolean servedAny;
 
     Request(long ringVersion, long askedAtNanos, List<T> items, R refusal, Consumer<List<R>> answer) {
         this.ringVersion = ringVersion;
@@ -49,15 +48,9 @@ abstract class Request<T, R> {
                 Holding holding = ringIsStale ? null : estate.holdingOf(hashOf(items.get(i)));
                 Holding.Standing standing =
                         holding == null ? Holding.Standing.ELSEWHERE : holding.standing(ringVersion);
-                if (holding != null
-                        && (standing == Holding.Standing.SERVING
-                                || (standing == Holding.Standing.ARRIVING
-                                        && holding.loading != null
-                                        && holding.loading.has(hashOf(items.get(i)))))) {
+                if (holding != null && standing == Holding.Standing.SERVING) {
                     results.set(i, serve(items.get(i), holding));
-                    if (!logs.contains(holding.log)) {
-                        logs.add(holding.log);
-                    }
+                    servedAny = true;
                 } else if (standing == Holding.Standing.ARRIVING && mayWait) {
                     settled = false;
                 } else {
@@ -66,33 +59,18 @@ abstract class Request<T, R> {
             }
         }
         if (settled) {
-            answerWhenSafe();
+            answerWhenSafe(estate.log);
         }
         return settled;
     }
 
     /** Even an answer that stored nothing speaks for the topic's present state, which a deposed owner doesn't know. */
-    private void answerWhenSafe() {
-        logsAwaited = logs.size();
-        if (logs.isEmpty()) {
-            answer();
-        }
-        for (OwnLog log : logs) {
+    private void answerWhenSafe(OwnLog log) {
+        if (servedAny) {
             log.writeAfter(askedAtNanos);
-            log.afterDurable(this::logDurable, this::logLost);
-        }
-    }
-
-    private void logDurable() {
-        if (--logsAwaited == 0) {
+            log.afterDurable(this::answer, this::abandon);
+        } else {
             answer();
-        }
-    }
-
-    private void logLost() {
-        if (logsAwaited > 0) {
-            logsAwaited = -1;
-            abandon();
         }
     }
 

@@ -26,13 +26,11 @@ final class Taker {
     private final Surroundings world;
     private final Checkpointer checkpointer;
     private final Archives archives;
-    private final @Nullable SealFirstTaker sealFirst;
     private final int chunkTopics;
     private final Map<Holding, Control.Adoption> durableAdoptions = new LinkedHashMap<>();
     private Map<Long, Task> tasks = new TreeMap<>();
 
-    Taker(Estate estate, Surroundings world, Checkpointer checkpointer, int chunkTopics, boolean sealsFirst) {
-        sealFirst = sealsFirst ? new SealFirstTaker(estate, world, chunkTopics) : null;
+    Taker(Estate estate, Surroundings world, Checkpointer checkpointer, int chunkTopics) {
         this.estate = estate;
         this.world = world;
         this.checkpointer = checkpointer;
@@ -57,9 +55,6 @@ final class Taker {
                 next.put(partition.id(), new Task(intake, () -> intake.claim(partition), holding));
             }
         }
-        if (sealFirst != null) {
-            next.keySet().removeAll(sealFirst.tableChanged());
-        }
         tasks = next;
         estate.stages.values().stream()
                 .filter(stage -> !next.containsKey(stage.partition))
@@ -71,10 +66,7 @@ final class Taker {
                         !holding.hasUnsettledAdoption() || !estate.holdings().contains(holding));
     }
 
-    void receive(Handover.Chunk chunk, Runnable onLoaded) {
-        if (sealFirst != null && sealFirst.receive(chunk)) {
-            onLoaded.run();
-        }
+    void receive(Handover.Chunk chunk) {
         for (Task task : tasks.values()) {
             task.intake().receive(chunk);
         }
@@ -83,11 +75,11 @@ final class Taker {
 
     /** Returns when to be called again. {@code onAdopted} runs as soon as a range can be served. */
     long step(Runnable onAdopted) {
-        long wakeAt = sealFirst == null ? Long.MAX_VALUE : sealFirst.step(this::adoptLoaded);
         if (tasks.isEmpty()) {
             archives.release();
-            return wakeAt;
+            return Long.MAX_VALUE;
         }
+        long wakeAt = Long.MAX_VALUE;
         for (Iterator<Task> each = tasks.values().iterator(); each.hasNext(); ) {
             Task task = each.next();
             if (!task.intake().isReadyToAdopt()) {
@@ -118,9 +110,6 @@ final class Taker {
     }
 
     List<Control.CopyProgress> copies() {
-        if (sealFirst != null) {
-            return List.copyOf(sealFirst.copies());
-        }
         return tasks.values().stream()
                 .flatMap(task -> task.intake().progress().stream())
                 .toList();
@@ -128,8 +117,7 @@ final class Taker {
 
     /** Grows when there is something that the coordinator should hear without waiting for the next heartbeat. */
     int milestones() {
-        int milestones = durableAdoptions.size()
-                + (sealFirst == null ? 0 : sealFirst.copies().size());
+        int milestones = durableAdoptions.size();
         for (Task task : tasks.values()) {
             milestones += task.owned() == null
                             && task.intake()
@@ -154,26 +142,8 @@ final class Taker {
                 .int64(range.last());
         estate.log.end();
         estate.topics.paste(range, Objects.requireNonNull(estate.stages.remove(partition.id())).topics);
-        checkpointer.adopted(range);
-        if (!holding.log.equals(estate.log)) {
-            holding.log.stampAfter(estate.log.stamp());
-        }
-        announce(holding, pauseMicros);
-    }
-
-    /** Its topics are in the log already, as held ones. */
-    private void adoptLoaded(Holding holding, long pauseMicros) {
-        estate.log
-                .begin(RecordKind.ADOPTED_EARLIER)
-                .varint(holding.partition().id())
-                .varint(holding.partition().epoch());
-        estate.log.end();
-        announce(holding, pauseMicros);
-    }
-
-    private void announce(Holding holding, long pauseMicros) {
-        Partition partition = holding.partition();
         holding.adopted();
+        checkpointer.adopted(range);
         estate.log.afterDurable(
                 () -> {
                     durableAdoptions.put(holding, new Control.Adoption(partition.id(), partition.epoch(), pauseMicros));

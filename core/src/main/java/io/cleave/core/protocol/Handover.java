@@ -2,7 +2,6 @@ package io.cleave.core.protocol;
 
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
-import java.util.List;
 
 /** How topics' metadata gets from the node that has a range to the node that will. The taker asks; the giver answers. */
 public sealed interface Handover extends Message {
@@ -21,9 +20,6 @@ public sealed interface Handover extends Message {
             int limit,
             boolean seal)
             implements Handover {}
-
-    /** A sealing pull that asks only for the topics with these hashes. */
-    record Demand(Pull pull, List<Long> hashes) implements Handover {}
 
     /**
      * Sent only once everything in it is durable in the giver's log.

@@ -8,7 +8,6 @@ package io.cleave.core.table;
  */
 public record Incarnation(int node, long joinedAt) {
     public static final int MAX_NODE_ID = 0xffff;
-    private static final int SLOT_SHIFT = 56;
 
     /** The owner of a freshly seeded partition. It has no log. */
     public static final Incarnation NONE = new Incarnation(-1, 0);
@@ -17,17 +16,8 @@ public record Incarnation(int node, long joinedAt) {
         return joinedAt << 16 | node;
     }
 
-    /** The id of one of its partitions' logs, counted from 1. */
-    public long logId(int slot) {
-        return (long) slot << SLOT_SHIFT | logId();
-    }
-
-    public static int slotOf(long logId) {
-        return (int) (logId >>> SLOT_SHIFT);
-    }
-
     public static Incarnation ofLog(long logId) {
-        return new Incarnation((int) (logId & MAX_NODE_ID), (logId & ((1L << SLOT_SHIFT) - 1)) >>> 16);
+        return new Incarnation((int) (logId & MAX_NODE_ID), logId >>> 16);
     }
 
     @Override

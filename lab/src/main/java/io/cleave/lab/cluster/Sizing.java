@@ -2,10 +2,8 @@ package io.cleave.lab.cluster;
 
 import io.cleave.server.config.Setting;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /**
  * How much of this machine each process may take. With a core for each node, nodes are tuned for short pauses. With
@@ -54,11 +52,7 @@ record Sizing(int nodes, int cores, boolean inFleet) {
             return Map.of(Setting.LOG_LINGER, 5 * nodes + "ms");
         }
         if (!isCrowded()) {
-            // For timing rival designs: CLEAVE_SETTINGS="RIVAL_FIXED_BATCHING=true LOG_LINGER=5ms".
-            return Arrays.stream(variable("CLEAVE_SETTINGS").split(" "))
-                    .filter(pair -> !pair.isEmpty())
-                    .map(pair -> pair.split("=", 2))
-                    .collect(Collectors.toMap(pair -> Setting.valueOf(pair[0]), pair -> pair[1]));
+            return Map.of();
         }
         return Map.of(
                 Setting.SMALL, "true",

@@ -21,12 +21,6 @@ public enum Setting {
             Kind.DURATION,
             "5ms",
             "the time between small log writes, of which a busy log waits a fifth; more saves CPU"),
-    RIVAL_SEAL_FIRST("rival.seal-first", Kind.FLAG, "false", "for timing only: loses data if a node dies"),
-    RIVAL_LOG_PER_PARTITION(
-            "rival.log-per-partition", Kind.FLAG, "false", "for timing only: loses data if a node dies"),
-    RIVAL_FIXED_BATCHING("rival.fixed-batching", Kind.FLAG, "false", "for timing only: writes once every log.linger"),
-    RIVAL_COUNT_ENTRIES(
-            "rival.count-entries", Kind.FLAG, "false", "for timing only: logs how many entries were written"),
     RETENTION("retention", Kind.DURATION, "7d", "how long records are kept at least; give every node the same"),
     REPAIR_DELAY("repair.delay", Kind.DURATION, "60s", "how long a node may be away before its copies are made again"),
     REPAIR_RATE("repair.rate", Kind.NUMBER, "8", "the most MiB a second that one node copies or checks for repair"),

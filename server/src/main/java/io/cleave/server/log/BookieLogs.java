@@ -11,10 +11,8 @@ import io.cleave.server.config.Setting;
 import io.cleave.server.store.StoreSession;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +29,6 @@ public final class BookieLogs implements Logs, AutoCloseable {
     private final Bookies reading;
     private final EntryReader reader;
     private final LogCloser closer;
-    private final Map<Long, LogWriter> partitionWriters = new ConcurrentHashMap<>();
     private final Cache<Long, CompletableFuture<?>> recentChainReads =
             CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(1)).build();
     private volatile @Nullable LogWriter newestWriter;
@@ -53,19 +50,13 @@ public final class BookieLogs implements Logs, AutoCloseable {
     @Override
     public Writer open(long logId, Listener listener) {
         RollPolicy policy = new RollPolicy(
-                        Incarnation.ofLog(logId),
-                        config.number(Setting.FOUNDING_NODES),
-                        Retention.of(config).grain(),
-                        new Random())
-                .inSlot(Incarnation.slotOf(logId));
+                Incarnation.ofLog(logId),
+                config.number(Setting.FOUNDING_NODES),
+                Retention.of(config).grain(),
+                new Random());
         LogWriter writer = new LogWriter(logId, listener, policy, tables, chains, writing, budget);
         writer.start();
-        if (Incarnation.slotOf(logId) == 0) {
-            newestWriter = writer;
-            partitionWriters.clear();
-        } else {
-            partitionWriters.put(logId, writer);
-        }
+        newestWriter = writer;
         return writer;
     }
 
@@ -148,7 +139,7 @@ public final class BookieLogs implements Logs, AutoCloseable {
     }
 
     private CompletableFuture<byte[]> read(long logId, long id) {
-        LogWriter writer = Incarnation.slotOf(logId) == 0 ? newestWriter : partitionWriters.get(logId);
+        LogWriter writer = newestWriter;
         byte[] recent = writer != null
                         && writer.logId() == logId
                         && EntryIds.entryOf(id) >= chains.remembered(logId).firstKept()

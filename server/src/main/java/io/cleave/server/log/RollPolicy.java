@@ -23,8 +23,6 @@ final class RollPolicy {
     /** Keeps a bookie that can't keep up, and can't be replaced, from filling the chain with short ledgers. */
     private static final long MIN_NANOS_WITH_HOLE = TimeUnit.SECONDS.toNanos(30);
 
-    private static final int SERIALS_PER_SLOT = 256;
-
     record Roll(Ledger next, String reason) {}
 
     private final Incarnation writer;
@@ -34,7 +32,6 @@ final class RollPolicy {
     private final Map<Integer, Long> lastStuckAt = new HashMap<>();
     private long lastVersion;
     private int serial;
-    private int firstSerial;
 
     /** @param foundingNodes so that the first node to join a new cluster doesn't take it for a cluster of one */
     RollPolicy(Incarnation writer, int foundingNodes, Duration maxLedgerAge, Random random) {
@@ -42,12 +39,6 @@ final class RollPolicy {
         this.writer = writer;
         this.leastMembers = Math.min(Ledger.COPIES, foundingNodes);
         this.random = random;
-    }
-
-    /** Gives each of an incarnation's logs its own ledger ids. */
-    RollPolicy inSlot(int slot) {
-        firstSerial = slot * SERIALS_PER_SLOT;
-        return this;
     }
 
     Optional<Roll> first(Table table) {
@@ -129,7 +120,7 @@ final class RollPolicy {
     private Optional<Roll> roll(Table table, List<Integer> ensemble, String reason) {
         if (table.version() > lastVersion) {
             lastVersion = table.version();
-            serial = firstSerial;
+            serial = 0;
         }
         return Optional.of(new Roll(Ledger.on(Ledger.id(lastVersion, writer.node(), serial++), ensemble), reason));
     }

@@ -4,7 +4,6 @@ import io.cleave.core.Invariant;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.NodeSettings;
 import io.cleave.core.node.Rehearsal;
-import io.cleave.core.node.Rivals;
 import io.cleave.core.node.Surroundings;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
@@ -68,17 +67,11 @@ public final class NodeRole implements AutoCloseable {
                 background,
                 front,
                 line -> background.execute(() -> LOG.info(line)));
-        Rivals rivals = new Rivals(
-                config.flag(Setting.RIVAL_SEAL_FIRST),
-                config.flag(Setting.RIVAL_LOG_PER_PARTITION),
-                config.flag(Setting.RIVAL_FIXED_BATCHING),
-                config.flag(Setting.RIVAL_COUNT_ENTRIES));
         node = new Node(
                 info,
                 NodeSettings.of(
-                                config.duration(Setting.LOG_LINGER),
-                                Retention.of(config).grain())
-                        .with(rivals),
+                        config.duration(Setting.LOG_LINGER),
+                        Retention.of(config).grain()),
                 world);
     }
 
