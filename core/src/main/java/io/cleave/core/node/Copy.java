@@ -1,5 +1,6 @@
 package io.cleave.core.node;
 
+import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.ring.HashRange;
@@ -112,7 +113,7 @@ final class Copy {
     }
 
     void receive(Handover.Chunk chunk) {
-        if (!pulling || chunk.id() != pullId) {
+        if (!pulling || chunk.id() != pullId || !stage(chunk)) {
             return;
         }
         pulling = false;
@@ -120,7 +121,7 @@ final class Copy {
         lastChunkTopics = chunk.count();
         passTopics += chunk.count();
         estate.log.stampAfter(chunk.stamp());
-        stage.add(chunk.topics());
+
         cursor = cursor.after(chunk, stage.range);
         stage.reached(cursor);
         if (isBetweenPasses()) {
@@ -140,6 +141,20 @@ final class Copy {
                     durablyCopied = copied;
                 },
                 () -> {});
+    }
+
+    /** A chunk that makes no sense counts as lost, and is asked for again. */
+    private boolean stage(Handover.Chunk chunk) {
+        try {
+            if (chunk.through() < cursor.next() || chunk.through() > stage.range.last()) {
+                throw new MalformedException("it isn't of the range that was asked for");
+            }
+            stage.add(chunk.topics());
+            return true;
+        } catch (MalformedException e) {
+            world.events().accept("ignored a chunk of partition " + stage.partition + ": " + e.getMessage());
+            return false;
+        }
     }
 
     /** Whether the stage now equals the sealed range. */

@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Logs that are lists, for a {@link Rehearsal}. Every entry is durable at once. */
-final class MemoryLogs implements Logs {
+public final class MemoryLogs implements Logs {
     private final Map<Long, List<byte[]>> logs = new HashMap<>();
 
     @Override

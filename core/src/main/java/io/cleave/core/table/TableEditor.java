@@ -10,6 +10,7 @@ import java.util.TreeMap;
 
 /** Applies one commit to a table, and checks the rules that no coordinator may break. */
 final class TableEditor {
+    private static final int MAX_SEEDED_PARTITIONS = 1 << 16;
     private static final int ENDED_SPLITS_KEPT = 64;
     private static final int ENDED_REBALANCES_KEPT = 16;
 
@@ -80,6 +81,9 @@ final class TableEditor {
 
     private void seed(Change.Seed seed) {
         Invariant.check(partitions.isEmpty(), "the ring was seeded twice");
+        Invariant.check(
+                seed.partitions() > 0 && seed.partitions() <= MAX_SEEDED_PARTITIONS,
+                "a ring is seeded with 1 to " + MAX_SEEDED_PARTITIONS + " partitions");
         clusterId = seed.clusterId();
         nextId = seed.partitions();
         seededPartitions = seed.partitions();
@@ -101,6 +105,7 @@ final class TableEditor {
     }
 
     private void putPartition(Partition partition) {
+        Invariant.check(before.version() > 0, "a partition was changed before the ring was seeded");
         Partition was = before.partitionOf(partition.range().first());
         if (!was.owner().equals(partition.owner())) {
             Invariant.check(

@@ -2,6 +2,7 @@ package io.cleave.core.topic;
 
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.log.Position;
 import java.util.List;
 
@@ -66,6 +67,9 @@ final class IndexEdge {
     }
 
     private static List<Pointer> lastNodeOf(List<Pointer> edge) {
+        if (edge.size() < FANOUT) {
+            throw new MalformedException("a topic's index has fewer pointers than it says");
+        }
         return edge.subList(edge.size() - FANOUT, edge.size());
     }
 }

@@ -55,10 +55,13 @@ record IndexedView(
     }
 
     private CompletableFuture<StoredBatch> search(LogReader logs, long timestamp, long low, long high) {
-        return descend(logs, Pointer.readAll(new ByteReader(edge)), (low + high) >>> 1, 1)
+        expect(low <= high);
+        long middle = (low + high) >>> 1;
+        return descend(logs, Pointer.readAll(new ByteReader(edge)), middle, 1)
                 .thenCompose(batches -> readBatch(logs, batches.get(0)))
                 .thenCompose(found -> {
                     long first = found.header().offset();
+                    expect(first <= middle && middle - first < found.header().records());
                     if (found.header().maxTimestamp() < timestamp) {
                         return search(logs, timestamp, first + found.header().records(), high);
                     }
@@ -70,6 +73,7 @@ record IndexedView(
 
     /** Pointers to about {@code wanted} batches from {@code offset} on, reading one level of the tree at a time. */
     private CompletableFuture<List<Pointer>> descend(LogReader logs, List<Pointer> pointers, long offset, int wanted) {
+        expect(!pointers.isEmpty());
         int from = pointers.size() - 1;
         while (from > 0 && pointers.get(from).offset() > offset) {
             from--;

@@ -2,7 +2,9 @@ package io.cleave.core.topic;
 
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.ring.HashRange;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -36,12 +38,14 @@ public final class TopicMap {
         }
     }
 
-    /** Takes in a run of topics as {@link Topic#writeTo} wrote them. */
+    /** Takes in a run of topics as {@link Topic#writeTo} wrote them, or none if it is malformed. */
     public void putAll(ByteReader in) {
+        record Stamped(long stamp, Topic topic) {}
+        List<Stamped> run = new ArrayList<>();
         while (in.remaining() > 0) {
-            long stamp = in.varint();
-            put(Topic.read(in), stamp);
+            run.add(new Stamped(in.varint(), Topic.read(in)));
         }
+        run.forEach(each -> put(each.topic(), each.stamp()));
     }
 
     public void remove(long hash) {

@@ -3,6 +3,7 @@ package io.cleave.lab.kafka;
 import static io.cleave.lab.kafka.RawClient.onRing;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.client.CleaveClient;
 import io.cleave.client.wire.Tags;
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.ring.Ring;
@@ -15,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -24,6 +26,7 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
@@ -145,6 +148,45 @@ class WireIT {
             for (RawClient client : stalled) {
                 client.close();
             }
+        }
+    }
+
+    @Test
+    void aRequestForAllTopicsGetsABoundedListWhileOthersCarryOn() throws IOException {
+        try (CleaveClient client = CleaveClient.connect(stock.cluster().bootstrapServers());
+                RawClient asker = RawClient.toOwner(stock, "busy");
+                RawClient bystander = RawClient.toOwner(stock, "busy")) {
+            IntStream.range(0, 30_000)
+                    .mapToObj(i -> client.append("many/" + i, new byte[1]))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+
+            asker.send(RawClient.frame(new MetadataRequestData().setTopics(null)));
+
+            assertThat(bystander.produce(append("busy"))).isEqualTo(Errors.NONE);
+            assertThat(asker.receive(new MetadataResponseData()).topics()).hasSize(10_000);
+        }
+    }
+
+    @Test
+    void aRequestThatNamesTwoMillionTopicsClosesOnlyItsOwnConnection() throws IOException {
+        int topics = 2_000_000;
+        ByteBuffer frame = ByteBuffer.allocate(18 + 3 * topics);
+        frame.putInt(frame.capacity() - Integer.BYTES)
+                .putShort(ApiKeys.METADATA.id)
+                .putShort((short) 1)
+                .putInt(0)
+                .putShort((short) 0)
+                .putInt(topics);
+        while (frame.hasRemaining()) {
+            frame.putShort((short) 1).put((byte) 't');
+        }
+        try (RawClient vandal = RawClient.toOwner(stock, "busy");
+                RawClient bystander = RawClient.toOwner(stock, "busy")) {
+            vandal.send(frame.array());
+
+            assertThat(vandal.isClosedByNode()).isTrue();
+            assertThat(bystander.produce(append("busy"))).isEqualTo(Errors.NONE);
         }
     }
 

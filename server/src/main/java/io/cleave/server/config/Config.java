@@ -68,11 +68,14 @@ public final class Config {
     }
 
     public Path dataDir() {
-        return Path.of(text(Setting.DATA_DIR));
+        return parsed(Setting.DATA_DIR, text(Setting.DATA_DIR), Path::of);
     }
 
     /** This process's host, with the given port. */
     public Address address(Setting port) {
+        if (number(port) > 0xffff) {
+            throw wrong(port);
+        }
         return new Address(text(Setting.HOST), number(port));
     }
 

@@ -41,6 +41,10 @@ public final class Budget {
         }
     }
 
+    synchronized long left() {
+        return left;
+    }
+
     synchronized boolean isContended() {
         return !waiters.isEmpty();
     }

@@ -69,13 +69,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private boolean held;
     private boolean flushDue;
     private boolean closed;
-    private long progressAtNanos = System.nanoTime();
+    private long progressAtNanos;
 
     Connection(Channel channel, Limits limits, Budgets budgets, Conversation conversation) {
         this.channel = channel;
         this.limits = limits;
         this.budgets = budgets;
         this.conversation = conversation;
+        progressAtNanos = nanos();
         watchdog = channel.eventLoop().scheduleWithFixedDelay(this::dropIfStalled, 1, 1, TimeUnit.SECONDS);
     }
 
@@ -99,10 +100,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         closed = true;
         watchdog.cancel(false);
         frames.discard();
-        if (arriving != null) {
-            arriving.budget.giveBack(arriving.cost);
-            arriving = null;
-        }
+        dropArriving();
         for (Slot slot : open) {
             if (slot.response != null) {
                 budgets.responses().giveBack(slot.response.readableBytes());
@@ -157,10 +155,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 start(Objects.requireNonNull(arriving), frame);
             }
         } catch (MalformedException e) {
+            // Closing can take a while, as when TLS says goodbye, and nothing more may start meanwhile.
+            hold();
+            dropArriving();
             hangUp(String.valueOf(e.getMessage()));
         }
         frames.tidy();
         channel.config().setAutoRead(arriving != null || hasRoom());
+    }
+
+    private void dropArriving() {
+        if (arriving != null) {
+            arriving.budget.giveBack(arriving.cost);
+            arriving = null;
+        }
     }
 
     private boolean hasRoom() {
@@ -197,7 +205,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void admit(Slot slot) {
         requestBytes += slot.cost;
-        slot.admittedAtNanos = System.nanoTime();
+        slot.admittedAtNanos = nanos();
         arriving = slot;
         frames.admit();
     }
@@ -223,7 +231,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return;
         }
         if (unsentBytes == 0) {
-            progressAtNanos = System.nanoTime();
+            progressAtNanos = nanos();
         }
         unsentBytes += response.readableBytes();
         budgets.responses().charge(response.readableBytes());
@@ -251,7 +259,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void sent(int bytes) {
         boolean wasFull = unsentBytes >= MAX_UNSENT_BYTES;
         unsentBytes -= bytes;
-        progressAtNanos = System.nanoTime();
+        progressAtNanos = nanos();
         budgets.responses().giveBack(bytes);
         if (wasFull) {
             post(this::startRequests);
@@ -272,8 +280,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return budget.isContended() ? PATIENCE_WHILE_OTHERS_WAIT : PATIENCE;
     }
 
-    private static boolean isOlder(long sinceNanos, Duration limit) {
-        return System.nanoTime() - sinceNanos > limit.toNanos();
+    private boolean isOlder(long sinceNanos, Duration limit) {
+        return nanos() - sinceNanos > limit.toNanos();
+    }
+
+    private long nanos() {
+        return channel.eventLoop().ticker().nanoTime();
     }
 
     /** False if the node is stopping. */

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.junit.jupiter.api.Test;
@@ -97,6 +98,32 @@ class ConnectionTest {
         }
     }
 
+    @Test
+    void aRequestThatTricklesInIsDroppedAfterHalfAMinute() {
+        Client slow = new Client();
+        ByteBuf frame = frame(0, 100 * KIB);
+        slow.channel.writeInbound(frame.readRetainedSlice(40 * KIB));
+        slow.pass(25);
+        slow.channel.writeInbound(frame.readRetainedSlice(1));
+        assertThat(slow.channel.isOpen()).isTrue();
+
+        slow.pass(10);
+
+        assertThat(slow.channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void aConnectionThatCompletesNoRequestIsDroppedAfterTenMinutes() {
+        Client idle = new Client();
+        idle.pass(590);
+        idle.channel.writeInbound(frame(0, 100).writerIndex(10));
+        assertThat(idle.channel.isOpen()).isTrue();
+
+        idle.pass(20);
+
+        assertThat(idle.channel.isOpen()).isFalse();
+    }
+
     /** A produce request, as far as the connection looks. */
     private static ByteBuf frame(int correlationId, int padding) {
         return Unpooled.buffer()
@@ -131,6 +158,11 @@ class ConnectionTest {
 
         void answer(int id) {
             started.get(id).answer(new ProduceResponseData());
+            channel.runPendingTasks();
+        }
+
+        void pass(int seconds) {
+            channel.advanceTimeBy(seconds, TimeUnit.SECONDS);
             channel.runPendingTasks();
         }
 

@@ -1,0 +1,152 @@
+package io.cleave.core.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.cleave.core.Clock;
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.log.LogReader;
+import io.cleave.core.log.Logs;
+import io.cleave.core.log.OwnLog;
+import io.cleave.core.log.RecordKind;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicMap;
+import io.cleave.core.topic.TopicView;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Whatever bytes an heir or a reader finds in a log, it either makes sense of them or says that they are wrong. */
+class LogEntryFuzzTest {
+    private static final long LOG = 7;
+
+    static Stream<byte[]> seeds() {
+        return Stream.of(entryWith(1), entryWith(20));
+    }
+
+    @MethodSource("seeds")
+    @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
+    @FuzzTest
+    void fuzz(byte[] input) {
+        check(input);
+    }
+
+    @Test
+    void theSeedsAndAllThatWasEverFoundPass() throws IOException {
+        seeds().forEach(this::check);
+        Files.readAllLines(Path.of("src/test/fuzz/LogEntry.txt")).stream()
+                .map(Base64.getDecoder()::decode)
+                .forEach(this::check);
+    }
+
+    private void check(byte[] entry) {
+        try {
+            Replay replay = new Replay(LOG);
+            replay.apply(0, entry);
+            replay.takeStage(1);
+            replay.takeTopics(HashRange.ALL).scan(HashRange.ALL, 0, (topic, stamp) -> {
+                topic.writeTo(new ByteWriter(0), stamp);
+                readAll(topic.view(), readerOf(entry));
+                Append next = new Append(topic.name(), topic.hash(), 5, 0, 1, 1, 0, ByteBuffer.allocate(1));
+                topic.answerWithoutStoring(next);
+                topic.store(next, new OwnLog(LOG + 1, writerTo(new ArrayList<>()), STOPPED, Duration.ZERO), 0);
+                return true;
+            });
+        } catch (MalformedException | IllegalStateException refused) {
+            assertThat(refused).message().isNotBlank();
+        } catch (CompletionException unreadable) {
+            assertThat(unreadable).hasCauseInstanceOf(MalformedException.class);
+        }
+    }
+
+    private static void readAll(TopicView view, LogReader logs) {
+        view.start(logs).join();
+        view.read(logs, 0, 1 << 20).join();
+        view.firstAtOrAfter(logs, 3).join();
+    }
+
+    private static byte[] entryWith(int batches) {
+        List<byte[]> entries = new ArrayList<>();
+        OwnLog log = new OwnLog(LOG, writerTo(entries), STOPPED, Duration.ZERO);
+        Topic topic = Topic.created("t");
+        TopicMap staged = new TopicMap();
+        staged.put(topic, 1);
+        Stage stage = new Stage(1, HashRange.ALL, staged, log);
+        stage.writeSome(Long.MIN_VALUE, 1000);
+        stage.reached(Cursor.atStartOf(HashRange.ALL));
+        log.begin(RecordKind.ADOPT).varint(1).varint(1).int64(Long.MIN_VALUE).int64(Long.MAX_VALUE);
+        log.end();
+        for (int i = 0; i < batches; i++) {
+            topic.store(new Append("t", topic.hash(), 5, 0, i, 1, i, ByteBuffer.allocate(1)), log, 0);
+        }
+        topic.writeTo(log.begin(RecordKind.TOPICS), 2);
+        log.end();
+        log.cut();
+        return entries.get(0);
+    }
+
+    private static LogReader readerOf(byte[] only) {
+        return new LogReader() {
+            @Override
+            public CompletableFuture<byte[]> readEntry(long logId, long entry) {
+                return CompletableFuture.completedFuture(only);
+            }
+
+            @Override
+            public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
+                return readEntry(logId, entry).thenApply(bytes -> {
+                    ByteReader in = new ByteReader(bytes);
+                    in.slice(position);
+                    return in.raw(in.int32());
+                });
+            }
+
+            @Override
+            public CompletableFuture<Long> firstKept(long logId) {
+                return CompletableFuture.completedFuture(logId == LOG ? 0L : 1L);
+            }
+        };
+    }
+
+    private static Logs.Writer writerTo(List<byte[]> entries) {
+        return new Logs.Writer() {
+            @Override
+            public void append(ByteBuffer entry) {
+                entries.add(new ByteWriter(0).raw(entry).toBytes());
+            }
+
+            @Override
+            public void checkpointed(long replayFrom) {}
+
+            @Override
+            public void abandon() {}
+        };
+    }
+
+    private static final Clock STOPPED = new Clock() {
+        @Override
+        public long nanos() {
+            return 0;
+        }
+
+        @Override
+        public long wallMillis() {
+            return 0;
+        }
+    };
+}

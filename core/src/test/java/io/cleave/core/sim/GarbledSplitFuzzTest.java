@@ -1,0 +1,108 @@
+package io.cleave.core.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.cleave.core.bytes.Codec;
+import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.protocol.Gossip;
+import io.cleave.core.protocol.Handover;
+import io.cleave.core.protocol.Message;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Changes bytes in the messages of a running split, so that they keep the ids that get them heard. A peer that lies can
+ * make a split go wrong, but must not be able to crash a node or a coordinator.
+ *
+ * <p>The input is a list of edits of three bytes each: which message, where in it, and the new value.
+ */
+class GarbledSplitFuzzTest {
+    private static final int EDIT_BYTES = 3;
+
+    static Stream<byte[]> seeds() {
+        return Stream.of(new byte[0], new byte[] {3, 20, 1, 9, 30, -1});
+    }
+
+    @MethodSource("seeds")
+    @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
+    @FuzzTest
+    void fuzz(byte[] input) {
+        check(input);
+    }
+
+    @Test
+    void theSeedsAndAllThatWasEverFoundPass() throws IOException {
+        seeds().forEach(this::check);
+        Files.readAllLines(Path.of("src/test/fuzz/GarbledSplit.txt")).stream()
+                .map(Base64.getDecoder()::decode)
+                .forEach(this::check);
+    }
+
+    /** The found inputs name messages by number, and lose their aim when the simulation's course changes. This doesn't. */
+    @Test
+    void aChunkThatMakesNoSenseIsAskedForAgain() {
+        Cluster cluster = Specimens.smallCluster();
+        Specimens.startSplit(cluster);
+        int[] chunks = {0};
+        cluster.wire.drop(packet -> {
+            if (!(packet.message() instanceof Handover.Chunk chunk) || ++chunks[0] > 2) {
+                return false;
+            }
+            deliver(
+                    cluster,
+                    packet,
+                    chunks[0] == 1
+                            ? new Handover.Chunk(chunk.id(), Long.MAX_VALUE, chunk.stamp(), 0, new byte[0])
+                            : new Handover.Chunk(chunk.id(), chunk.through(), chunk.stamp(), 1, new byte[] {1, 99}));
+            return true;
+        });
+        cluster.world.runFor(World.SECOND);
+        cluster.settleAndReadBack();
+        assertThat(chunks[0]).isGreaterThan(2);
+    }
+
+    private void check(byte[] edits) {
+        Cluster cluster = Specimens.smallCluster();
+        Specimens.startSplit(cluster);
+        int[] sent = {0};
+        cluster.wire.drop(packet -> {
+            if (packet.message() instanceof Gossip || packet.from().equals(packet.to())) {
+                return false;
+            }
+            Optional<Message> garbled = garble(packet.message(), sent[0]++, edits);
+            garbled.ifPresent(message -> deliver(cluster, packet, message));
+            return garbled.isPresent();
+        });
+        cluster.world.runFor(World.SECOND / 2);
+    }
+
+    private static void deliver(Cluster cluster, Wire.Packet packet, Message message) {
+        cluster.hosts().stream()
+                .filter(host -> host.address().equals(packet.to()))
+                .forEach(host -> host.execute(() -> host.receive(packet.from(), message)));
+    }
+
+    private static Optional<Message> garble(Message message, int number, byte[] edits) {
+        byte[] bytes = Codec.encode(Message.class, message);
+        boolean changed = false;
+        for (int at = 0; at + EDIT_BYTES <= edits.length; at += EDIT_BYTES) {
+            if ((edits[at] & 0x3f) == number) {
+                bytes[(edits[at + 1] & 0xff) % bytes.length] = edits[at + 2];
+                changed = true;
+            }
+        }
+        try {
+            return changed ? Optional.of(Codec.decode(Message.class, bytes)) : Optional.empty();
+        } catch (MalformedException refused) {
+            return Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.cleave.core.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.cleave.core.bytes.Codec;
+import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.gossip.Follower;
+import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Directory;
+import io.cleave.core.protocol.Gossip;
+import io.cleave.core.protocol.Message;
+import io.cleave.core.ring.Address;
+import io.cleave.core.table.Table;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.TopicAction;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Any bytes from a peer are a message or are refused, and no gossip does more harm than to break a rule of the table. */
+class PeerMessageFuzzTest {
+    private static final Specimens RUN = new Specimens();
+    private static final Address PEER = new Address("peer", 1);
+
+    static Stream<byte[]> seeds() {
+        Stream<Message> rare = Stream.of(
+                new Gossip.WholeTable(RUN.table().snapshot()),
+                new Gossip.Commits(RUN.commits()),
+                new Directory.Manage(1, TopicAction.CREATE, List.of("t")),
+                new Directory.Managed(1, List.of(Outcome.OK)),
+                new Directory.ListTopics(1, 1),
+                new Directory.Listed(1, List.of("t")),
+                new Control.StaleFence(1, 2));
+        return Stream.concat(rare, RUN.messages.stream())
+                .map(message -> Codec.encode(Message.class, message))
+                .collect(Collectors.toMap(bytes -> bytes.length, bytes -> bytes, (first, other) -> first, TreeMap::new))
+                .values()
+                .stream();
+    }
+
+    @MethodSource("seeds")
+    @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
+    @FuzzTest
+    void fuzz(byte[] input) {
+        check(input);
+    }
+
+    @Test
+    void theSeedsAndAllThatWasEverFoundPass() throws IOException {
+        seeds().forEach(this::check);
+        Files.readAllLines(Path.of("src/test/fuzz/PeerMessage.txt")).stream()
+                .map(Base64.getDecoder()::decode)
+                .forEach(this::check);
+    }
+
+    private void check(byte[] bytes) {
+        Message message;
+        try {
+            message = Codec.decode(Message.class, bytes);
+        } catch (MalformedException refused) {
+            return;
+        }
+        byte[] again = Codec.encode(Message.class, message);
+        assertThat(Codec.encode(Message.class, Codec.decode(Message.class, again)))
+                .isEqualTo(again);
+        if (message instanceof Gossip gossip) {
+            follow(gossip, Table.UNSEEDED);
+            follow(gossip, RUN.cluster.store.tableAt(3));
+        }
+    }
+
+    private static void follow(Gossip gossip, Table known) {
+        Follower follower = new Follower(
+                new Address("node0", 1),
+                (to, sent) -> {},
+                RUN.cluster.nodes.get(0),
+                new SplittableRandom(1),
+                Duration.ZERO,
+                id -> true);
+        follower.learn(known);
+        try {
+            follower.receive(PEER, gossip);
+        } catch (IllegalStateException brokenRule) {
+            assertThat(brokenRule.getMessage()).isNotBlank();
+        }
+        follower.askAround();
+        assertThat(follower.table().version()).isGreaterThanOrEqualTo(known.version());
+    }
+}

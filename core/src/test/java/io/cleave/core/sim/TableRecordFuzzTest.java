@@ -1,0 +1,89 @@
+package io.cleave.core.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.cleave.core.bytes.Codec;
+import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.ring.Ring;
+import io.cleave.core.ring.RingUpdate;
+import io.cleave.core.table.Change;
+import io.cleave.core.table.Commit;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Snapshot;
+import io.cleave.core.table.Table;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Base64;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Commits, snapshots and ring updates, whether from the store or a peer: each is taken whole, or refused in words. */
+class TableRecordFuzzTest {
+    private static final Specimens RUN = new Specimens();
+
+    static Stream<byte[]> seeds() {
+        Commit seeding = new Commit(1, 1, 1, 1, 1, "", "", List.of(new Change.Seed("cluster", 4)));
+        return Stream.concat(
+                Stream.concat(Stream.of(seeding), RUN.commits().stream())
+                        .map(commit -> Codec.encode(Commit.class, commit)),
+                Stream.of(
+                        Codec.encode(Snapshot.class, RUN.table().snapshot()),
+                        Codec.encode(RingUpdate.class, RUN.table().ring().updateSince(0)),
+                        Codec.encode(RingUpdate.class, RUN.table().ring().updateSince(2))));
+    }
+
+    @MethodSource("seeds")
+    @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
+    @FuzzTest
+    void fuzz(byte[] input) {
+        check(input);
+    }
+
+    @Test
+    void theSeedsAndAllThatWasEverFoundPass() throws IOException {
+        seeds().forEach(this::check);
+        Files.readAllLines(Path.of("src/test/fuzz/TableRecord.txt")).stream()
+                .map(Base64.getDecoder()::decode)
+                .forEach(this::check);
+    }
+
+    private void check(byte[] bytes) {
+        orRefused(() -> {
+            Commit commit = Codec.decode(Commit.class, bytes);
+            long before = commit.version() - 1;
+            use((before > 0 && before <= RUN.table().version() ? RUN.cluster.store.tableAt(before) : Table.UNSEEDED)
+                    .apply(commit));
+        });
+        orRefused(() -> use(new Table(Codec.decode(Snapshot.class, bytes))));
+        orRefused(
+                () -> Ring.UNKNOWN.apply(Codec.decode(RingUpdate.class, bytes)).routeOf(0));
+        orRefused(() -> RUN.cluster
+                .store
+                .tableAt(3)
+                .ring()
+                .apply(Codec.decode(RingUpdate.class, bytes))
+                .routeOf(0));
+    }
+
+    private static void use(Table table) {
+        if (table.version() > 0) {
+            assertThat(table.partitionOf(0).range().contains(0)).isTrue();
+            table.ring().updateSince(1);
+            table.mayReplay(new Incarnation(0, 2));
+            Codec.encode(Snapshot.class, table.snapshot());
+        }
+    }
+
+    private static void orRefused(Runnable step) {
+        try {
+            step.run();
+        } catch (MalformedException | IllegalStateException refused) {
+            assertThat(refused.getMessage()).isNotBlank();
+        }
+    }
+}
