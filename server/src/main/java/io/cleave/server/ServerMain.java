@@ -8,6 +8,7 @@ import io.cleave.server.coordinator.CoordinatorRole;
 import io.cleave.server.node.NodeRole;
 import io.cleave.server.peer.ClusterIdentity;
 import io.cleave.server.peer.Peers;
+import io.cleave.server.peer.StoredTable;
 import io.cleave.server.peer.TableFeed;
 import io.cleave.server.store.EmbeddedStore;
 import io.cleave.server.store.StoreSession;
@@ -18,7 +19,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -100,9 +100,7 @@ public final class ServerMain {
     private ProcessContext connect(Config config, ClusterIdentity identity) {
         Peers peers = keep(new Peers(config.address(Setting.PEER_PORT), identity, config.keys()));
         StoreSession store = keep(new StoreSession(config));
-        TableReader reader = new TableReader(store);
-        // The whole table rather than its last commits, because only the whole says which cluster it is.
-        TableFeed.Source source = version -> reader.version() > version ? reader.load() : Optional.empty();
+        TableFeed.Source source = new StoredTable(new TableReader(store), identity);
         return new ProcessContext(
                 config, peers, store, keep(TableFeed.start(config, peers, source, identity)), identity);
     }

@@ -46,6 +46,10 @@ final class Estate {
     }
 
     void follow(Table newer, long nowNanos) {
+        if (newer.partitions() == table.partitions()) {
+            table = newer;
+            return;
+        }
         List<Holding> next = new ArrayList<>();
         for (Partition partition : newer.partitions()) {
             if (partition.owner().equals(self) || partition.isGivenBy(self)) {

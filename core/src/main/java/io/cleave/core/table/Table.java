@@ -36,18 +36,28 @@ public final class Table {
     private volatile @Nullable Ring ring;
 
     public Table(Snapshot state) {
+        this(state, checkedFirsts(state));
+    }
+
+    private Table(Snapshot state, long[] firsts) {
         this.state = state;
+        this.firsts = firsts;
         state.members().forEach(member -> members.put(member.id(), member));
-        firsts = new long[state.partitions().size()];
-        Arrays.setAll(firsts, i -> state.partitions().get(i).range().first());
+    }
+
+    private static long[] checkedFirsts(Snapshot state) {
         if (state.version() > 0) {
             HashRange.checkCoverage(state.partitions(), Partition::range);
         }
+        long[] firsts = new long[state.partitions().size()];
+        Arrays.setAll(firsts, i -> state.partitions().get(i).range().first());
+        return firsts;
     }
 
     /** The next version. Throws {@link IllegalStateException} if the commit breaks a rule of the table. */
     public Table apply(Commit commit) {
-        return new Table(new TableEditor(this, commit).edit());
+        Snapshot next = new TableEditor(this, commit).edit();
+        return version() > 0 && next.partitions() == partitions() ? new Table(next, firsts) : new Table(next);
     }
 
     public Snapshot snapshot() {

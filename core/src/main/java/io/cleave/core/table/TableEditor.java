@@ -32,7 +32,10 @@ final class TableEditor {
         before.members().forEach(member -> members.put(member.id(), member));
         before.splits().forEach(split -> splits.put(split.id(), split));
         evicted = new ArrayList<>(before.evicted());
-        partitions = new ArrayList<>(before.partitions());
+        // Most commits only note a split's progress, and every node applies every commit.
+        boolean editsRing = commit.changes().stream()
+                .anyMatch(change -> change instanceof Change.Seed || change instanceof Change.PutPartition);
+        partitions = editsRing ? new ArrayList<>(before.partitions()) : before.partitions();
         clusterId = before.clusterId();
         leader = before.leader();
         nextId = before.nextId();

@@ -35,6 +35,11 @@ public final class TableFeed implements AutoCloseable {
     public interface Source {
         /** The committed table if it is newer than {@code version}. Blocks, and throws if the store can't be reached. */
         Optional<Table> newerThan(long version) throws Exception;
+
+        /** The commits that follow {@code version}, if they can be had instead of the whole table. */
+        default List<Commit> commitsAfter(long version) {
+            return List.of();
+        }
     }
 
     private final Source store;
@@ -186,7 +191,12 @@ public final class TableFeed implements AutoCloseable {
 
     private void readStore() throws InterruptedException {
         try {
-            store.newerThan(current.version()).ifPresent(table -> inbox.offer(() -> follower.learn(table)));
+            List<Commit> commits = store.commitsAfter(current.version());
+            if (commits.isEmpty()) {
+                store.newerThan(current.version()).ifPresent(table -> inbox.offer(() -> follower.learn(table)));
+            } else {
+                inbox.offer(() -> unlessInvalid("the store's answer", () -> follower.learn(commits)));
+            }
         } catch (InterruptedException stopping) {
             throw stopping;
         } catch (Exception e) {

@@ -47,6 +47,12 @@ public final class TableReader {
         return versionOf(session.call(client -> client.exists(layout.table(), false)));
     }
 
+    /** Tells this table from one that is seeded or restored in its place later. 0 before seeding. */
+    public long createdAtMs() {
+        Stat table = session.call(client -> client.exists(layout.table(), false));
+        return table == null ? 0 : table.getCtime();
+    }
+
     /** The newest snapshot with the commits after it applied, or nothing before seeding. */
     public Optional<Table> load() {
         for (int attempt = 0; attempt < LOAD_ATTEMPTS; attempt++) {
