@@ -4,7 +4,9 @@ import io.cleave.core.Clock;
 import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
+import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
+import io.cleave.core.table.Phase;
 import io.cleave.core.table.Table;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +27,9 @@ public final class Follower {
 
     /** A burst of commits, as when a cluster starts, travels in few rumours. */
     private static final long RUMOUR_GAP_NANOS = 50_000_000;
+
+    /** A long copy notes its progress several times a second, which changes no route, so that news can gather. */
+    private static final long PROGRESS_GAP_NANOS = 2_000_000_000;
 
     private static final long PULL_GAP_NANOS = 200_000_000;
     private static final int PULLS_FOR_A_GAP = 25;
@@ -201,10 +206,21 @@ public final class Follower {
             return;
         }
         List<Commit> news = recent.after(spreadVersion);
+        if (isOnlyProgress(news) && clock.nanos() - nextRumourNanos < PROGRESS_GAP_NANOS) {
+            return;
+        }
         Gossip rumour = new Gossip.Rumour(table.version(), changesIn(news) <= MAX_RUMOUR_CHANGES ? news : List.of());
         Overlay.neighbours(table, self).forEach(to -> network.send(to, rumour));
         spreadVersion = table.version();
         nextRumourNanos = clock.nanos() + RUMOUR_GAP_NANOS;
+    }
+
+    private static boolean isOnlyProgress(List<Commit> news) {
+        return changesIn(news) > 0
+                && news.stream()
+                        .flatMap(commit -> commit.changes().stream())
+                        .allMatch(change -> change instanceof Change.PutSplit put
+                                && put.split().phase() == Phase.INTENT);
     }
 
     private Optional<Address> anyNeighbour() {

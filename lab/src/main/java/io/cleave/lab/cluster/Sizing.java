@@ -46,7 +46,7 @@ record Sizing(int nodes, int cores, boolean inFleet) {
         return !isCrowded() && cores < 6;
     }
 
-    /** CPU follows log entries rather than appends, so crowded nodes batch for longer: 400 on 32 cores, for 37 ms. */
+    /** CPU follows log entries rather than appends, so crowded nodes batch for longer: 400 on 32 cores, for 156 ms. */
     Map<Setting, String> settings() {
         if (isSnug()) {
             return Map.of(Setting.LOG_LINGER, 5 * nodes + "ms");
@@ -56,7 +56,7 @@ record Sizing(int nodes, int cores, boolean inFleet) {
         }
         return Map.of(
                 Setting.SMALL, "true",
-                Setting.LOG_LINGER, Math.max(8, Math.min(40, 3 * nodes / cores)) + "ms",
+                Setting.LOG_LINGER, Math.max(8, Math.min(160, nodes * nodes / (cores * cores))) + "ms",
                 Setting.NODE_TIMEOUT, Math.min(10_000, 2_000 + 400 * nodes / cores) + "ms");
     }
 

@@ -147,7 +147,7 @@ final class BookieFolder implements AutoCloseable {
         // The page cache does this job, and BookKeeper's own would go on serving a damaged entry after its repair.
         settings.setProperty("dbStorage_readAheadCacheMaxSizeMb", 0);
         settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);
-        settings.setFlushInterval(1_000);
+        settings.setFlushInterval(budget.idleFlushMillis());
         settings.setEntryLogSizeLimit(ENTRY_LOG_BYTES);
         settings.setEntryLogFilePreAllocationEnabled(false);
         settings.setReadBufferBytes(32 * 1024);

@@ -53,6 +53,10 @@ final class Lane {
         return waiting && now - waitingSince >= STUCK_NANOS;
     }
 
+    long stuckForNanos(long now) {
+        return isStuck(now) ? now - waitingSince : 0;
+    }
+
     boolean maySend(long now) {
         return failing ? inFlight == 0 && now - failedAt >= RETRY_NANOS : bytesInFlight < windowBytes;
     }

@@ -23,6 +23,14 @@ final class RollPolicy {
     /** Keeps a bookie that can't keep up, and can't be replaced, from filling the chain with short ledgers. */
     private static final long MIN_NANOS_WITH_HOLE = TimeUnit.SECONDS.toNanos(30);
 
+    /**
+     * When every bookie is slow, each roll only adds connections, ledgers and repair to the load. So each one that is
+     * made for slowness doubles the wait for the next, until there has been a calm spell.
+     */
+    private static final long MAX_PATIENCE_NANOS = 32 * Lane.STUCK_NANOS;
+
+    private static final long CALM_NANOS = TimeUnit.SECONDS.toNanos(20);
+
     record Roll(Ledger next, String reason) {}
 
     private final Incarnation writer;
@@ -32,6 +40,8 @@ final class RollPolicy {
     private final Map<Integer, Long> lastStuckAt = new HashMap<>();
     private long lastVersion;
     private int serial;
+    private long patienceNanos = Lane.STUCK_NANOS;
+    private long troubledAt;
 
     /** @param foundingNodes so that the first node to join a new cluster doesn't take it for a cluster of one */
     RollPolicy(Incarnation writer, int foundingNodes, Duration maxLedgerAge, Random random) {
@@ -67,6 +77,9 @@ final class RollPolicy {
         if (need.isEmpty() && placement.cost(best) >= cost) {
             return Optional.empty();
         }
+        if (!stuck.isEmpty()) {
+            patienceNanos = Math.min(MAX_PATIENCE_NANOS, 2 * patienceNanos);
+        }
         return roll(
                 table,
                 best,
@@ -85,14 +98,20 @@ final class RollPolicy {
         for (int place = 0; place < current.lanes().size(); place++) {
             Lane lane = current.lanes().get(place);
             int node = current.ledger().copies().get(place).node();
-            if (lane.isStuck(now)) {
+            if (lane.stuckForNanos(now) >= patienceNanos) {
                 stuck.add(node);
             }
-            if (lane.isStuck(now) || lane.hasHole()) {
+            if (lane.isStuck(now)) {
+                troubledAt = now;
+            }
+            if (stuck.contains(node) || lane.hasHole()) {
                 lastStuckAt.put(node, now);
             } else {
                 lastStuckAt.remove(node);
             }
+        }
+        if (now - troubledAt > CALM_NANOS) {
+            patienceNanos = Lane.STUCK_NANOS;
         }
         return stuck;
     }
