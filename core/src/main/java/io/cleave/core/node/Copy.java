@@ -23,6 +23,9 @@ final class Copy {
 
     private static final int PACED_PULLS_PER_SECOND = 20;
 
+    /** Later passes race the writers, and each chunk costs a round trip. The sealed one should need only one. */
+    private static final int LATER_CHUNK_FACTOR = 4;
+
     private final Estate estate;
     private final Surroundings world;
     private final int chunkTopics;
@@ -76,8 +79,8 @@ final class Copy {
             beginPull(owned, now);
         }
         pulledAtNanos = now;
-        int limit =
-                paced ? (int) Math.min(chunkTopics, Math.ceil(topicsPerSecond / PACED_PULLS_PER_SECOND)) : chunkTopics;
+        int full = cursor.isFirstPass() ? chunkTopics : LATER_CHUNK_FACTOR * chunkTopics;
+        int limit = paced ? (int) Math.min(full, Math.ceil(topicsPerSecond / PACED_PULLS_PER_SECOND)) : full;
         HashRange left = new HashRange(cursor.next(), stage.range.last());
         world.network()
                 .send(
