@@ -174,6 +174,7 @@ public final class Appender implements Activity {
             public void answered(ApiMessage response) {
                 outbox.flightEnded(clock.nanos() - flight.sentAtNanos(), lingerNanos);
                 flightEnded(flight, (ProduceResponseData) response);
+                outbox.noteOutcome(flight.batches().stream().anyMatch(Batch::isStored), clock.nanos());
             }
 
             @Override

@@ -1,5 +1,6 @@
 package io.cleave.client.append;
 
+import io.cleave.client.wire.Backoff;
 import io.cleave.client.wire.Transport;
 import java.util.ArrayDeque;
 import java.util.function.Predicate;
@@ -8,6 +9,7 @@ import java.util.function.Predicate;
 final class Outbox {
     private static final int MAX_UNANSWERED = 16;
     private static final int MAX_REQUEST_TOPICS = 1024;
+    private static final int MAX_PROBE_TOPICS = 4;
     private static final int FULL_REQUEST_BYTES = 1 << 20;
 
     /** Round trips are counted in lingers. A node is slow beyond the first, and the second bounds the gap. */
@@ -22,6 +24,11 @@ final class Outbox {
     private long lastSentNanos = Long.MIN_VALUE;
     private long roundTripNanos;
     private boolean urgent;
+    private boolean failing;
+    private long failingSinceNanos;
+
+    /** Above zero while the node has long stored nothing. It then gets one small request at a time. */
+    private long probeGapNanos;
 
     Outbox(Transport transport, int node) {
         this.transport = transport;
@@ -52,6 +59,9 @@ final class Outbox {
      * clients has only a request or two unanswered even then, so slow answers count as well as missing ones.
      */
     long dueNanos(long lingerNanos) {
+        if (probeGapNanos > 0) {
+            return lastSentNanos + probeGapNanos;
+        }
         long slowness = 2 * (roundTripNanos - PROMPT_ROUND_TRIP * lingerNanos);
         return urgent || lanes.size() >= MAX_REQUEST_TOPICS
                 ? Long.MIN_VALUE
@@ -59,13 +69,14 @@ final class Outbox {
     }
 
     boolean canSend() {
-        return !lanes.isEmpty() && unanswered < MAX_UNANSWERED && transport.isReady(node);
+        return !lanes.isEmpty() && unanswered < (probeGapNanos > 0 ? 1 : MAX_UNANSWERED) && transport.isReady(node);
     }
 
     /** Puts one batch from each of the first lanes on the flight, which must be sent unless it stays empty. */
     void load(Flight flight, long wallMillis) {
         int bytes = 0;
-        for (int left = Math.min(lanes.size(), MAX_REQUEST_TOPICS); left > 0 && bytes < FULL_REQUEST_BYTES; left--) {
+        int most = probeGapNanos > 0 ? MAX_PROBE_TOPICS : MAX_REQUEST_TOPICS;
+        for (int left = Math.min(lanes.size(), most); left > 0 && bytes < FULL_REQUEST_BYTES; left--) {
             Lane lane = lanes.remove();
             lane.outbox = null;
             if (lane.canSend()) {
@@ -82,6 +93,15 @@ final class Outbox {
             unanswered++;
             lastSentNanos = flight.sentAtNanos();
         }
+    }
+
+    /** Call when a flight has ended. */
+    void noteOutcome(boolean anyStored, long nowNanos) {
+        if (!failing) {
+            failingSinceNanos = nowNanos;
+        }
+        failing = !anyStored;
+        probeGapNanos = failing ? Backoff.inOutage(nowNanos - failingSinceNanos) : 0;
     }
 
     void flightEnded(long tookNanos, long lingerNanos) {

@@ -41,6 +41,8 @@ final class Connection {
     private boolean open;
     private boolean ended;
     private long quietSinceNanos = System.nanoTime();
+    private long firstTriedNanos = quietSinceNanos;
+    private boolean everAnswered;
 
     Connection(Engine engine, Address address) {
         this.engine = engine;
@@ -71,6 +73,17 @@ final class Connection {
                 logIn(login);
             }
         }));
+    }
+
+    /** Makes it the latest in a run of attempts that has already taken so long. */
+    Connection after(long triedForNanos) {
+        firstTriedNanos -= triedForNanos;
+        return this;
+    }
+
+    /** For how long it and the attempts before it have tried in vain. */
+    long triedForNanos(long now) {
+        return everAnswered ? 0 : now - firstTriedNanos;
     }
 
     Address address() {
@@ -157,6 +170,7 @@ final class Connection {
         ApiMessage response = Frames.decode(frame, request.correlation, request.api);
         Optional<RingUpdate> update = Frames.ringUpdate(response);
         expected.remove();
+        everAnswered = true;
         request.reply.answered(response);
         update.ifPresent(engine::learn);
     }

@@ -1,5 +1,6 @@
 package io.cleave.client.net;
 
+import io.cleave.client.wire.Backoff;
 import io.cleave.client.wire.Transport;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.Ring;
@@ -40,8 +41,11 @@ final class Links implements Transport {
         if (address == null || connection != null) {
             doubtRing();
         }
-        if (address != null && (connection == null || connection.quietNanos(System.nanoTime()) >= RECONNECT_NANOS)) {
-            byNode.put(node, new Connection(engine, address));
+        long now = System.nanoTime();
+        long triedFor = connection == null ? 0 : connection.triedForNanos(now);
+        long gap = Math.max(RECONNECT_NANOS, Backoff.inOutage(triedFor));
+        if (address != null && (connection == null || connection.quietNanos(now) >= gap)) {
+            byNode.put(node, new Connection(engine, address).after(triedFor));
             engine.watch();
         }
         return false;

@@ -1,7 +1,5 @@
 package io.cleave.server.peer;
 
-import io.cleave.core.bytes.Codec;
-import io.cleave.core.protocol.Message;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 
@@ -33,9 +31,9 @@ final class Link {
         return hello;
     }
 
-    void send(Message message) {
+    void send(byte[] message) {
         if (waitingBytes < MAX_WAITING_BYTES) {
-            write(Codec.encode(Message.class, message));
+            write(message);
             if (connected) {
                 channel.flush();
             }

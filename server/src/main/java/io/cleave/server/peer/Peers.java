@@ -49,6 +49,7 @@ public final class Peers implements Network, AutoCloseable {
     private final Semaphore room = new Semaphore(MAX_QUEUED_SENDS);
     private final List<BiConsumer<Address, Message>> handlers = new CopyOnWriteArrayList<>();
     private final Map<Address, Link> links = new HashMap<>();
+    private final Encodings encodings = new Encodings();
 
     /** Listens at once. */
     public Peers(Address self, ClusterIdentity identity, Optional<Keys> keys) {
@@ -99,7 +100,7 @@ public final class Peers implements Network, AutoCloseable {
                 if (to.equals(self)) {
                     deliver(self, message);
                 } else {
-                    linkTo(to).send(message);
+                    linkTo(to).send(encodings.of(message));
                 }
             });
         } catch (RejectedExecutionException closed) {

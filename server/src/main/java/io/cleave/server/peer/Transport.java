@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollIoHandler;
@@ -32,6 +33,8 @@ final class Transport {
     /** Less than the second that TCP waits before it repeats a lost opening packet. */
     private static final int CONNECT_PATIENCE_MS = 400;
 
+    private static final int ACCEPTS_PER_TURN = 1024;
+
     private Transport() {}
 
     static EventLoopGroup oneThread() {
@@ -41,11 +44,17 @@ final class Transport {
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
+    /** Left to itself Netty accepts one connection in each turn of its loop, and a busy loop's turn can take a second. */
     static ServerBootstrap listener(EventLoopGroup thread) {
         return new ServerBootstrap()
                 .group(thread)
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-                .option(ChannelOption.SO_REUSEADDR, true);
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(ACCEPTS_PER_TURN));
     }
 
     static Bootstrap dialer(EventLoopGroup thread) {
