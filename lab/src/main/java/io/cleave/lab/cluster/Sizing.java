@@ -17,8 +17,11 @@ record Sizing(int nodes, int cores, boolean inFleet) {
             + " -XX:+AlwaysPreTouch"
             + " -XX:MaxDirectMemorySize=2g -XX:ActiveProcessorCount=8";
 
-    /** A fleet's small machine: any of its nodes may get the hot partition, and then has little CPU left to collect with. */
-    private static final String SNUG_NODE = "-XX:+UseZGC -Xms1g -Xmx4g -XX:SoftMaxHeapSize=2g -XX:ConcGCThreads=1"
+    /**
+     * A fleet's small machine. Any of its nodes may get the hot partition, and then there is no core to spare for a
+     * concurrent collector: short pauses cost less.
+     */
+    private static final String SNUG_NODE = "-XX:+UseG1GC -Xms1g -Xmx4g -Xmn512m -XX:ParallelGCThreads=2"
             + " -XX:+AlwaysPreTouch -XX:MaxDirectMemorySize=2g";
 
     /** The caps are high and cost nothing until used: one of these nodes will own the hot partition. */
