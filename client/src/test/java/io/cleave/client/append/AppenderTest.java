@@ -23,6 +23,7 @@ class AppenderTest {
     private final Writer writer = new Writer(TIMEOUT);
     private final ModelCluster cluster = writer.cluster;
     private final ModelNetwork network = writer.network;
+    private long refused;
 
     @Test
     void theFirstAppendGoesAtOnceAndThoseBehindItShareARequest() {
@@ -94,6 +95,29 @@ class AppenderTest {
 
         assertThat(network.requestsSent()).isEqualTo(1);
         assertThat(network.ringWasDoubted()).isTrue();
+    }
+
+    @Test
+    void aNodeThatKeepsRefusingIsOnlyProbed() {
+        cluster.move("a", 1);
+        writer.append("a");
+        long requests = 0;
+        for (int second = 0; second < 8; second++) {
+            requests = network.requestsSent();
+            for (int i = 0; i < 10; i++) {
+                refuseWithoutNews();
+                writer.pass(Duration.ofMillis(100));
+            }
+        }
+
+        assertThat(network.requestsSent() - requests).isEqualTo(1);
+    }
+
+    private void refuseWithoutNews() {
+        for (; refused < network.requestsSent(); refused++) {
+            network.arrive(0);
+            network.answer(0, false);
+        }
     }
 
     @Test
