@@ -1,7 +1,6 @@
 package io.cleave.core.coordinator;
 
 import io.cleave.core.table.Change;
-import io.cleave.core.table.Child;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
@@ -101,7 +100,7 @@ final class Failover {
             draft.pass(partition, heir.incarnation());
             Split split = holdings.busyWith(partition.id());
             if (split != null && split.phase() == Phase.INTENT && split.parent() == partition.id()) {
-                draft.put(withSource(split, heir.incarnation()));
+                draft.put(Splits.withSource(split, heir.incarnation()));
             }
         }
         if (passed == heaviestFirst.size()) {
@@ -130,21 +129,5 @@ final class Failover {
                 .min(byWeight)
                 .or(() -> placement.lightestFirst().stream().filter(apart).findFirst())
                 .orElseGet(() -> Collections.min(heirs, byWeight));
-    }
-
-    /** If the heir was itself a destination, that child is left with the dead one, and so gets another when it can. */
-    private static Split withSource(Split split, Incarnation heir) {
-        List<Child> children = split.children().stream()
-                .map(child -> child.destination().equals(heir) ? Splits.withDestination(child, split.source()) : child)
-                .toList();
-        return new Split(
-                split.id(),
-                split.parent(),
-                heir,
-                split.phase(),
-                children,
-                split.terms(),
-                split.stalledMs(),
-                split.timeline());
     }
 }

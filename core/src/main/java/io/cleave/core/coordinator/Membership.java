@@ -20,7 +20,7 @@ final class Membership {
     void asked(Join join, Table table) {
         int node = join.info().id();
         Member member = table.member(node);
-        if (isCurrent(join, table) && node >= 0 && node <= Incarnation.MAX_NODE_ID) {
+        if (isCurrent(join, table)) {
             asking.put(node, join);
         } else if (member != null && member.run() == join.run()) {
             liveness.heard(member.incarnation());

@@ -141,20 +141,16 @@ final class SplitPlanner {
     private Optional<String> expectedTime(Split split) {
         int pace = split.terms().topicsPerSecond();
         Optional<Double> seconds = pace > 0
-                ? Optional.of((double) movingTopics(split) / pace)
+                ? Optional.of((double) split.movingTopics() / pace)
                 : holdings.table().splits().stream()
                         .filter(past ->
                                 past.phase() == Phase.DONE && past.terms().topicsPerSecond() == 0)
-                        .filter(past -> movingTopics(past) > movingTopics(split) / 4)
+                        .filter(past -> past.movingTopics() > split.movingTopics() / 4)
                         .map(past ->
                                 (past.timeline().endedAtMs() - past.timeline().intentAtMs())
                                         / 1000.0
-                                        * Math.max(1, (double) movingTopics(split) / movingTopics(past)))
+                                        * Math.max(1, (double) split.movingTopics() / past.movingTopics()))
                         .min(Comparator.naturalOrder());
         return seconds.map(time -> String.format(Locale.ROOT, "it should take about %.1f s", time));
-    }
-
-    private static long movingTopics(Split split) {
-        return split.moving().stream().mapToLong(Child::topics).sum();
     }
 }

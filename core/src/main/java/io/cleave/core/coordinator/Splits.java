@@ -58,6 +58,22 @@ final class Splits {
                 split.timeline());
     }
 
+    /** If the heir was itself a destination, that child is left with the dead one, and so gets another when it can. */
+    static Split withSource(Split split, Incarnation heir) {
+        List<Child> children = split.children().stream()
+                .map(child -> child.destination().equals(heir) ? withDestination(child, split.source()) : child)
+                .toList();
+        return new Split(
+                split.id(),
+                split.parent(),
+                heir,
+                split.phase(),
+                children,
+                split.terms(),
+                split.stalledMs(),
+                split.timeline());
+    }
+
     static Split withTerms(Split split, int topicsPerSecond, boolean held) {
         Split.Terms was = split.terms();
         Split.Terms terms = new Split.Terms(topicsPerSecond, held, was.mergeWith(), was.requestedBy(), was.key());

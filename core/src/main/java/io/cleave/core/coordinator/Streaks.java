@@ -4,9 +4,7 @@ import io.cleave.core.table.Partition;
 import java.util.HashMap;
 import java.util.Map;
 
-/**
- * For how long each partition has met a condition.
- */
+/** For how long each partition has met a condition. */
 final class Streaks {
     private final Map<Long, Long> lengthsMs = new HashMap<>();
 

@@ -129,8 +129,7 @@ final class Copy {
         stage.reached(cursor);
         if (isBetweenPasses()) {
             complete = sealing;
-            // Passes that have all but stopped shrinking aren't worth waiting for: the writers are keeping up with the
-            // copy.
+            // Passes that have all but stopped shrinking aren't worth waiting for: the writers are keeping up.
             caughtUp |= passTopics < chunkTopics || passTopics >= previousPassTopics - previousPassTopics / 8;
             previousPassTopics = passTopics;
             passTopics = 0;

@@ -19,7 +19,7 @@ public sealed interface Control extends Message {
      * Sent several times a second, and at once when a copy catches up or an adoption becomes durable.
      *
      * @param writable whether its log has taken a write yet, which makes it fit to be given partitions
-     * @param logStalledMs how long its oldest unanswered log write has waited
+     * @param logStalledMs for how long its log has had writes waiting and made none durable
      * @param loads the partitions that it serves; sent about once a second, and otherwise empty
      * @param adoptions durable, and not yet recorded in the table that the node has
      */

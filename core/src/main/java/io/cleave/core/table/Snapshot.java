@@ -9,6 +9,7 @@ import java.util.List;
  * @param partitions in hash order
  * @param splits oldest first: the open ones and the last few that ended
  * @param nextId above every partition and split id ever used
+ * @param seededPartitions how many the ring began with
  */
 public record Snapshot(
         String clusterId,

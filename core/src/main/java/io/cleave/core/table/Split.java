@@ -71,4 +71,9 @@ public record Split(
     public List<Child> moving() {
         return children.stream().filter(Child::moves).toList();
     }
+
+    /** As they were counted when it was planned. */
+    public long movingTopics() {
+        return moving().stream().mapToLong(Child::topics).sum();
+    }
 }

@@ -169,9 +169,8 @@ final class Views {
         if (split.phase() == Phase.CUTOVER || split.phase() == Phase.DONE) {
             return 1;
         }
-        long topics = split.moving().stream().mapToLong(Child::topics).sum();
         long copied = split.moving().stream().mapToLong(Child::copied).sum();
-        return Math.min(1, (double) copied / Math.max(1, topics));
+        return Math.min(1, (double) copied / Math.max(1, split.movingTopics()));
     }
 
     private NodeView node(Member member, List<PartitionView> owned) {

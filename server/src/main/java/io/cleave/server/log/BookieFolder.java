@@ -1,9 +1,9 @@
 package io.cleave.server.log;
 
+import io.cleave.server.Disk;
 import io.cleave.core.ring.Address;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -47,7 +47,7 @@ final class BookieFolder implements AutoCloseable {
     BookieFolder(Path root) throws IOException {
         this.root = Files.createDirectories(root);
         lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        if (!tryLock()) {
+        if (!Disk.tryLock(lock)) {
             lock.close();
             throw new IOException("another process is using " + root);
         }
@@ -68,10 +68,7 @@ final class BookieFolder implements AutoCloseable {
         storage(settings, budget);
         // BookKeeper syncs its files, but not the folders that lead to them.
         for (String part : List.of("journal/current", "ledgers/current", "journal", "ledgers", ".", "..")) {
-            try (FileChannel folder =
-                    FileChannel.open(Files.createDirectories(root.resolve(part).normalize()))) {
-                folder.force(true);
-            }
+            Disk.sync(Files.createDirectories(root.resolve(part).normalize()));
         }
         if (Files.notExists(root.resolve(MARK))) {
             // "Replay the whole journal", which BookKeeper would assume anyway, but only after logging an error.
@@ -102,14 +99,6 @@ final class BookieFolder implements AutoCloseable {
             Files.move(root.resolve(part), aside.resolve(part));
         }
         return aside;
-    }
-
-    private boolean tryLock() throws IOException {
-        try {
-            return lock.tryLock() != null;
-        } catch (OverlappingFileLockException heldByThisProcess) {
-            return false;
-        }
     }
 
     private static void listen(ServerConfiguration settings, Address address, Budget budget) {

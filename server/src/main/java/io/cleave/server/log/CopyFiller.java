@@ -1,5 +1,6 @@
 package io.cleave.server.log;
 
+import static io.cleave.server.log.Blocking.await;
 import io.cleave.core.table.Member;
 import java.util.List;
 import java.util.Optional;
@@ -98,9 +99,5 @@ final class CopyFiller {
                                                 node, ledgerId, entry, Envelope.Stamp.NONE, payload, false)
                                         .thenApply(stored ->
                                                 stored ? OptionalInt.of(payload.length) : OptionalInt.empty())));
-    }
-
-    static <T> T await(CompletableFuture<T> future) throws InterruptedException, ExecutionException, TimeoutException {
-        return future.get(30, TimeUnit.SECONDS);
     }
 }

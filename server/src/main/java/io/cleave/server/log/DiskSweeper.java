@@ -1,6 +1,6 @@
 package io.cleave.server.log;
 
-import static io.cleave.server.log.CopyFiller.await;
+import static io.cleave.server.log.Blocking.await;
 
 import io.cleave.core.table.Incarnation;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.cleave.server.peer;
 
+import io.cleave.server.Disk;
 import io.cleave.server.config.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -40,7 +40,7 @@ public final class ClusterIdentity implements AutoCloseable {
             String stamped = readStamp(folder.resolve(STAMP));
             FileChannel lock =
                     FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-            if (!tryLock(lock)) {
+            if (!Disk.tryLock(lock)) {
                 lock.close();
                 throw new ConfigException(
                         "another process is using data.dir " + folder + ": stop it, or give this one its own folder");
@@ -95,14 +95,6 @@ public final class ClusterIdentity implements AutoCloseable {
         Files.write(folder.resolve(FORMAT), new byte[0], StandardOpenOption.CREATE);
     }
 
-    private static boolean tryLock(FileChannel file) throws IOException {
-        try {
-            return file.tryLock() != null;
-        } catch (OverlappingFileLockException heldByThisProcess) {
-            return false;
-        }
-    }
-
     private static String readStamp(Path file) throws IOException {
         if (Files.notExists(file)) {
             return "";
@@ -118,18 +110,12 @@ public final class ClusterIdentity implements AutoCloseable {
         Path draft = folder.resolve(STAMP + ".new");
         try {
             Files.writeString(draft, id + "\n");
-            sync(draft);
+            Disk.sync(draft);
             Files.move(draft, folder.resolve(STAMP), StandardCopyOption.ATOMIC_MOVE);
-            sync(folder);
-            sync(folder.resolve(".."));
+            Disk.sync(folder);
+            Disk.sync(folder.resolve(".."));
         } catch (IOException e) {
             throw new UncheckedIOException("can't stamp " + folder + " with its cluster's id", e);
-        }
-    }
-
-    private static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.server.peer;
 
+import io.cleave.server.Sparingly;
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.ring.Address;

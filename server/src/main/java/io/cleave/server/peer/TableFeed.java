@@ -1,5 +1,6 @@
 package io.cleave.server.peer;
 
+import io.cleave.server.Sparingly;
 import io.cleave.core.gossip.Follower;
 import io.cleave.core.protocol.Gossip;
 import io.cleave.core.ring.Address;

@@ -1,5 +1,6 @@
 package io.cleave.server.store;
 
+import io.cleave.server.Disk;
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ring.Address;
@@ -10,7 +11,6 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -62,13 +62,9 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(draft))) {
             out.write(Codec.encode(Backup.class, this));
         }
-        try (FileChannel written = FileChannel.open(draft)) {
-            written.force(true);
-        }
+        Disk.sync(draft);
         Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-        try (FileChannel folder = FileChannel.open(file.toAbsolutePath().resolveSibling(""))) {
-            folder.force(true);
-        }
+        Disk.sync(file.toAbsolutePath().resolveSibling(""));
     }
 
     public static Backup readFrom(Path file) throws IOException {

@@ -1,8 +1,8 @@
 package io.cleave.server.store;
 
+import io.cleave.server.Disk;
 import java.io.File;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -45,9 +45,7 @@ final class MemberDisk {
     /** Makes new and renamed files survive a power loss. */
     void syncNames() throws IOException {
         for (Path each : List.of(data.resolve(FileTxnSnapLog.version + FileTxnSnapLog.VERSION), data, folder)) {
-            try (FileChannel channel = FileChannel.open(each, StandardOpenOption.READ)) {
-                channel.force(true);
-            }
+            Disk.sync(each);
         }
     }
 

@@ -2,7 +2,7 @@ package io.cleave.server.store;
 
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.bytes.MalformedException;
-import io.cleave.server.peer.Sparingly;
+import io.cleave.server.Sparingly;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;

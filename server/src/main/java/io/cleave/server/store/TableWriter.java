@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The only code that writes the table. It checks nothing itself: each write is one transaction, in which the store
+ * The only code that writes the table of a running cluster. It checks nothing itself: each write is one transaction, in which the store
  * compares the writer's fence and the version that it expects to replace.
  */
 public final class TableWriter {

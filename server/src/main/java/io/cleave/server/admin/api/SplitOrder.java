@@ -1,5 +1,6 @@
 package io.cleave.server.admin.api;
 
+import java.util.UUID;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ public record SplitOrder(
 
     /** An ordinary split, with a fresh key so that it can be sent again safely. */
     public static SplitOrder of(String partition, int ways, int topicsPerSecond) {
-        String key = java.util.UUID.randomUUID().toString();
+        String key = UUID.randomUUID().toString();
         return new SplitOrder(partition, ways, null, null, null, null, null, topicsPerSecond, false, key, false);
     }
 

@@ -1,6 +1,6 @@
 package io.cleave.server.kafka.wire;
 
-import io.cleave.server.peer.Sparingly;
+import io.cleave.server.Sparingly;
 import io.cleave.server.security.Keys;
 import io.cleave.server.security.Right;
 import io.netty.buffer.ByteBuf;

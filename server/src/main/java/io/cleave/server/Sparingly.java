@@ -1,4 +1,4 @@
-package io.cleave.server.peer;
+package io.cleave.server;
 
 import java.time.Duration;
 
