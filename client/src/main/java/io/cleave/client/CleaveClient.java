@@ -141,8 +141,8 @@ public final class CleaveClient implements AutoCloseable {
     }
 
     /**
-     * Some records from {@code offset} on, about a megabyte at most. Empty only if the topic ends there. Fails with {@link
-     * ExpiredException} if they are gone.
+     * Some records from {@code offset} on, about a megabyte at most. Empty only if the topic ends there. Fails with
+     * {@link ExpiredException} if they are gone.
      */
     public CompletableFuture<List<TopicRecord>> read(String topic, long offset) {
         checkPlace(topic, offset);

@@ -11,7 +11,9 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
-/** Appends to one topic that are stored together or not at all. Nodes know a repeat by its bounds, so those are fixed. */
+/**
+ * Appends to one topic that are stored together or not at all. Nodes know a repeat by its bounds, so those are fixed.
+ */
 final class Batch {
     /** A record's length, attributes, two deltas, key length, value length and header count, at their longest. */
     private static final int RECORD_OVERHEAD = 3 + 1 + 1 + 3 + 1 + 3 + 1;

@@ -24,7 +24,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One socket, from its opening to its end. It matches answers to requests, and knows for how long it has been silent. */
+/**
+ * One socket, from its opening to its end. It matches answers to requests, and knows for how long it has been silent.
+ */
 final class Connection {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final int MAX_FRAME_BYTES = 128 << 20;

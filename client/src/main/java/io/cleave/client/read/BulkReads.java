@@ -11,7 +11,10 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Reads pages and whole topics. The names of those are drawn only as fast as they are finished, so that memory stays bounded. */
+/**
+ * Reads pages and whole topics. The names of those are drawn only as fast as they are finished, so that memory stays
+ * bounded.
+ */
 public final class BulkReads implements Activity {
     private static final int TOPICS_AT_ONCE = 20_000;
 

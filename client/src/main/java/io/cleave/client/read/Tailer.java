@@ -17,7 +17,9 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Keeps one long poll open on each node that owns a followed topic, and moves topics between them as the ring changes. */
+/**
+ * Keeps one long poll open on each node that owns a followed topic, and moves topics between them as the ring changes.
+ */
 public final class Tailer implements Activity {
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(FetchSession.MAX_WAIT_MILLIS + 300);
 
@@ -102,7 +104,9 @@ public final class Tailer implements Activity {
         return next;
     }
 
-    /** A topic that has just moved here mustn't sit out the open poll. Any request behind a poll makes the node end it. */
+    /**
+     * A topic that has just moved here mustn't sit out the open poll. Any request behind a poll makes the node end it.
+     */
     private void hurryForNewcomers(FetchSession session) {
         if (session.hasUntold() && !session.hurried && transport.isReady(session.node)) {
             session.hurried = true;

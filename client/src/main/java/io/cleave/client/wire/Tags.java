@@ -11,8 +11,8 @@ public final class Tags {
     public static final int RING_VERSION = 10_000;
 
     /**
-     * In a response to such a request: an encoded {@link RingUpdate} since that version. It comes when the node's ring is
-     * newer and the request was for Metadata or had a topic refused.
+     * In a response to such a request: an encoded {@link RingUpdate} since that version. It comes when the node's ring
+     * is newer and the request was for Metadata or had a topic refused.
      */
     public static final int RING_UPDATE = 10_001;
 

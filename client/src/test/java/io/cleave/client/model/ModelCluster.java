@@ -25,7 +25,9 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.Records;
 
-/** Nodes that share their topics and answer at once, each only for what the true ring gives it. It is also the clock. */
+/**
+ * Nodes that share their topics and answer at once, each only for what the true ring gives it. It is also the clock.
+ */
 public final class ModelCluster implements Clock {
     public static final int NODES = 3;
     private static final int PARTITIONS = 4;

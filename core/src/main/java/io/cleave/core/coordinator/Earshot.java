@@ -4,8 +4,8 @@ import io.cleave.core.table.Table;
 
 /**
  * Notices that this coordinator hears too few nodes to repair anything, so that it can make way for one that hears
- * more. It can't tell its own deafness from the nodes' absence. So one that has made way before, and has heard no better
- * since, stays long enough for every split's deadline to pass.
+ * more. It can't tell its own deafness from the nodes' absence. So one that has made way before, and has heard no
+ * better since, stays long enough for every split's deadline to pass.
  */
 final class Earshot {
     private static final int PATIENCE_IN_TIMEOUTS = 4;
@@ -25,7 +25,9 @@ final class Earshot {
         deadlinesMs = settings.grace().plus(settings.splitDeadline()).toMillis();
     }
 
-    /** A log needs two machines where there are three, so the nodes beside a coordinator that is cut off are no help. */
+    /**
+     * A log needs two machines where there are three, so the nodes beside a coordinator that is cut off are no help.
+     */
     void follow(Table table) {
         long machines = table.members().stream()
                 .map(member -> member.info().machine())

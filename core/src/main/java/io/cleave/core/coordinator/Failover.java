@@ -110,7 +110,9 @@ final class Failover {
                 passed == 0 ? "buried " + dead : "%d partitions of %s passed to %s".formatted(passed, dead, named));
     }
 
-    /** If one partition is nearly all the load, more heirs would share out little, and slow the reading for its heir. */
+    /**
+     * If one partition is nearly all the load, more heirs would share out little, and slow the reading for its heir.
+     */
     private int heirsFor(List<Partition> heaviestFirst) {
         double total = heaviestFirst.stream().mapToDouble(loads::weightOf).sum();
         return !heaviestFirst.isEmpty() && loads.weightOf(heaviestFirst.get(0)) > DOMINANT_SHARE * total ? 1 : HEIRS;

@@ -37,7 +37,9 @@ final class Loads {
         }
     }
 
-    /** Until its owner has measured it, a child carries what was planned, and a merged partition the sum of its parts. */
+    /**
+     * Until its owner has measured it, a child carries what was planned, and a merged partition the sum of its parts.
+     */
     void landed(Commit commit, Holdings before, Holdings after) {
         for (Change change : commit.changes()) {
             if (change instanceof Change.PutPartition put) {

@@ -16,8 +16,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Empties nodes that are draining or being stopped, and fills nodes that came back or were added, by ordinary moves. It starts on a node only
- * when that has under half its share, so it doesn't undo the small differences that splits and operators make.
+ * Empties nodes that are draining or being stopped, and fills nodes that came back or were added, by ordinary moves. It
+ * starts on a node only when that has under half its share, so it doesn't undo the small differences that splits and
+ * operators make.
  */
 final class Rebalancer {
     private static final long LOOK_EVERY_MS = 100;

@@ -137,7 +137,9 @@ final class SplitPlanner {
                         100 * Math.min(1, topic.appendsPerSecond() / whole.appendsPerSecond())));
     }
 
-    /** From the pace, or else from the best of the like splits that ran without one: a slower one may have been held. */
+    /**
+     * From the pace, or else from the best of the like splits that ran without one: a slower one may have been held.
+     */
     private Optional<String> expectedTime(Split split) {
         int pace = split.terms().topicsPerSecond();
         Optional<Double> seconds = pace > 0

@@ -131,8 +131,8 @@ final class SplitProgress {
     }
 
     /**
-     * Catching up is progress, and ends because each pass must be markedly shorter than the last. Keeping up isn't, or a
-     * split that can't be cut over would stay open for ever.
+     * Catching up is progress, and ends because each pass must be markedly shorter than the last. Keeping up isn't, or
+     * a split that can't be cut over would stay open for ever.
      */
     private static void heard(Watch watch, Child child, CopyProgress report) {
         CopyProgress before = watch.copies.put(child.partition(), report);

@@ -6,7 +6,8 @@ import java.util.Map;
 
 /**
  * Keeps a process from sending the same long answer again and again. An asker repeats itself several times a second
- * until it is answered, so with hundreds of askers each slow answer would earn several more, and none would get through.
+ * until it is answered, so with hundreds of askers each slow answer would earn several more, and none would get
+ * through.
  */
 final class LongAnswers {
     private static final long FIRST_GAP_NANOS = 1_000_000_000;

@@ -34,7 +34,9 @@ public interface Logs extends LogReader {
 
     /** Called on any thread. */
     interface Listener {
-        /** The first {@code entries} entries are on two disks, and the log was not closed when the last was appended. */
+        /**
+         * The first {@code entries} entries are on two disks, and the log was not closed when the last was appended.
+         */
         void durable(long entries);
 
         /** Somebody is closing the log. Entries not yet reported durable may or may not be in it. */

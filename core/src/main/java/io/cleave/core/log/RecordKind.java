@@ -3,7 +3,9 @@ package io.cleave.core.log;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.MalformedException;
 
-/** What an entry's records say. Each record is a 32-bit length, this kind's ordinal, and a body. Add kinds at the end. */
+/**
+ * What an entry's records say. Each record is a 32-bit length, this kind's ordinal, and a body. Add kinds at the end.
+ */
 public enum RecordKind {
     /** A batch of a topic's records. */
     APPEND,

@@ -13,7 +13,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Closes and replays evicted incarnations' logs, off the node's thread, and once for all the partitions that need one. */
+/**
+ * Closes and replays evicted incarnations' logs, off the node's thread, and once for all the partitions that need one.
+ */
 final class Archives {
     private static final int ENTRIES_PER_READ = 48;
     private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();

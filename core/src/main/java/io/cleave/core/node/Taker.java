@@ -130,7 +130,9 @@ final class Taker {
         return milestones;
     }
 
-    /** Serving needn't wait for ADOPT to be durable: appends follow it in the same log, and they wait for themselves. */
+    /**
+     * Serving needn't wait for ADOPT to be durable: appends follow it in the same log, and they wait for themselves.
+     */
     private void adopt(Holding holding, long pauseMicros) {
         Partition partition = holding.partition();
         HashRange range = partition.range();

@@ -68,8 +68,8 @@ public sealed interface Control extends Message {
     record Survey(long fence, long id, HashRange range) implements Control {}
 
     /**
-     * @param slices in order, covering the range: about a thousand, and each very busy topic has one to itself. Empty if
-     *     the node doesn't serve the range.
+     * @param slices in order, covering the range: about a thousand, and each very busy topic has one to itself. Empty
+     *     if the node doesn't serve the range.
      * @param busiest the ten busiest topics
      */
     record Surveyed(long id, List<Slice> slices, List<TopicLoad> busiest) implements Control {}

@@ -3,7 +3,9 @@ package io.cleave.core.protocol;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 
-/** How topics' metadata gets from the node that has a range to the node that will. The taker asks; the giver answers. */
+/**
+ * How topics' metadata gets from the node that has a range to the node that will. The taker asks; the giver answers.
+ */
 public sealed interface Handover extends Message {
     /**
      * Asks for the topics in {@code range}, in hash order, that changed at or after the stamp {@code since}.

@@ -19,8 +19,8 @@ final class ProducerState {
     private long lastWriteSeconds;
 
     /**
-     * Pairs of (records written before, offset), one for each stretch that no other producer interrupted. A topic's only
-     * writer needs just one pair.
+     * Pairs of (records written before, offset), one for each stretch that no other producer interrupted. A topic's
+     * only writer needs just one pair.
      */
     private long[] runs = new long[0];
 

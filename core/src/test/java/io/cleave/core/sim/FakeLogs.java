@@ -19,8 +19,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Every incarnation's log, as unhelpful as {@link Logs} allows. Entries in flight at a close may survive or not, news of
- * durability can arrive after the close, and a writer learns that it is fenced only by writing, if at all. It also
+ * Every incarnation's log, as unhelpful as {@link Logs} allows. Entries in flight at a close may survive or not, news
+ * of durability can arrive after the close, and a writer learns that it is fenced only by writing, if at all. It also
  * checks the callers' side of the contract.
  */
 final class FakeLogs {

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 /** Bugs that random seeds found, scripted so that they stay found when the seeds' courses change. */
 class FoundBySimulationTest {
     /**
-     * A destination inherits the very partition that it is copying, and drops its copy. A checkpoint then leaves out the
-     * copy's topics but not its cursor, and the next destination resumes from a copy with holes.
+     * A destination inherits the very partition that it is copying, and drops its copy. A checkpoint then leaves out
+     * the copy's topics but not its cursor, and the next destination resumes from a copy with holes.
      */
     @Test
     void aCopyThatItsDestinationDroppedIsNotResumed() {
@@ -48,7 +48,9 @@ class FoundBySimulationTest {
                 }));
     }
 
-    /** Only the first pass counted as progress, so the deadline ran out on a copy that was working through its second. */
+    /**
+     * Only the first pass counted as progress, so the deadline ran out on a copy that was working through its second.
+     */
     @Test
     void aCopyThatIsStillCatchingUpIsNotAborted() {
         Scenario.idle(s -> {

@@ -46,7 +46,9 @@ class GarbledSplitFuzzTest {
                 .forEach(this::check);
     }
 
-    /** The found inputs name messages by number, and lose their aim when the simulation's course changes. This doesn't. */
+    /**
+     * The found inputs name messages by number, and lose their aim when the simulation's course changes. This doesn't.
+     */
     @Test
     void aChunkThatMakesNoSenseIsAskedForAgain() {
         Cluster cluster = Specimens.smallCluster();

@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** The four rules of a hand-over that are easy to miss. Without any one of them, an append is lost or has two writers. */
+/**
+ * The four rules of a hand-over that are easy to miss. Without any one of them, an append is lost or has two writers.
+ */
 class HandoverRulesTest {
     @Test
     void rule1_withoutAnAdoptionTheChildIsRebuiltFromTheSourcesLogAndNotFromTheStagedCopy() {
@@ -179,7 +181,9 @@ class HandoverRulesTest {
         });
     }
 
-    /** The simulated logs refuse to replay what a writer has let go of, so the restart at the end checks the other half. */
+    /**
+     * The simulated logs refuse to replay what a writer has let go of, so the restart at the end checks the other half.
+     */
     @Test
     void rule6_anIdleOwnerLetsGoOfItsOldEntriesButNotOfItsCheckpoint() {
         Scenario.idle(s -> {

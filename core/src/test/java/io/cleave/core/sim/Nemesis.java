@@ -105,7 +105,9 @@ final class Nemesis {
         });
     }
 
-    /** The same fault at the same step again and again, which is how long lineages and repeated resumptions come about. */
+    /**
+     * The same fault at the same step again and again, which is how long lineages and repeated resumptions come about.
+     */
     private void hound(Moment moment, Fault fault, double keenness) {
         cluster.moments.atNext(moment, concerned -> {
             hound(moment, fault, keenness);

@@ -28,7 +28,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Any bytes from a peer are a message or are refused, and no gossip does more harm than to break a rule of the table. */
+/**
+ * Any bytes from a peer are a message or are refused, and no gossip does more harm than to break a rule of the table.
+ */
 class PeerMessageFuzzTest {
     private static final Specimens RUN = new Specimens();
     private static final Address PEER = new Address("peer", 1);

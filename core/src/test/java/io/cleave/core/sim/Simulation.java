@@ -8,8 +8,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run, drawn wholly from its seed: a cluster under traffic, operators and faults, with safety checked at every step;
- * then healing, after which everything must finish and read back.
+ * One run, drawn wholly from its seed: a cluster under traffic, operators and faults, with safety checked at every
+ * step; then healing, after which everything must finish and read back.
  */
 final class Simulation {
     /** What a run got to do, which shows that passing means something. */

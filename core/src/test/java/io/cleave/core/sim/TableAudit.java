@@ -19,8 +19,8 @@ final class TableAudit {
     }
 
     /**
-     * From then on nothing is wrong, so nobody may be evicted and no deadline may run out. Otherwise those remedies would
-     * hide a hand-over that gets stuck by itself.
+     * From then on nothing is wrong, so nobody may be evicted and no deadline may run out. Otherwise those remedies
+     * would hide a hand-over that gets stuck by itself.
      */
     void expectCalmFrom(long time) {
         calmFrom = time;

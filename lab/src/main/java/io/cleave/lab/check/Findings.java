@@ -43,7 +43,9 @@ public record Findings(
      */
     public record Second(int index, List<byte[]> waits, long acknowledged) {}
 
-    /** When one owner acknowledged appends to one stretch of hashes: its first answer, and the last attempt sent to it. */
+    /**
+     * When one owner acknowledged appends to one stretch of hashes: its first answer, and the last attempt sent to it.
+     */
     public record AckSpan(HashRange range, long epoch, int node, long firstAnsweredAt, long lastSentAt) {}
 
     /** How many appends were due to a child's topics after its split. */

@@ -106,7 +106,9 @@ final class TopicAudit {
         }
     }
 
-    /** Each writer's appends keep their order, and nothing overtakes an append that was acknowledged before it was sent. */
+    /**
+     * Each writer's appends keep their order, and nothing overtakes an append that was acknowledged before it was sent.
+     */
     private void checkOrder() {
         Map<Long, AppendStory> lastOfWriter = new HashMap<>();
         AppendStory lastSent = null;

@@ -33,7 +33,9 @@ public final class Switchboard implements Hosts {
     private static final String PREFIX = "10.77.";
     private static final String HUB = PREFIX + "255.254";
     private static final int KAFKA_PORT = 9092;
-    /** With one address at both ends of every cable nobody needs ARP, whose table holds only 1,024 entries by default. */
+    /**
+     * With one address at both ends of every cable nobody needs ARP, whose table holds only 1,024 entries by default.
+     */
     private static final String CABLE_END = "address 02:00:00:00:00:01 arp off mtu " + MTU + " up";
 
     /** A fault that is ready, so that it can begin without delay. */

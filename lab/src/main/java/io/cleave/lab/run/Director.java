@@ -19,7 +19,9 @@ import java.util.concurrent.TimeUnit;
 /** Plays a workload's events: waits for each trigger in turn, strikes, and leaves the rest to the background. */
 final class Director implements AutoCloseable {
     private static final long LOOK_AGAIN = 100 * LabClock.MILLISECOND;
-    /** How long faults and splits may go on after the traffic, before the first are ended and the second count as open. */
+    /**
+     * How long faults and splits may go on after the traffic, before the first are ended and the second count as open.
+     */
     private static final long OVERTIME = 60 * LabClock.SECOND;
 
     private interface Task {

@@ -21,7 +21,9 @@ import java.util.function.Predicate;
 
 /** Asks for splits and aborts through the admin API, as a person would, and notes when each split is seen to end. */
 final class Operator {
-    /** Only the part that sent an order hears of its refusal. The others take it so when no intent comes for this long. */
+    /**
+     * Only the part that sent an order hears of its refusal. The others take it so when no intent comes for this long.
+     */
     private static final long PRESUMED_REFUSED_AFTER = 10 * LabClock.SECOND;
 
     /** One request for a split. Its key finds the split in the table, even before the answer has come. */

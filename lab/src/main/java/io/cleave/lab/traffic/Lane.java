@@ -8,7 +8,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** Sends the appends to every {@code lanes}th topic, from one thread, so that a topic's numbers are in sending order. */
+/**
+ * Sends the appends to every {@code lanes}th topic, from one thread, so that a topic's numbers are in sending order.
+ */
 final class Lane {
     /** Enough to keep a cluster busy, and few enough that preloading is no test of overload. */
     private static final int MAX_PRELOADING = 50_000;
@@ -42,7 +44,9 @@ final class Lane {
                 traffic.sizes().stream().mapToDouble(Workload.Size::share).toArray());
     }
 
-    /** Goes round the topics, because a topic's history sent in one go would be stored as one batch, unlike a real one. */
+    /**
+     * Goes round the topics, because a topic's history sent in one go would be stored as one batch, unlike a real one.
+     */
     void preload() {
         int rounds =
                 plan.groups().stream().mapToInt(TopicPlan.Group::history).max().orElse(0);

@@ -25,7 +25,10 @@ final class NamePattern {
         return spell(n, new StringBuilder()).toString();
     }
 
-    /** The first {@code count} numbers whose names' hashes pass the test. It may take billions of tries, so all cores help. */
+    /**
+     * The first {@code count} numbers whose names' hashes pass the test. It may take billions of tries, so all cores
+     * help.
+     */
     long[] search(LongPredicate wanted, int count) {
         long[] found = new long[count];
         int have = 0;

@@ -27,8 +27,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A run written by hand. It starts with nodes 1, 2 and 3, one partition that node 1 owns, and one hot topic in the lower
- * half of the ring. Times are in milliseconds from the clock's start.
+ * A run written by hand. It starts with nodes 1, 2 and 3, one partition that node 1 owns, and one hot topic in the
+ * lower half of the ring. Times are in milliseconds from the clock's start.
  */
 public final class Script {
     public static final Incarnation ONE = new Incarnation(1, 2);

@@ -30,7 +30,9 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The Java client against real processes: exactly once and in order, for writers and readers, whatever the owner does. */
+/**
+ * The Java client against real processes: exactly once and in order, for writers and readers, whatever the owner does.
+ */
 @Timeout(180)
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 class JavaClientIT {
@@ -78,7 +80,9 @@ class JavaClientIT {
                 .toString();
     }
 
-    /** A partition that the coordinator is moving, to even out the nodes after another test, can't be split just then. */
+    /**
+     * A partition that the coordinator is moving, to even out the nodes after another test, can't be split just then.
+     */
     private long startSplitOf(String topic) {
         return Awaitility.await()
                 .atMost(Duration.ofSeconds(60))

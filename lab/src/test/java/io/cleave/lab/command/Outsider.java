@@ -92,7 +92,9 @@ final class Outsider {
         }
     }
 
-    /** @param smuggled whether all but the request's last byte goes ahead in plain text, as one on the path could add it */
+    /**
+     * @param smuggled whether all but the request's last byte goes ahead in plain text, as one on the path could add it
+     */
     static int fenceOverTls(SSLContext identity, Address bookie, boolean smuggled) throws IOException {
         byte[] fence = fenceRequest();
         int ahead = smuggled ? fence.length - 1 : 0;

@@ -60,7 +60,9 @@ class StaleNodeIT {
         load.finishAndCheck();
     }
 
-    /** Nobody can tell it that it was evicted, so only the fence in its log stands between it and an acknowledgement. */
+    /**
+     * Nobody can tell it that it was evicted, so only the fence in its log stands between it and an acknowledgement.
+     */
     @Test
     void aFrozenOwnerThatWakesAfterItsHeirHasServedAcknowledgesNothing(Drill drill) throws Exception {
         LocalCluster cluster = drill.start(Drill.PLAIN);

@@ -8,7 +8,9 @@ import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Objects;
 
-/** The web console's files, and the API's description. They are the same for everybody, and tell nothing of a cluster. */
+/**
+ * The web console's files, and the API's description. They are the same for everybody, and tell nothing of a cluster.
+ */
 final class Console {
     /** Nothing comes from elsewhere, no text can become a script, and no other site can frame the page. */
     static final String CONTENT_POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self';"

@@ -134,7 +134,9 @@ public final class CoordinatorRole implements Candidate, AutoCloseable {
         }
     }
 
-    /** Spreads the candidates a millisecond apart, so that nearly all of them find the lease taken and write nothing. */
+    /**
+     * Spreads the candidates a millisecond apart, so that nearly all of them find the lease taken and write nothing.
+     */
     private long headStartForOthersMs() {
         int rivals = Math.max(
                 process.config().number(Setting.FOUNDING_NODES),

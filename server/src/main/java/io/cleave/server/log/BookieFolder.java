@@ -1,7 +1,7 @@
 package io.cleave.server.log;
 
-import io.cleave.server.Disk;
 import io.cleave.core.ring.Address;
+import io.cleave.server.Disk;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

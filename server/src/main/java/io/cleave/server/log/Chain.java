@@ -110,7 +110,9 @@ record Chain(State state, List<Ledger> ledgers, long end, long lastLedgerId) {
         return ledgers.stream().filter(Ledger::isOpen).toList();
     }
 
-    /** Where to look for an entry. Open ledgers are only a guess, because the chain may have grown since it was read. */
+    /**
+     * Where to look for an entry. Open ledgers are only a guess, because the chain may have grown since it was read.
+     */
     List<Ledger> holding(long entry) {
         List<Ledger> found = new ArrayList<>(2);
         for (int i = ledgers.size() - 1; i >= 0; i--) {

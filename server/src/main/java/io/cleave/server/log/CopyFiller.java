@@ -1,6 +1,7 @@
 package io.cleave.server.log;
 
 import static io.cleave.server.log.Blocking.await;
+
 import io.cleave.core.table.Member;
 import java.util.List;
 import java.util.Optional;

@@ -24,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Restores missing copies, on a thread of its own. Every node has one, for its own logs past and present and for a share
- * of absent nodes' logs. Progress is kept in the chains, so any node can carry on where another stopped.
+ * Restores missing copies, on a thread of its own. Every node has one, for its own logs past and present and for a
+ * share of absent nodes' logs. Progress is kept in the chains, so any node can carry on where another stopped.
  */
 final class Repairer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Repairer.class);

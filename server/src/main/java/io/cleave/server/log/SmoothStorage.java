@@ -86,7 +86,9 @@ final class SmoothStorage extends DbLedgerStorage {
                 : Optional.of(new EntryBlocks.Place(file, (location & 0xffffffffL) + at));
     }
 
-    /** Leaves out BookKeeper's collector, which deletes every ledger that its own metadata doesn't list. We keep none. */
+    /**
+     * Leaves out BookKeeper's collector, which deletes every ledger that its own metadata doesn't list. We keep none.
+     */
     @Override
     public void start() {
         started = true;

@@ -1,9 +1,9 @@
 package io.cleave.server.peer;
 
-import io.cleave.server.Sparingly;
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.ring.Address;
+import io.cleave.server.Sparingly;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;

@@ -1,11 +1,11 @@
 package io.cleave.server.peer;
 
-import io.cleave.server.Sparingly;
 import io.cleave.core.gossip.Follower;
 import io.cleave.core.protocol.Gossip;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Table;
+import io.cleave.server.Sparingly;
 import io.cleave.server.SystemClock;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.ConfigException;
@@ -34,7 +34,9 @@ public final class TableFeed implements AutoCloseable {
 
     /** The store, as far as a follower needs it. */
     public interface Source {
-        /** The committed table if it is newer than {@code version}. Blocks, and throws if the store can't be reached. */
+        /**
+         * The committed table if it is newer than {@code version}. Blocks, and throws if the store can't be reached.
+         */
         Optional<Table> newerThan(long version) throws Exception;
 
         /** The commits that follow {@code version}, if they can be had instead of the whole table. */

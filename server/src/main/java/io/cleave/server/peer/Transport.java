@@ -44,7 +44,9 @@ final class Transport {
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 
-    /** Left to itself Netty accepts one connection in each turn of its loop, and a busy loop's turn can take a second. */
+    /**
+     * Left to itself Netty accepts one connection in each turn of its loop, and a busy loop's turn can take a second.
+     */
     static ServerBootstrap listener(EventLoopGroup thread) {
         return new ServerBootstrap()
                 .group(thread)

@@ -29,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One server's certificate, the authority that it trusts, and the tokens that it accepts. Whoever has a certificate from
- * that authority is a member of the cluster, and members trust each other fully. Any thread may use it.
+ * One server's certificate, the authority that it trusts, and the tokens that it accepts. Whoever has a certificate
+ * from that authority is a member of the cluster, and members trust each other fully. Any thread may use it.
  */
 public final class Keys {
     static final String AUTHORITY = "ca.pem";

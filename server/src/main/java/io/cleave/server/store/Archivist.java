@@ -10,8 +10,8 @@ import java.util.stream.LongStream;
 import org.apache.zookeeper.Op;
 
 /**
- * Keeps loading quick and the history bounded: stores a snapshot of the table, then drops older snapshots and the oldest
- * commits. It may be interrupted anywhere, since readers see a snapshot only once all its chunks are stored.
+ * Keeps loading quick and the history bounded: stores a snapshot of the table, then drops older snapshots and the
+ * oldest commits. It may be interrupted anywhere, since readers see a snapshot only once all its chunks are stored.
  */
 public final class Archivist {
     /** How many commits a reader may have to replay. */

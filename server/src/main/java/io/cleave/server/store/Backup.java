@@ -1,11 +1,11 @@
 package io.cleave.server.store;
 
-import io.cleave.server.Disk;
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Snapshot;
 import io.cleave.core.table.Table;
+import io.cleave.server.Disk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -63,7 +63,8 @@ public final class EmbeddedStore implements AutoCloseable {
     /**
      * Returns once the member listens, without waiting for a quorum.
      *
-     * @param founding whether an operator says that the store is new. It counts only if every member is empty and was told so.
+     * @param founding whether an operator says that the store is new. It counts only if every member is empty and was
+     *     told so.
      */
     public static EmbeddedStore start(Config config, boolean founding) {
         TUNING.forEach(System.getProperties()::putIfAbsent);

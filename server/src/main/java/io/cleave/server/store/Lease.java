@@ -28,14 +28,19 @@ public final class Lease {
     private final Watcher onChange = event -> changed.release();
     private @Nullable ZooKeeper takenWith;
 
-    /** No two running processes share a {@code name}, so a lease in that name is left from before and needn't be waited for. */
+    /**
+     * No two running processes share a {@code name}, so a lease in that name is left from before and needn't be waited
+     * for.
+     */
     public Lease(StoreSession session, String name) {
         this.session = session;
         this.layout = new Layout(session.root());
         this.name = name.getBytes(StandardCharsets.UTF_8);
     }
 
-    /** Returns true if nobody else holds the lease. Otherwise waits for that to change, up to {@code timeout}, and says. */
+    /**
+     * Returns true if nobody else holds the lease. Otherwise waits for that to change, up to {@code timeout}, and says.
+     */
     public boolean awaitFree(Duration timeout) {
         return session.call(client -> {
             changed.drainPermits();
@@ -46,7 +51,9 @@ public final class Lease {
         });
     }
 
-    /** Takes the lease and raises the fence in one transaction. Returns the new fence, or nothing if another was first. */
+    /**
+     * Takes the lease and raises the fence in one transaction. Returns the new fence, or nothing if another was first.
+     */
     public OptionalLong take() {
         return session.call(client -> {
             // Read before the holder: anybody who takes the lease after that raises the fence, and fails this attempt.

@@ -31,7 +31,10 @@ final class MemberDisk {
     FileTxnSnapLog open() throws IOException {
         Files.createDirectories(data);
         return new MemberFiles(data.toFile()) {
-            /** ZooKeeper doesn't sync most snapshots, yet can't start without its first: a power loss could cost every member that. */
+            /**
+             * ZooKeeper doesn't sync most snapshots, yet can't start without its first: a power loss could cost every
+             * member that.
+             */
             @Override
             public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync)
                     throws IOException {

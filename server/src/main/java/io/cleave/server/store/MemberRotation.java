@@ -7,8 +7,8 @@ import org.apache.zookeeper.client.HostProvider;
 import org.apache.zookeeper.client.StaticHostProvider;
 
 /**
- * Tries the store's members in turn, with a shorter rest after each round than the stock second, since a failover may be
- * waiting for the connection. Without any rest, a client that has never been connected would spin.
+ * Tries the store's members in turn, with a shorter rest after each round than the stock second, since a failover may
+ * be waiting for the connection. Without any rest, a client that has never been connected would spin.
  */
 record MemberRotation(HostProvider stock) implements HostProvider {
     private static final long REST_MS = 100;

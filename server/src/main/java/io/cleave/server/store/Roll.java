@@ -18,7 +18,9 @@ import javax.net.ssl.SSLHandshakeException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** How store members ask each other for their {@link Standing}: a member that connects is sent it, and nothing is read. */
+/**
+ * How store members ask each other for their {@link Standing}: a member that connects is sent it, and nothing is read.
+ */
 final class Roll implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Roll.class);
     private static final Sparingly COMPLAINTS = new Sparingly(Duration.ofSeconds(10));

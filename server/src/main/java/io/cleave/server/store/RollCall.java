@@ -7,9 +7,9 @@ import java.util.stream.IntStream;
  * The answers that a starting member got, its own included, and what they allow it to do.
  *
  * <p>A commit is on a majority of the disks, so any majority of honest members includes one that has it. A member that
- * has just started can't know that it is honest. Empty disks never count, and one of the restarted members is assumed to
- * have been rolled back. With three members that takes two that have kept running, or all three; with five, three that
- * have kept running, or any four.
+ * has just started can't know that it is honest. Empty disks never count, and one of the restarted members is assumed
+ * to have been rolled back. With three members that takes two that have kept running, or all three; with five, three
+ * that have kept running, or any four.
  */
 record RollCall(int members, List<Standing> answers) {
     /** Whether some member that answered certainly holds every commit. */

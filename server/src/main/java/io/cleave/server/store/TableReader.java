@@ -68,7 +68,9 @@ public final class TableReader {
         throw new StoreException("a part of the table under " + layout.table() + " is missing");
     }
 
-    /** Consecutive commits from {@code version + 1}. Empty if there are none yet, or if the history no longer has it. */
+    /**
+     * Consecutive commits from {@code version + 1}. Empty if there are none yet, or if the history no longer has it.
+     */
     public List<Commit> commitsAfter(long version, int limit) {
         long last = Math.min(version(), version + limit);
         List<Commit> commits = new ArrayList<>();
@@ -85,7 +87,10 @@ public final class TableReader {
         return commits;
     }
 
-    /** Returns true as soon as the table is newer than {@code version}, or false after {@code timeout}. One caller at a time. */
+    /**
+     * Returns true as soon as the table is newer than {@code version}, or false after {@code timeout}. One caller at a
+     * time.
+     */
     public boolean awaitAfter(long version, Duration timeout) {
         long deadline = System.nanoTime() + timeout.toNanos();
         return session.call(client -> {

@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The only code that writes the table of a running cluster. It checks nothing itself: each write is one transaction, in which the store
- * compares the writer's fence and the version that it expects to replace.
+ * The only code that writes the table of a running cluster. It checks nothing itself: each write is one transaction, in
+ * which the store compares the writer's fence and the version that it expects to replace.
  */
 public final class TableWriter {
     private static final Logger LOG = LoggerFactory.getLogger(TableWriter.class);
@@ -45,8 +45,9 @@ public final class TableWriter {
     /**
      * Writes a commit; version 1 seeds the table, if it is absent.
      *
-     * <p>After a {@link StoreException}, call again with the same commit until there is a verdict. All the copies expect
-     * the same version, so one lands at most, and whatever gives a verdict also bars those that are still on their way.
+     * <p>After a {@link StoreException}, call again with the same commit until there is a verdict. All the copies
+     * expect the same version, so one lands at most, and whatever gives a verdict also bars those that are still on
+     * their way.
      */
     public Verdict write(Commit commit) {
         byte[] bytes = Codec.encode(Commit.class, commit);

@@ -14,9 +14,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A ZooKeeper member that distrusts its disk at every start, since a rolled-back disk looks like any other. Until it has
- * caught up once, it votes only after a conclusive {@link RollCall}, and leads or follows only if that vouches for the
- * winner. A leader can do nothing without a majority of followers, so one that lacks a commit gets nowhere.
+ * A ZooKeeper member that distrusts its disk at every start, since a rolled-back disk looks like any other. Until it
+ * has caught up once, it votes only after a conclusive {@link RollCall}, and leads or follows only if that vouches for
+ * the winner. A leader can do nothing without a majority of followers, so one that lacks a commit gets nowhere.
  */
 final class WaryPeer extends QuorumPeer {
     private static final Logger LOG = LoggerFactory.getLogger(WaryPeer.class);

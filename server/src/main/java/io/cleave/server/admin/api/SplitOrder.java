@@ -1,7 +1,7 @@
 package io.cleave.server.admin.api;
 
-import java.util.UUID;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -11,7 +11,9 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
-/** Checks one request's batches. Whatever it lets through is stored for good, so every reader must be able to parse it. */
+/**
+ * Checks one request's batches. Whatever it lets through is stored for good, so every reader must be able to parse it.
+ */
 final class BatchChecker {
     private static final int MAX_INFLATED_BYTES_PER_REQUEST = 8 * Batches.MAX_INFLATED_BYTES;
 

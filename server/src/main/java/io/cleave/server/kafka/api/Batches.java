@@ -75,7 +75,10 @@ public final class Batches {
         }
     }
 
-    /** The first record stamped at or after {@code timestamp}. If the record that reached it has expired, the batch's first. */
+    /**
+     * The first record stamped at or after {@code timestamp}. If the record that reached it has expired, the batch's
+     * first.
+     */
     static Stamp firstAtOrAfter(StoredBatch stored, long timestamp) {
         ByteBuffer batch = ByteBuffer.wrap(stored.batch());
         ByteBuffer records = Objects.requireNonNull(records(batch, MAX_INFLATED_BYTES));

@@ -4,7 +4,8 @@ package io.cleave.server.kafka.wire;
  * A node's memory for its clients.
  *
  * @param arrived for requests that had come whole when they were admitted
- * @param arriving for those that hadn't. It is apart so that clients who stall in mid-request can't delay the first kind.
+ * @param arriving for those that hadn't. It is apart so that clients who stall in mid-request can't delay the first
+ *     kind.
  */
 public record Budgets(Budget arrived, Budget arriving, Budget responses) {
     public static Budgets of(Limits limits) {
