@@ -1,0 +1,73 @@
+# What made writers wait
+
+## The problem
+
+The first whole version kept every promise on hot-split.yaml, and its hand-over paused writers for 5 to 8 ms. Yet its
+worst second had a p99 of 60 to 90 ms, and such seconds came as often before the split as during it. The split was not
+the problem. Everything around it was.
+
+The figures here are single runs of a shortened hot-split (50,000 appends/s, 14 to 22 s on the clock), made to find
+causes and not to prove gains. [docs/performance.md](../docs/performance.md) has the alternated comparison.
+
+## First, which resource
+
+On an idle 32-core machine, changing one thing at a time:
+
+| change | typical second's p99 | worst second |
+| --- | --- | --- |
+| none | 15 to 50 ms | 90 ms |
+| G1 instead of ZGC | 10 to 45 | 61 |
+| ledgers flushed every 2 s instead of 100 ms | 20 to 55 | 82 |
+| flushed every 30 ms, heap touched beforehand | 10 to 90 | 253 |
+| 3 ms between log writes instead of 1 | 11 to 35 | 46 |
+| **data in memory instead of on disk** | **6** | **17** |
+
+So it was the disk, and not the collector, which had been the first guess; nor flushing, the second. The spikes came
+every three or four seconds, which is how often the hot log filled a 128 MB journal file. A ten-line script showed that
+deleting 128 MB holds up another file's fsync for 22 to 26 ms on this disk, and deleting 8 MB for 3 to 5.
+[engine.md](engine.md) has the fix.
+
+## Then the JVM
+
+With small journal files, the same machine:
+
+| nodes run with | typical second | worst second after the command |
+| --- | --- | --- |
+| ZGC | 10 to 20 ms | 47 ms |
+| G1, and all heaps touched beforehand, the load's too | 10 | 23 |
+| ZGC with the optimising compiler off | 9 | 14 |
+
+That turning the optimising compiler *off* helped was the surprise. We read it as follows: a split takes branches that
+compiled code has never seen, and loads classes and links lambdas on the very thread that appends wait for. Leaving the
+compiler off costs CPU (7.2 cores against 6.2 in a later pair), so we went for the cause instead. A node now plays a
+split and a failover in memory as it starts (`Rehearsal`, 0.4 s of CPU). A class-loading log of a real split then showed
+no class of the node's state machine being loaded, and the node's thread was never busy for more than 3.6 ms at a
+stretch. The worst second went from 17 to 15 ms, which is within the noise; we kept it for what the logs show.
+
+Heaps are touched at start, because on a virtual machine the first touch of a page is slow.
+
+## CPU follows wake-ups
+
+The servers used 10 cores for 50,000 appends/s, and 13 for 150,000. A profile of the hot node showed little of our own
+code; half the time was the kernel's. One log entry wakes about twenty threads on four nodes, and the eight cool nodes
+were each writing nearly an entry for every append.
+
+- Small entries now wait up to 5 ms and large ones 1 ms, so writes go where many appends wait ([batching.md](batching.md)).
+- An append no longer wakes the node's thread if that is due to wake within a linger anyway.
+
+The hot log's writes now also halve when its load halves. Before, a split doubled the fsyncs on a shared disk, and the
+other topics' p99 rose by a fifth, right at the limit.
+
+## What is left of a split
+
+About one log write, for the half of the traffic that moves: the giver must not send metadata until it is durable. The
+other visible part is the copy's own bytes on a disk that everybody shares.
+
+## Failover
+
+On the idle machine a frozen hot owner cost 2.1 s: 1.0 to suspect it, 0.2 to close its log, 0.6 to replay it, and the
+rest to rewrite its metadata and drain the backlog. On half of a heavily loaded machine the same took 4.6 s. All three
+heirs were replaying the same 30 MB, two of them for a few cold partitions. A node whose load is nearly all one partition
+now gets one heir, and the inheritance is streamed into the log instead of written a round trip at a time.
+
+Not tried: reading the log while the node is only suspected, and serving before the inheritance is rewritten.
