@@ -18,7 +18,7 @@ record Sizing(int nodes, int cores, boolean inFleet) {
             + " -XX:MaxDirectMemorySize=2g -XX:ActiveProcessorCount=8";
 
     /**
-     * A fleet's small machine. Any of its nodes may get the hot partition, and then there is no core to spare for a
+     * A fleet's machine with about a core for each node. Any of its nodes may get the hot partition, and then there is no core to spare for a
      * concurrent collector: short pauses cost less.
      */
     private static final String SNUG_NODE = "-XX:+UseG1GC -Xms1g -Xmx4g -Xmn512m -XX:ParallelGCThreads=2"
@@ -46,13 +46,13 @@ record Sizing(int nodes, int cores, boolean inFleet) {
     }
 
     private boolean isSnug() {
-        return !isCrowded() && cores < 6;
+        return inFleet && !isCrowded() && (cores < 6 || 2 * nodes > cores);
     }
 
     /** CPU follows log entries rather than appends, so crowded nodes batch for longer: 400 on 32 cores, for 156 ms. */
     Map<Setting, String> settings() {
         if (isSnug()) {
-            return Map.of(Setting.LOG_LINGER, 5 * nodes + "ms");
+            return Map.of(Setting.LOG_LINGER, 20 * nodes / cores + "ms");
         }
         if (!isCrowded()) {
             return Map.of();

@@ -151,12 +151,12 @@ final class TopicPlan {
      */
     IntStream sample(int count) {
         double fraction = Math.min(1, (double) count / initial);
-        // Each machine samples its own topics. Every 50th of all would fall to only 3 machines of 30.
-        return groups.stream().flatMapToInt(group -> {
-            int[] own = own(group.first(), group.first() + group.count()).toArray();
-            long taken = count == 0 || own.length == 0 ? 0 : Math.max(1, Math.round(own.length * fraction));
-            return LongStream.range(0, taken).mapToInt(i -> own[(int) (i * own.length / taken)]);
-        });
+        return groups.stream()
+                .flatMapToInt(group -> {
+                    long taken = count == 0 ? 0 : Math.max(1, Math.round(group.count() * fraction));
+                    return LongStream.range(0, taken).mapToInt(i -> group.first() + (int) (i * group.count() / taken));
+                })
+                .filter(topic -> topic % share.count() == share.index());
     }
 
     String nameOf(int topic) {
