@@ -3,9 +3,11 @@ package io.cleave.server;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 
-/** What every owner of a data folder needs, and {@link java.nio.file.Files} lacks. */
+/** What every owner of a data folder needs, and {@link Files} lacks. */
 public final class Disk {
     private Disk() {}
 
@@ -14,6 +16,13 @@ public final class Disk {
         try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         }
+    }
+
+    /** Puts a draft in the place of a file in the same folder. A power loss leaves one or the other, whole. */
+    public static void replace(Path file, Path draft) throws IOException {
+        sync(draft);
+        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        sync(file.toAbsolutePath().resolveSibling(""));
     }
 
     /** False if anybody, this process included, holds the lock. Otherwise it lasts until the file is closed. */

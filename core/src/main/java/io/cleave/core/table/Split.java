@@ -76,4 +76,13 @@ public record Split(
     public long movingTopics() {
         return moving().stream().mapToLong(Child::topics).sum();
     }
+
+    /** The share of the moving topics that have been copied, from 0 to 1. */
+    public double progress() {
+        if (phase == Phase.CUTOVER || phase == Phase.DONE) {
+            return 1;
+        }
+        long copied = moving().stream().mapToLong(Child::copied).sum();
+        return Math.min(1, (double) copied / Math.max(1, movingTopics()));
+    }
 }

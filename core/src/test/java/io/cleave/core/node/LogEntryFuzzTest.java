@@ -3,12 +3,11 @@ package io.cleave.core.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
-import io.cleave.core.Clock;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.LogReader;
-import io.cleave.core.log.Logs;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.ring.HashRange;
@@ -20,7 +19,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -64,7 +62,7 @@ class LogEntryFuzzTest {
                 readAll(topic.view(), readerOf(entry));
                 Append next = new Append(topic.name(), topic.hash(), 5, 0, 1, 1, 0, ByteBuffer.allocate(1));
                 topic.answerWithoutStoring(next);
-                topic.store(next, new OwnLog(LOG + 1, writerTo(new ArrayList<>()), STOPPED, Duration.ZERO), 0);
+                topic.store(next, ListWriter.log(LOG + 1, new ArrayList<>()), 0);
                 return true;
             });
         } catch (MalformedException | IllegalStateException refused) {
@@ -82,7 +80,7 @@ class LogEntryFuzzTest {
 
     private static byte[] entryWith(int batches) {
         List<byte[]> entries = new ArrayList<>();
-        OwnLog log = new OwnLog(LOG, writerTo(entries), STOPPED, Duration.ZERO);
+        OwnLog log = ListWriter.log(LOG, entries);
         Topic topic = Topic.created("t");
         TopicMap staged = new TopicMap();
         staged.put(topic, 1);
@@ -122,31 +120,4 @@ class LogEntryFuzzTest {
             }
         };
     }
-
-    private static Logs.Writer writerTo(List<byte[]> entries) {
-        return new Logs.Writer() {
-            @Override
-            public void append(ByteBuffer entry) {
-                entries.add(new ByteWriter(0).raw(entry).toBytes());
-            }
-
-            @Override
-            public void checkpointed(long replayFrom) {}
-
-            @Override
-            public void abandon() {}
-        };
-    }
-
-    private static final Clock STOPPED = new Clock() {
-        @Override
-        public long nanos() {
-            return 0;
-        }
-
-        @Override
-        public long wallMillis() {
-            return 0;
-        }
-    };
 }

@@ -3,16 +3,13 @@ package io.cleave.core.topic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cleave.core.Clock;
 import io.cleave.core.bytes.ByteReader;
-import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.log.Expired;
+import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.LogReader;
-import io.cleave.core.log.Logs;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.Position;
 import java.nio.ByteBuffer;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -61,7 +58,7 @@ class TopicStartTest {
     TopicStartTest() {
         for (int id = 0; id < LOGS; id++) {
             entries.add(new ArrayList<>());
-            logs.add(new OwnLog(id, writerTo(entries.get(id)), STOPPED, Duration.ZERO));
+            logs.add(ListWriter.log(id, entries.get(id)));
         }
     }
 
@@ -134,31 +131,4 @@ class TopicStartTest {
             log.cut();
         }
     }
-
-    private static Logs.Writer writerTo(List<byte[]> entries) {
-        return new Logs.Writer() {
-            @Override
-            public void append(ByteBuffer entry) {
-                entries.add(new ByteWriter(0).raw(entry).toBytes());
-            }
-
-            @Override
-            public void checkpointed(long replayFrom) {}
-
-            @Override
-            public void abandon() {}
-        };
-    }
-
-    private static final Clock STOPPED = new Clock() {
-        @Override
-        public long nanos() {
-            return 0;
-        }
-
-        @Override
-        public long wallMillis() {
-            return 0;
-        }
-    };
 }

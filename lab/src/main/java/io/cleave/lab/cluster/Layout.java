@@ -1,6 +1,7 @@
 package io.cleave.lab.cluster;
 
 import io.cleave.core.ring.Address;
+import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.security.KeyFolder;
 import java.nio.file.Files;
@@ -18,7 +19,12 @@ final class Layout {
     private static final int WITNESSES = 5;
 
     /** One process, before it has a folder. */
-    record Place(String name, Host host, Map<Setting, String> settings) {}
+    record Place(String name, Host host, Map<Setting, String> settings) {
+        Config config() {
+            return new Config(settings.entrySet().stream()
+                    .collect(Collectors.toMap(setting -> setting.getKey().key(), Map.Entry::getValue)));
+        }
+    }
 
     private final ClusterSpec spec;
     private final Map<Setting, String> shared = new EnumMap<>(Setting.class);

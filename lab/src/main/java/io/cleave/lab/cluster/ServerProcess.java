@@ -13,9 +13,7 @@ import io.cleave.server.config.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,10 +49,7 @@ public final class ServerProcess {
                 : new ServerFolder(cluster.resolve(place.name()));
         this.host = place.host();
         this.sizing = sizing;
-        this.config = here
-                ? folder.config()
-                : new Config(place.settings().entrySet().stream()
-                        .collect(Collectors.toMap(setting -> setting.getKey().key(), Map.Entry::getValue)));
+        this.config = here ? folder.config() : place.config();
     }
 
     public String name() {

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The cluster that {@code cleave up} leaves running. All that is known about it is in its folder. */
@@ -72,10 +71,7 @@ public final class StandingCluster implements AutoCloseable {
     public void found(ClusterSpec spec) throws IOException {
         try (Hosts hosts = LoopbackHosts.withFrontDoor(KAFKA_PORT, ADMIN_PORT)) {
             List<Layout.Place> places = new Layout(spec, Sizing.ofThisMachine(spec.nodes()), hosts).founders();
-            places.forEach(place -> requireFreePorts(
-                    place.name(),
-                    new Config(place.settings().entrySet().stream()
-                            .collect(Collectors.toMap(entry -> entry.getKey().key(), Map.Entry::getValue)))));
+            places.forEach(place -> requireFreePorts(place.name(), place.config()));
             places.forEach(place -> ServerFolder.create(folder, place.name(), place.settings()));
             start(true);
         }

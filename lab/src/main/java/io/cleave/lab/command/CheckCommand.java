@@ -77,7 +77,7 @@ final class CheckCommand extends PlainCommand {
                 faults.stream()
                         .map(fault -> happening(fault, gathering.clockStart()))
                         .toList(),
-                PartCommand.duration("--skew", skew));
+                duration("--skew", skew));
         result.write(report);
         System.out.println(result.summary().stripTrailing());
         return result.exitCode();

@@ -8,12 +8,10 @@ import io.cleave.lab.report.Figure;
 import io.cleave.lab.run.PartResult;
 import io.cleave.lab.run.PartRun;
 import io.cleave.lab.workload.Workload;
-import io.cleave.server.config.Durations;
 import io.cleave.server.config.Setting;
 import io.cleave.server.security.KeyFolder;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -150,13 +148,5 @@ final class PartCommand extends PlainCommand {
                 .filter(setting -> setting.key().equals(key))
                 .findFirst()
                 .orElseThrow(() -> new LabException("--set: there is no setting called " + key));
-    }
-
-    static Duration duration(String option, String text) {
-        try {
-            return Durations.parse(text);
-        } catch (IllegalArgumentException e) {
-            throw new LabException(option + " can't be '" + text + "': it must be a duration such as 250ms, 8s or 2m");
-        }
     }
 }

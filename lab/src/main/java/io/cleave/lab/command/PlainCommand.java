@@ -3,7 +3,9 @@ package io.cleave.lab.command;
 import io.cleave.cli.ExtraCommand;
 import io.cleave.lab.os.LabException;
 import io.cleave.lab.workload.WorkloadException;
+import io.cleave.server.config.Durations;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Option;
 
@@ -33,5 +35,13 @@ abstract class PlainCommand implements ExtraCommand, Callable<Integer> {
             System.err.println("cleave: " + e);
         }
         return COULD_NOT_RUN;
+    }
+
+    static Duration duration(String option, String text) {
+        try {
+            return Durations.parse(text);
+        } catch (IllegalArgumentException e) {
+            throw new LabException(option + " can't be '" + text + "': it must be a duration such as 250ms, 8s or 2m");
+        }
     }
 }

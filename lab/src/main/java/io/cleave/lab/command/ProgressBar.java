@@ -1,6 +1,5 @@
 package io.cleave.lab.command;
 
-import io.cleave.core.table.Child;
 import io.cleave.core.table.Split;
 import io.cleave.lab.run.Narrator;
 
@@ -19,13 +18,14 @@ final class ProgressBar implements Narrator {
     }
 
     @Override
-    public synchronized void progress(Split split, double share) {
+    public synchronized void progress(Split split) {
         if (ended) {
             return;
         }
         ended = !split.phase().isOpen();
+        double share = split.progress();
         int filled = (int) (share * WIDTH);
-        long topics = split.moving().stream().mapToLong(Child::topics).sum();
+        long topics = split.movingTopics();
         String bar = "          [%s%s] %3.0f%% of %,d moving topics  %s"
                 .formatted("#".repeat(filled), "-".repeat(WIDTH - filled), 100 * share, topics, split.phase());
         if (ended || (!terminal && (int) (share * 5) > fifths)) {

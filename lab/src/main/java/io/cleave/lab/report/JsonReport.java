@@ -5,7 +5,6 @@ import static io.cleave.lab.report.Numbers.rounded;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.cleave.core.table.Child;
 import io.cleave.core.table.Phase;
 import io.cleave.lab.check.SplitStory;
 import io.cleave.lab.check.Violations;
@@ -63,11 +62,7 @@ final class JsonReport {
                 story.firstSeenIn(phase)
                         .ifPresent(at -> split.put(phase.name().toLowerCase(Locale.ROOT) + "_s", moment(timeline, at)));
             }
-            split.put(
-                    "topics_moved",
-                    story.last().split().moving().stream()
-                            .mapToLong(Child::topics)
-                            .sum());
+            split.put("topics_moved", story.last().split().movingTopics());
         }
     }
 

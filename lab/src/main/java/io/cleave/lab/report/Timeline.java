@@ -47,9 +47,7 @@ final class Timeline {
     Timeline(Workload workload, RunRecord run, List<Findings> parts) {
         this.run = run;
         // Moves that the coordinator started by itself are no part of the workload's figures.
-        splits = SplitStory.commandedIn(run).stream()
-                .filter(story -> run.splits().stream().anyMatch(command -> command.id() == story.id()))
-                .toList();
+        splits = SplitStory.commandedIn(run);
         watched = workload.topics().hot().isEmpty() ? ALL : List.of(Of.HOT);
         waits = new Waits(run);
         parts.forEach(part -> waits.add(part.seconds()));

@@ -175,8 +175,8 @@ final class Director implements AutoCloseable {
     }
 
     private void giveUp(Cue cue, boolean triggered, Optional<Split> newest) {
-        String split = newest.map(last -> "split %d was %s, with %.0f%% copied"
-                        .formatted(last.id(), last.phase(), 100 * Triggers.progress(last)))
+        String split = newest.map(last ->
+                        "split %d was %s, with %.0f%% copied".formatted(last.id(), last.phase(), 100 * last.progress()))
                 .orElse("there was no split");
         fail(cue, triggered ? "nobody was there to strike" : "its trigger never held: " + split);
     }

@@ -93,8 +93,6 @@ public final class LabRun {
     }
 
     private void showProgress(Operator operator) {
-        operator.newest()
-                .flatMap(order -> order.in(stage.history().view()))
-                .ifPresent(split -> narrator.progress(split, Triggers.progress(split)));
+        operator.newest().flatMap(order -> order.in(stage.history().view())).ifPresent(narrator::progress);
     }
 }

@@ -6,6 +6,6 @@ import io.cleave.core.table.Split;
 public interface Narrator {
     void say(String line);
 
-    /** A few times a second, with the newest split's last record and the share of its topics that are copied. */
-    default void progress(Split split, double share) {}
+    /** A few times a second, with the newest split's last record. */
+    default void progress(Split split) {}
 }

@@ -3,14 +3,13 @@ package io.cleave.lab.run;
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.lab.os.LabException;
+import io.cleave.server.Disk;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 
@@ -24,15 +23,7 @@ final class PartFiles {
         try (OutputStream out = new GZIPOutputStream(new FileOutputStream(draft.toFile()), 1 << 16)) {
             out.write(Codec.encode(type, value));
         }
-        force(draft);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-        force(folder);
-    }
-
-    private static void force(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            channel.force(true);
-        }
+        Disk.replace(file, draft);
     }
 
     static <T> T read(Path file, Class<T> type) {

@@ -1,7 +1,6 @@
 package io.cleave.lab.run;
 
 import io.cleave.core.table.Change;
-import io.cleave.core.table.Child;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import io.cleave.lab.history.LabClock;
@@ -39,19 +38,11 @@ final class Triggers {
         }
         if (trigger instanceof Trigger.AtProgress at && newest.isPresent()) {
             Split split = newest.get();
-            return progress(split) >= at.share()
+            return split.progress() >= at.share()
                     ? Verdict.FIRE
                     : split.phase().isOpen() ? Verdict.WAIT : Verdict.TOO_LATE;
         }
         return due ? Verdict.FIRE : Verdict.WAIT;
-    }
-
-    static double progress(Split split) {
-        if (split.phase() == Phase.CUTOVER || split.phase() == Phase.DONE) {
-            return 1;
-        }
-        long topics = split.moving().stream().mapToLong(Child::topics).sum();
-        return Math.min(1, split.moving().stream().mapToLong(Child::copied).sum() / (double) Math.max(1, topics));
     }
 
     /**

@@ -42,7 +42,7 @@ final class Metrics {
         metrics.gauge("serving", "Whether every partition is being served.", status.serving() ? 1 : 0);
         metrics.gauge(
                 "problems",
-                "How many problems cleave status reports.",
+                "How many problems cleave status reports, apart from those with copies.",
                 status.problems().size());
         metrics.gauge("topics", "Topics in the cluster.", status.topics());
         metrics.gauge(

@@ -5,10 +5,8 @@ import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Control.PartitionLoad;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.TopicNames;
-import io.cleave.core.table.Child;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
-import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
@@ -151,7 +149,7 @@ final class Views {
                 split.parent(),
                 split.source().node(),
                 children,
-                progress(split),
+                split.progress(),
                 split.terms().topicsPerSecond(),
                 split.terms().held(),
                 split.terms().requestedBy(),
@@ -163,14 +161,6 @@ final class Views {
                 timeline.pauseMicros(),
                 timeline.ending(),
                 notes);
-    }
-
-    private static double progress(Split split) {
-        if (split.phase() == Phase.CUTOVER || split.phase() == Phase.DONE) {
-            return 1;
-        }
-        long copied = split.moving().stream().mapToLong(Child::copied).sum();
-        return Math.min(1, (double) copied / Math.max(1, split.movingTopics()));
     }
 
     private NodeView node(Member member, List<PartitionView> owned) {

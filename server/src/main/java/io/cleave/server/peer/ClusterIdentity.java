@@ -9,7 +9,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 
 /**
@@ -110,9 +109,7 @@ public final class ClusterIdentity implements AutoCloseable {
         Path draft = folder.resolve(STAMP + ".new");
         try {
             Files.writeString(draft, id + "\n");
-            Disk.sync(draft);
-            Files.move(draft, folder.resolve(STAMP), StandardCopyOption.ATOMIC_MOVE);
-            Disk.sync(folder);
+            Disk.replace(folder.resolve(STAMP), draft);
             Disk.sync(folder.resolve(".."));
         } catch (IOException e) {
             throw new UncheckedIOException("can't stamp " + folder + " with its cluster's id", e);

@@ -13,7 +13,6 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -62,9 +61,7 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(draft))) {
             out.write(Codec.encode(Backup.class, this));
         }
-        Disk.sync(draft);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-        Disk.sync(file.toAbsolutePath().resolveSibling(""));
+        Disk.replace(file, draft);
     }
 
     public static Backup readFrom(Path file) throws IOException {
