@@ -7,8 +7,8 @@ import java.util.Map;
 
 /**
  * How much of this machine each process may take. With a core for each node, nodes are tuned for short pauses. With
- * fewer, they are tuned to be small and to write less often. CLEAVE_SERVER_OPTS adds JVM options to every process, and
- * CLEAVE_NODE_OPTS to nodes only.
+ * fewer, they are tuned to be small and to write less often. A fleet's small machines lie in between.
+ * CLEAVE_SERVER_OPTS adds JVM options to every process, and CLEAVE_NODE_OPTS to nodes only.
  */
 record Sizing(int nodes, int cores, boolean inFleet) {
     private static final String COMMON = "-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -Djava.net.preferIPv4Stack=true";
