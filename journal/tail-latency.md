@@ -41,7 +41,7 @@ That turning the optimising compiler *off* helped was the surprise. We read it a
 compiled code has never seen, and loads classes and links lambdas on the very thread that appends wait for. Leaving the
 compiler off costs CPU (7.2 cores against 6.2 in a later pair), so we went for the cause instead. A node now plays a
 split and a failover in memory as it starts (`Rehearsal`, 0.4 s of CPU). A class-loading log of a real split then showed
-no class of the node's state machine being loaded, and the node's thread was never busy for more than 3.6 ms at a
+no class of the node's state machine being loaded, and the node's thread was never busy, during the split, for more than 3.7 ms at a
 stretch. The worst second went from 17 to 15 ms, which is within the noise; we kept it for what the logs show.
 
 Heaps are touched at start, because on a virtual machine the first touch of a page is slow.
