@@ -13,7 +13,6 @@ import io.cleave.server.config.Role;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,7 +113,7 @@ public final class ServerProcess {
             stopping = process;
         }
         if (stopping != null) {
-            stopping.onExit().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+            awaitExit(stopping);
         }
     }
 
@@ -215,7 +214,14 @@ public final class ServerProcess {
 
     public synchronized void awaitExit() {
         if (process != null) {
-            process.onExit().orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS).join();
+            awaitExit(process);
+        }
+    }
+
+    /** Not {@link Process#onExit}, which goes by the id: among 20,000 threads, a dead process's id is soon reused. */
+    private void awaitExit(Process ending) {
+        if (!Threads.await(PATIENCE, Duration.ofMillis(1), () -> !ending.isAlive())) {
+            throw new LabException(name() + " didn't exit");
         }
     }
 
