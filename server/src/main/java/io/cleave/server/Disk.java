@@ -1,6 +1,7 @@
 package io.cleave.server;
 
 import java.io.IOException;
+import java.nio.channels.AsynchronousFileChannel;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -13,7 +14,8 @@ public final class Disk {
 
     /** Makes a file's contents, or the names in a folder, survive a power loss. */
     public static void sync(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
+        // An interrupt would fail a plain channel, and ZooKeeper, which stops its threads that way, would exit the JVM.
+        try (AsynchronousFileChannel channel = AsynchronousFileChannel.open(path)) {
             channel.force(true);
         }
     }
