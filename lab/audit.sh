@@ -1,0 +1,22 @@
+#!/bin/sh
+# Audits the promises under random faults: lab/audit.sh SECONDS SEED...
+# Each seed gets a cluster of its own, side by side, and wants about six cores. See journal/audit.md.
+set -eu
+[ $# -ge 2 ] || { echo "usage: lab/audit.sh SECONDS SEED..." >&2; exit 2; }
+cd "$(dirname "$0")/.."
+seconds=$1
+shift
+mvn -q -B -Dquick -DskipTests -pl lab -am package
+runs=$(mktemp -d "${TMPDIR:-/tmp}/audit.XXXXXX")
+echo "logs are in $runs"
+for seed; do
+    java -Xmx3g -cp "lab/target/test-classes:lab/target/classes:lab/target/lib/*" io.cleave.lab.audit.Audit \
+        "$runs/$seed" "$seed" "$seconds" >"$runs/$seed.txt" 2>"$runs/$seed-clients.log" &
+done
+wait
+failed=0
+for seed; do
+    sed -n '/^appends:/,$p' "$runs/$seed.txt"
+    grep -q "^seed $seed: PASSED" "$runs/$seed.txt" || failed=1
+done
+exit $failed

@@ -1,0 +1,144 @@
+package io.cleave.lab.audit;
+
+import io.cleave.lab.cluster.ClusterSpec;
+import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.net.Sandbox;
+import io.cleave.lab.net.Switchboard;
+import io.cleave.lab.os.Folders;
+import io.cleave.server.admin.api.SplitView;
+import io.cleave.server.config.Setting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import io.cleave.lab.audit.Evidence.Fate;
+
+/**
+ * A black-box audit of the documents' promises, which shares no workload, schedule or check with the rest of the lab.
+ * The seed fixes the order of the episodes. Timing, and so the run, differs each time. See journal/audit.md.
+ *
+ * <p>Arguments: a folder for the logs, a seed, and the seconds of faults. Even seeds have a short retention, and
+ * every third has slow gossip.
+ */
+public final class Audit {
+    private final Evidence evidence = new Evidence();
+    private final Path folder;
+    private final long seed;
+    private final Duration length;
+    private final Duration retention;
+
+    private Audit(String[] arguments) {
+        folder = Path.of(arguments[0]).toAbsolutePath();
+        seed = Long.parseLong(arguments[1]);
+        length = Duration.ofSeconds(Long.parseLong(arguments[2]));
+        retention = seed % 2 == 0 ? Duration.ofSeconds(15) : Duration.ofDays(7);
+    }
+
+    public static void main(String[] arguments) throws InterruptedException {
+        if (!Sandbox.isInside()) {
+            System.exit(Sandbox.run(Audit.class, List.of(arguments)));
+        }
+        Audit audit = new Audit(arguments);
+        try {
+            audit.run();
+        } catch (IOException | RuntimeException e) {
+            audit.evidence.complain("the audit couldn't finish: " + e);
+            e.printStackTrace(System.out);
+        }
+        // This also ends the cluster and the clients.
+        System.exit(audit.judge() ? 0 : 1);
+    }
+
+    private void run() throws IOException, InterruptedException {
+        Path keys = Folders.create(folder).resolve("keys");
+        ClusterSpec spec = ClusterSpec.ofNodes(5)
+                .withMachines(5)
+                .withCoordinators(2)
+                .withPartitions(5)
+                .with(Setting.RETENTION, retention.toSeconds() + "s")
+                .with(Setting.REPAIR_DELAY, "3s")
+                .with(Setting.LEASE, "3s")
+                .with(Setting.GRACE, "3s")
+                .with(Setting.GOSSIP_DELAY, seed % 3 == 0 ? "400ms" : "0s")
+                .securedBy(keys);
+        Switchboard network = new Switchboard(seed);
+        LocalCluster cluster = LocalCluster.start(folder, spec, network);
+        OwnClients own = new OwnClients(cluster, evidence, seed);
+        StockClients stock = new StockClients(cluster, keys, evidence, seed);
+        Meddler meddler = new Meddler(cluster, evidence);
+        Crew makers = new Crew(evidence);
+        Crew watchers = new Crew(evidence);
+
+        own.writeColdTopics();
+        own.startWriters(makers);
+        stock.startWriters(makers);
+        own.startReaders(watchers);
+        Crew.rest(2000);
+        stock.startReaders(watchers);
+        watchers.repeat("looker", 100, meddler::look);
+        Saboteur saboteur = new Saboteur(cluster, network, meddler, evidence, seed);
+        RandomGenerator whims = new SplittableRandom(seed);
+        makers.repeat("meddler", 400, () -> meddler.meddle(whims));
+
+        long until = System.nanoTime() + length.toNanos();
+        while (until - System.nanoTime() > 0) {
+            saboteur.episode();
+        }
+        evidence.tell("no more faults");
+        makers.finish();
+        saboteur.await("every append is answered", () -> evidence.answers.size() == evidence.sent.size());
+        saboteur.await("no split is open", () -> cluster.admin().status().openSplits() == 0);
+        saboteur.awaitWhole();
+        watchers.finish();
+        own.readBack();
+    }
+
+    private boolean judge() {
+        List<String> findings = new ArrayList<>(evidence.complaints);
+        findings.addAll(RecordRules.check(evidence, retention));
+        findings.addAll(TableRules.check(evidence));
+        summarise();
+        findings.stream()
+                .collect(Collectors.groupingBy(
+                        finding -> finding.substring(0, Math.max(0, finding.indexOf(':'))),
+                        LinkedHashMap::new,
+                        Collectors.toList()))
+                .forEach((kind, all) -> {
+                    System.out.printf("FOUND %d times: %s%n", all.size(), kind);
+                    all.stream().limit(5).forEach(finding -> System.out.println("    " + finding));
+                });
+        System.out.printf("seed %d: %s%n", seed, findings.isEmpty() ? "PASSED" : "FAILED, see " + folder);
+        return findings.isEmpty();
+    }
+
+    private void summarise() {
+        Map<Long, SplitView> splits = new HashMap<>();
+        evidence.looks.forEach(look -> look.splits().forEach(split -> splits.put(split.id(), split)));
+        System.out.println("appends: "
+                + count(evidence.answers, answer -> answer.sent().writer()
+                        + (answer.fate() == Fate.ACKNOWLEDGED ? "" : " " + answer.fate())));
+        System.out.println("read: "
+                + count(evidence.steps, step -> step instanceof Evidence.Start ? "expiries" : step.reader().replaceAll("-\\d+", "")));
+        System.out.println("changes: " + count(splits.values(), split -> split.kind() + " " + split.phase()));
+        System.out.printf(
+                "%d ends, %d deletions, %d commits, %d fences%n",
+                evidence.ends.size(),
+                evidence.deleted.size(),
+                evidence.commits.size(),
+                count(evidence.commits, commit -> Long.toString(commit.fence())).size());
+    }
+
+    private static <T> Map<String, Long> count(Collection<T> things, Function<T, String> kind) {
+        return things.stream().collect(Collectors.groupingBy(kind, TreeMap::new, Collectors.counting()));
+    }
+}

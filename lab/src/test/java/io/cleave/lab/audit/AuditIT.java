@@ -1,0 +1,23 @@
+package io.cleave.lab.audit;
+
+import io.cleave.lab.net.Sandbox;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A few episodes of the audit. For more, run lab/audit.sh. */
+class AuditIT {
+    @Test
+    void thePromisesHold(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws InterruptedException {
+        assumeTrue(System.getenv("CI") != null || Sandbox.isPossible(), "needs network namespaces");
+        assumeTrue(Runtime.getRuntime().availableProcessors() >= 6, "needs six cores");
+        assertThat(Sandbox.run(Audit.class, List.of(folder.toString(), "2", "25")))
+                .as("the findings are in the output, and the servers' logs in %s", folder)
+                .isZero();
+    }
+}

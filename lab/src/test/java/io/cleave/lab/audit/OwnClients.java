@@ -1,0 +1,200 @@
+package io.cleave.lab.audit;
+
+import io.cleave.client.AppendException;
+import io.cleave.client.Attempt;
+import io.cleave.client.CleaveClient;
+import io.cleave.client.CleaveException;
+import io.cleave.client.ClientListener;
+import io.cleave.client.ClientOptions;
+import io.cleave.client.ExpiredException;
+import io.cleave.client.RecordHandler;
+import io.cleave.client.Tail;
+import io.cleave.client.TopicRecord;
+import io.cleave.core.ring.Ring;
+import io.cleave.lab.cluster.LocalCluster;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import io.cleave.lab.audit.Evidence.Accepted;
+import io.cleave.lab.audit.Evidence.End;
+import io.cleave.lab.audit.Evidence.Fate;
+import io.cleave.lab.audit.Evidence.Got;
+import io.cleave.lab.audit.Evidence.Routed;
+import io.cleave.lab.audit.Evidence.Start;
+import io.cleave.lab.audit.Evidence.Value;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Writers and readers that use Cleave's own client. */
+final class OwnClients {
+    private static final Duration PATIENT = Duration.ofMinutes(4);
+
+    private final LocalCluster cluster;
+    private final Evidence evidence;
+    private final long seed;
+
+    OwnClients(LocalCluster cluster, Evidence evidence, long seed) {
+        this.cluster = cluster;
+        this.evidence = evidence;
+        this.seed = seed;
+    }
+
+    void writeColdTopics() {
+        try (CleaveClient client = connect("cold", PATIENT)) {
+            Pen pen = new Pen("cold", evidence, seed);
+            Pen.COLD.stream()
+                    .map(topic -> append(client, pen.to(topic)))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+    }
+
+    void startWriters(Crew crew) {
+        write(crew, "busy", PATIENT, 10, 10);
+        // This one gives up all the time, and must be right about what it says of each append's fate.
+        write(crew, "impatient", Duration.ofMillis(700), 3, 10);
+        // And this one's ring is usually stale.
+        write(crew, "drowsy", PATIENT, 30, 3000);
+        CleaveClient client = connect("deleter", PATIENT);
+        Pen pen = new Pen("deleter", evidence, seed);
+        ArrayDeque<String> doomed = new ArrayDeque<>();
+        AtomicInteger count = new AtomicInteger();
+        crew.repeat("deleter", 20, () -> {
+            doomed.add("doomed-" + count.getAndIncrement());
+            append(client, pen.to(doomed.getLast())).join();
+            if (doomed.size() > 40) {
+                client.delete(doomed.getFirst()).join();
+                evidence.deleted.add(doomed.removeFirst());
+            }
+        });
+    }
+
+    private void write(Crew crew, String name, Duration timeout, int burst, int restMs) {
+        CleaveClient client = connect(name, timeout);
+        Pen pen = new Pen(name, evidence, seed);
+        crew.repeat(name, restMs, () -> {
+            for (int i = 0; i < burst; i++) {
+                var unused = append(client, pen.next(Pen.WARM.size()));
+            }
+        });
+    }
+
+    private CompletableFuture<?> append(CleaveClient client, Pen.Letter letter) {
+        return client.append(letter.sent().topic(), letter.bytes()).whenComplete((offset, failure) -> {
+            if (failure == null) {
+                evidence.answer(letter.sent(), Fate.ACKNOWLEDGED, offset);
+            } else if (failure instanceof AppendException failed
+                    && letter.sent().writer().equals("impatient")) {
+                evidence.answer(letter.sent(), Fate.valueOf(failed.fate().name()), Evidence.NO_OFFSET);
+            } else {
+                evidence.answer(letter.sent(), Fate.UNKNOWN, Evidence.NO_OFFSET);
+                evidence.complaints.add("append failed: " + failure);
+            }
+        });
+    }
+
+    void startReaders(Crew crew) {
+        AtomicReference<Tail> tail = new AtomicReference<>();
+        tail.set(connect("tail", PATIENT).tail(new RecordHandler() {
+            @Override
+            public void onRecord(TopicRecord record) {
+                got("tail", record);
+            }
+
+            @Override
+            public void onFailure(String topic, CleaveException failure) {
+                if (failure instanceof ExpiredException expired) {
+                    evidence.steps.add(new Start("tail", topic, expired.earliest(), System.nanoTime()));
+                    Objects.requireNonNull(tail.get()).follow(topic, expired.earliest());
+                } else {
+                    evidence.complain("tail failed: " + failure);
+                }
+            }
+        }));
+        Stream.concat(Pen.HOT.stream(), Pen.WARM.stream().limit(400))
+                .forEach(topic -> Objects.requireNonNull(tail.get()).follow(topic, 0));
+
+        CleaveClient client = connect("browser", PATIENT);
+        RandomGenerator random = new SplittableRandom(seed);
+        AtomicInteger visits = new AtomicInteger();
+        crew.repeat("browser", 30, () -> {
+            String topic = Crew.any(Crew.any(List.of(Pen.HOT, Pen.WARM, Pen.WARM, Pen.COLD), random), random);
+            readWhole(client, "visit-" + visits.incrementAndGet(), topic).join();
+        });
+        CleaveClient asker = connect("asker", PATIENT);
+        crew.repeat("asker", 20, () -> {
+            var unused = asker.endOffsets(Pen.HOT.subList(0, 8));
+        });
+    }
+
+    /** With a new client, which knows nothing. */
+    void readBack() {
+        List<String> topics =
+                evidence.sent.stream().map(Evidence.Sent::topic).distinct().toList();
+        try (CleaveClient client = connect(Evidence.READ_BACK, Duration.ofSeconds(60))) {
+            topics.stream()
+                    .map(topic -> readWhole(client, Evidence.READ_BACK, topic))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+    }
+
+    private CompletableFuture<Void> readWhole(CleaveClient client, String reader, String topic) {
+        return client.endOffset(topic)
+                .thenCompose(end -> readOn(client, reader, topic, 0, end))
+                .exceptionally(failure -> {
+                    evidence.complaints.add("read failed: %s of %s: %s".formatted(reader, topic, failure));
+                    return null;
+                });
+    }
+
+    private CompletableFuture<Void> readOn(CleaveClient client, String reader, String topic, long from, long end) {
+        if (from >= end) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return client.read(topic, from)
+                .handle((page, failure) -> {
+                    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                    if (cause instanceof ExpiredException expired && expired.earliest() > from) {
+                        evidence.steps.add(new Start(reader, topic, expired.earliest(), System.nanoTime()));
+                        return expired.earliest();
+                    } else if (cause != null || page.isEmpty()) {
+                        throw new IllegalStateException("nothing at %d of %d: %s".formatted(from, end, cause));
+                    }
+                    page.forEach(record -> got(reader, record));
+                    return page.get(page.size() - 1).offset() + 1;
+                })
+                .thenCompose(next -> readOn(client, reader, topic, next, end));
+    }
+
+    private void got(String reader, TopicRecord record) {
+        evidence.steps.add(new Got(reader, record.topic(), record.offset(), Value.of(record.value())));
+    }
+
+    private CleaveClient connect(String name, Duration timeout) {
+        return cluster.doors().connect(ClientOptions.DEFAULTS.withTimeout(timeout).withListener(new ClientListener() {
+            @Override
+            public void attemptEnded(String topic, byte[] value, Attempt attempt, long offset) {
+                if (attempt.result() == Attempt.Result.STORED) {
+                    evidence.accepted.add(new Accepted(topic, attempt.node(), attempt.sentAtNanos(), System.nanoTime()));
+                }
+            }
+
+            @Override
+            public void endReported(String topic, long end, int node, long askedAtNanos) {
+                evidence.ends.add(new End(topic, end, askedAtNanos, System.nanoTime()));
+            }
+
+            @Override
+            public void ringChanged(Ring ring) {
+                evidence.rings.add(new Routed(name, ring));
+            }
+        }));
+    }
+}

@@ -1,0 +1,323 @@
+package io.cleave.lab.audit;
+
+import io.cleave.core.table.Phase;
+import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.lab.net.Party;
+import io.cleave.lab.net.Switchboard;
+import io.cleave.lab.os.Threads;
+import io.cleave.server.admin.api.AdminClient;
+import io.cleave.server.admin.api.AdminException;
+import io.cleave.server.admin.api.SplitView;
+import io.cleave.server.admin.api.StatusView;
+import io.cleave.server.config.Setting;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+
+/**
+ * Breaks the cluster in every way that docs/guarantees.md says it survives, one episode after another. Each episode
+ * undoes its faults, but the next doesn't wait for the cluster to recover. The one exception is the documented one: a
+ * node's disk is spoiled only when no ledger is short of copies.
+ */
+final class Saboteur {
+    private static final Duration PATIENCE = Duration.ofSeconds(100);
+
+    private final LocalCluster cluster;
+    private final Switchboard network;
+    private final Meddler meddler;
+    private final Evidence evidence;
+    private final AdminClient admin;
+    private final Random random;
+
+    /** The only store member whose disk is ever spoiled, since two at once aren't tolerated. */
+    private final ServerProcess unluckyMember;
+
+    private final ArrayDeque<Runnable> deck = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> repairs = new ArrayDeque<>();
+
+    Saboteur(LocalCluster cluster, Switchboard network, Meddler meddler, Evidence evidence, long seed) {
+        this.cluster = cluster;
+        this.network = network;
+        this.meddler = meddler;
+        this.evidence = evidence;
+        this.admin = cluster.admin(Duration.ofSeconds(3));
+        this.random = new Random(new SplittableRandom(seed).nextLong());
+        this.unluckyMember = Crew.any(cluster.storeMembers(), random);
+        cluster.nodes().forEach(ServerProcess::saveDisk);
+        unluckyMember.saveDisk();
+    }
+
+    void episode() {
+        if (deck.isEmpty()) {
+            List<Runnable> episodes = new ArrayList<>(List.of(
+                    this::atHandOver,
+                    this::atHandOver,
+                    this::atHandOver,
+                    this::atHandOver,
+                    this::oneAfterAnother,
+                    this::oneAfterAnother,
+                    this::stutter,
+                    this::spoilNode,
+                    this::spoilNode,
+                    this::spoilStore,
+                    this::restartAll,
+                    this::loseNodeUntilRepaired,
+                    this::drain,
+                    this::stopGently));
+            Collections.shuffle(episodes, random);
+            deck.addAll(episodes);
+        }
+        try {
+            deck.remove().run();
+        } catch (AdminException e) {
+            evidence.tell("cut short: " + e.getMessage());
+        }
+        while (!repairs.isEmpty()) {
+            repairs.remove().run();
+        }
+        for (ServerProcess process : cluster.processes()) {
+            if (process.hasCrashed()) {
+                evidence.complain(process + " exited by itself");
+            }
+            process.start();
+        }
+        evidence.tell("  faults undone");
+        if (random.nextInt(3) > 0) {
+            await("it serves", () -> admin.status().serving());
+        }
+        rest(1500);
+    }
+
+    /** Strikes the parties to a hand-over in mid-copy, or within moments of its cutover. */
+    private void atHandOver() {
+        await("it serves", () -> admin.status().serving());
+        boolean inCopy = random.nextInt(4) == 0;
+        SplitView split = meddler.begin(random, inCopy ? 150 : 0, true);
+        repairs.add(() -> await("held splits are released", () -> {
+            meddler.releaseAll();
+            return true;
+        }));
+        ServerProcess giver = cluster.node(split.source());
+        ServerProcess taker = split.children().stream()
+                .filter(SplitView.ChildView::moves)
+                .map(child -> cluster.node(child.node()))
+                .findFirst()
+                .orElse(giver);
+        ServerProcess holder = leaseHolder();
+        List<ServerProcess> victims = Crew.any(
+                List.of(
+                        List.of(giver),
+                        List.of(taker),
+                        List.of(holder),
+                        List.of(giver, taker),
+                        List.of(giver, holder),
+                        List.of(taker, holder)),
+                random);
+        Crew.rest(700);
+        admin.hold(split.id(), false);
+        if (!inCopy) {
+            Threads.await(Duration.ofSeconds(2), Duration.ZERO, () -> admin.split(split.id()).phase() != Phase.INTENT);
+            rest(random.nextBoolean() ? 1 : 25);
+        }
+        victims.stream().distinct().forEach(this::strike);
+        evidence.tell("  that was at %s %d, from %s to %s".formatted(split.kind(), split.id(), giver, taker));
+        rest(6000);
+    }
+
+    /** The second and third often hit an heir while it takes over. */
+    private void oneAfterAnother() {
+        List<ServerProcess> victims = new ArrayList<>(cluster.processes());
+        Collections.shuffle(victims, random);
+        for (ServerProcess victim : victims.subList(0, 3)) {
+            strike(victim);
+            rest(3000);
+        }
+    }
+
+    /** Pauses of about the time that a node may be silent, so that it wakes while it is being evicted. */
+    private void stutter() {
+        evidence.tell("nodes stutter");
+        for (int i = 0; i < 5; i++) {
+            ServerProcess node = Crew.any(cluster.nodes(), random);
+            node.pause();
+            Crew.rest(900 + random.nextInt(500));
+            node.resume();
+            rest(500);
+        }
+    }
+
+    /** While the spoiled node comes back, another that may hold the only complete copy is away. */
+    private void spoilNode() {
+        ServerProcess node = Crew.any(cluster.nodes(), random);
+        ServerProcess other = Crew.any(others(node), random);
+        awaitWhole();
+        if (random.nextBoolean()) {
+            node.saveDisk();
+        }
+        evidence.tell("%s lags".formatted(other));
+        disturb(network.cutPort(only(other), Party.of(others(other)), other.config().address(Setting.BOOKIE_PORT).port()));
+        rest(1500);
+        spoil(node);
+        repairs.remove().run();
+        node.start();
+        strike(Crew.any(others(node), random));
+        Crew.rest(3000 + random.nextInt(4000));
+    }
+
+    private void spoilStore() {
+        spoil(unluckyMember);
+        unluckyMember.start();
+        strike(Crew.any(cluster.storeMembers(), random));
+        rest(6000);
+    }
+
+    private void restartAll() {
+        ServerProcess node = Crew.any(cluster.nodes(), random);
+        boolean spoiling = random.nextBoolean();
+        if (spoiling) {
+            awaitWhole();
+        }
+        evidence.tell("everything is killed");
+        cluster.processes().forEach(ServerProcess::kill);
+        if (spoiling) {
+            spoil(node);
+            spoil(unluckyMember);
+        }
+        List<ServerProcess> order = new ArrayList<>(cluster.processes());
+        Collections.shuffle(order, random);
+        for (ServerProcess process : order) {
+            process.start();
+            rest(400);
+        }
+    }
+
+    private void loseNodeUntilRepaired() {
+        ServerProcess node = Crew.any(cluster.nodes(), random);
+        awaitWhole();
+        spoil(node);
+        Crew.rest(4000);
+        await("repair replaces " + node, () -> admin.status().serving() && admin.copies().shortLedgers() == 0);
+        // No copy counts on the first any more, so a second may go.
+        spoil(Crew.any(others(node), random));
+    }
+
+    /** A drained node may be switched off, and so its disk doesn't count as a loss. */
+    private void drain() {
+        int id = random.nextInt(cluster.nodes().size());
+        awaitWhole();
+        evidence.tell("node-%d is drained".formatted(id));
+        repairs.add(() -> await("it is undrained", () -> !admin.drain(id, false).draining()));
+        admin.drain(id, true);
+        await("it is drained", () -> admin.copies().draining().getOrDefault(id, 1) == 0
+                && admin.partitions().stream().noneMatch(partition -> partition.owner() == id));
+        awaitWhole();
+        spoil(cluster.node(id));
+        spoil(Crew.any(others(cluster.node(id)), random));
+        cluster.nodes().forEach(ServerProcess::start);
+    }
+
+    private void stopGently() {
+        ServerProcess node = Crew.any(cluster.nodes(), random);
+        evidence.tell(node + " is told to stop");
+        node.stop();
+    }
+
+    private void strike(ServerProcess victim) {
+        Party rest = new Party(cluster.processes(), random.nextBoolean()).without(only(victim));
+        int kind = random.nextInt(7);
+        String what = switch (kind) {
+            case 0, 1 -> {
+                victim.kill();
+                yield "killed";
+            }
+            case 2, 3 -> {
+                victim.pause();
+                repairs.add(victim::resume);
+                yield "paused";
+            }
+            case 4 -> {
+                disturb(network.cut(only(victim), rest, random.nextBoolean()));
+                yield "unheard by " + rest;
+            }
+            case 5 -> {
+                disturb(network.cut(rest, only(victim), true));
+                yield "deaf to " + rest;
+            }
+            default -> {
+                // It can still write its log and answer clients, but can't learn that it has been deposed.
+                List<ServerProcess> control = new ArrayList<>(cluster.storeMembers());
+                control.addAll(cluster.coordinators());
+                disturb(network.cut(only(victim), Party.of(control).without(only(victim)), false));
+                int peerPort = cluster.node(0).config().address(Setting.PEER_PORT).port();
+                disturb(network.cutPort(only(victim), Party.of(others(victim)), peerPort));
+                yield "cut off from news";
+            }
+        };
+        evidence.tell(victim + " is " + what);
+    }
+
+    private void spoil(ServerProcess process) {
+        boolean old = random.nextBoolean();
+        process.kill();
+        if (old) {
+            process.rollBackDisk();
+        } else {
+            process.emptyDisk();
+        }
+        evidence.tell("%s is killed, and its disk is %s".formatted(process, old ? "old" : "empty"));
+    }
+
+    private void disturb(Switchboard.Disturbance fault) {
+        fault.begin().run();
+        repairs.add(fault.end());
+    }
+
+    /** Until every node has joined in its present life, and every ledger has three checked copies. */
+    void awaitWhole() {
+        await("it is whole", () -> {
+            StatusView status = admin.status();
+            return status.serving()
+                    && status.nodes().stream().allMatch(node -> node.draining() || (node.live() && node.silentMs() >= 0 && node.silentMs() < 500))
+                    && admin.copies().shortLedgers() == 0;
+        });
+    }
+
+    /** Ends the audit if it doesn't happen, since no fault is left to excuse that. */
+    void await(String what, Callable<Boolean> condition) {
+        if (!Threads.await(PATIENCE, Duration.ofMillis(100), () -> {
+            try {
+                return condition.call();
+            } catch (Exception away) {
+                return false;
+            }
+        })) {
+            throw new IllegalStateException("waited in vain until " + what + ": " + admin.status().problems());
+        }
+    }
+
+    private ServerProcess leaseHolder() {
+        String address = admin.status().leaseHolderAdmin();
+        return cluster.coordinators().stream()
+                .filter(each -> each.config().address(Setting.ADMIN_PORT).toString().equals(address))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private List<ServerProcess> others(ServerProcess process) {
+        return cluster.nodes().stream().filter(node -> !node.equals(process)).toList();
+    }
+
+    private static Party only(ServerProcess process) {
+        return Party.of(List.of(process));
+    }
+
+    private void rest(int atMostMs) {
+        Crew.rest(random.nextInt(atMostMs));
+    }
+}

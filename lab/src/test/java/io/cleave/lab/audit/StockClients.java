@@ -1,0 +1,181 @@
+package io.cleave.lab.audit;
+
+import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.os.Programs;
+import io.cleave.lab.os.Threads;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import io.cleave.lab.audit.Evidence.End;
+import io.cleave.lab.audit.Evidence.Fate;
+import io.cleave.lab.audit.Evidence.Got;
+import io.cleave.lab.audit.Evidence.Start;
+import io.cleave.lab.audit.Evidence.Value;
+import java.io.BufferedReader;
+import java.io.InputStream;
+import java.io.OutputStream;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+
+/** Kafka's own Java clients and kcat, with the settings that a secure cluster hands out and long timeouts. */
+final class StockClients {
+    private static final int WARM = 60;
+    private static final int PATIENCE_MS = 240_000;
+
+    private final LocalCluster cluster;
+    private final Path keys;
+    private final Evidence evidence;
+    private final long seed;
+
+    StockClients(LocalCluster cluster, Path keys, Evidence evidence, long seed) {
+        this.cluster = cluster;
+        this.keys = keys;
+        this.evidence = evidence;
+        this.seed = seed;
+    }
+
+    void startWriters(Crew crew) throws IOException {
+        produce(crew, "none");
+        produce(crew, Crew.any(List.of("gzip", "snappy", "lz4", "zstd"), new SplittableRandom(seed)));
+        if (Programs.find("kcat").isPresent()) {
+            Pen pen = new Pen("kcat", evidence, seed);
+            crew.repeat("kcat-writer", 100, () -> produceWithKcat(pen));
+        }
+    }
+
+    void startReaders(Crew crew) throws IOException {
+        Properties settings = settings();
+        settings.put("auto.offset.reset", "none");
+        KafkaConsumer<byte[], byte[]> consumer =
+                new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        List<TopicPartition> topics = Stream.concat(Pen.HOT.stream(), Pen.WARM.stream().limit(WARM))
+                .map(topic -> new TopicPartition(topic, 0))
+                .toList();
+        consumer.assign(topics);
+        topics.forEach(topic -> consumer.seek(topic, 0));
+        crew.repeat("consumer", 0, () -> consume(consumer), () -> catchUp(consumer));
+        if (Programs.find("kcat").isPresent()) {
+            Process kcat = kcat("-C", "-E", "-u", "-o", "beginning", "-X", "auto.offset.reset=earliest", "-f", "%o %s\\n");
+            Threads.start("kcat-reader", () -> consumeWithKcat(kcat));
+        }
+    }
+
+    private void produce(Crew crew, String codec) throws IOException {
+        Properties settings = settings();
+        settings.putAll(Map.of("compression.type", codec, "delivery.timeout.ms", PATIENCE_MS, "max.block.ms", PATIENCE_MS));
+        KafkaProducer<byte[], byte[]> producer =
+                new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+        Pen pen = new Pen("kafka-" + codec, evidence, seed);
+        crew.repeat("producer-" + codec, 3, () -> {
+            Pen.Letter letter = pen.next(WARM);
+            var unused = producer.send(new ProducerRecord<>(letter.sent().topic(), letter.bytes()), (stored, failure) -> {
+                if (failure == null) {
+                    evidence.answer(letter.sent(), Fate.ACKNOWLEDGED, stored.offset());
+                } else {
+                    evidence.answer(letter.sent(), Fate.UNKNOWN, Evidence.NO_OFFSET);
+                    evidence.complaints.add("stock append failed: " + failure);
+                }
+            });
+        });
+    }
+
+    private void consume(KafkaConsumer<byte[], byte[]> consumer) {
+        try {
+            consumer.poll(Duration.ofMillis(100))
+                    .forEach(record -> evidence.steps.add(
+                            new Got("consumer", record.topic(), record.offset(), Value.of(record.value()))));
+        } catch (OffsetOutOfRangeException outside) {
+            try {
+                consumer.beginningOffsets(outside.partitions()).forEach((topic, start) -> {
+                    evidence.steps.add(new Start("consumer", topic.topic(), start, System.nanoTime()));
+                    consumer.seek(topic, start);
+                });
+            } catch (TimeoutException e) {
+                evidence.tell("the consumer will ask again where its topics start");
+            }
+        }
+    }
+
+    private void catchUp(KafkaConsumer<byte[], byte[]> consumer) {
+        long asked = System.nanoTime();
+        Map<TopicPartition, Long> ends = consumer.endOffsets(consumer.assignment());
+        ends.forEach((topic, end) -> evidence.ends.add(new End(topic.topic(), end, asked, System.nanoTime())));
+        if (!Threads.await(Duration.ofSeconds(60), Duration.ZERO, () -> {
+            consume(consumer);
+            return ends.entrySet().stream().allMatch(end -> consumer.position(end.getKey()) >= end.getValue());
+        })) {
+            evidence.complain("the consumer never caught up");
+        }
+    }
+
+    /** It says nothing of single records, so each run of it counts as one answer. */
+    private void produceWithKcat(Pen pen) throws IOException, InterruptedException {
+        Process kcat = kcat("-P", "-E", "-X", "enable.idempotence=true", "-X", "message.timeout.ms=" + PATIENCE_MS);
+        List<Pen.Letter> letters = new ArrayList<>();
+        try (OutputStream input = kcat.getOutputStream()) {
+            for (int i = 0; i < 200; i++) {
+                letters.add(pen.to(Pen.HOT.get(0)));
+                input.write(letters.get(i).bytes());
+                input.write('\n');
+                input.flush();
+                Crew.rest(10);
+            }
+        } catch (IOException e) {
+            evidence.tell("kcat gave up early");
+        }
+        Fate fate = kcat.waitFor() == 0 ? Fate.ACKNOWLEDGED : Fate.UNKNOWN;
+        letters.forEach(letter -> evidence.answer(letter.sent(), fate, Evidence.NO_OFFSET));
+    }
+
+    /** It moves past expired records by itself, so a jump is its way of saying where the topic starts. */
+    private void consumeWithKcat(Process kcat) {
+        String topic = Pen.HOT.get(0);
+        try (BufferedReader output = kcat.inputReader(StandardCharsets.US_ASCII)) {
+            long next = 0;
+            for (String line = output.readLine(); line != null; line = output.readLine()) {
+                String[] parts = line.split(" ", 2);
+                long offset = Long.parseLong(parts[0]);
+                if (offset != next) {
+                    evidence.steps.add(new Start("kcat", topic, offset, System.nanoTime()));
+                }
+                evidence.steps.add(new Got("kcat", topic, offset, Value.of(parts[1].getBytes(StandardCharsets.US_ASCII))));
+                next = offset + 1;
+            }
+            evidence.tell("the reading kcat has exited");
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private Process kcat(String... arguments) {
+        List<String> command = new ArrayList<>(List.of("kcat", "-q", "-F", keys.resolve("client.kcat").toString()));
+        command.addAll(List.of("-b", cluster.bootstrapServers(), "-t", Pen.HOT.get(0)));
+        command.addAll(List.of(arguments));
+        return Programs.startTied(new ProcessBuilder(command)
+                .redirectError(ProcessBuilder.Redirect.appendTo(keys.resolveSibling("kcat.log").toFile())));
+    }
+
+    private Properties settings() throws IOException {
+        Properties settings = new Properties();
+        try (InputStream file = Files.newInputStream(keys.resolve("client.properties"))) {
+            settings.load(file);
+        }
+        settings.put("bootstrap.servers", cluster.bootstrapServers());
+        return settings;
+    }
+}
