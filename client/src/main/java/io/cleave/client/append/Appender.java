@@ -11,6 +11,7 @@ import io.cleave.core.Clock;
 import io.cleave.core.ring.Ring;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import io.cleave.core.ring.TopicNames;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -73,6 +74,18 @@ public final class Appender implements Activity {
         }
         lane.add(append);
         enqueue(lane, false);
+    }
+
+    /**
+     * Numbers the topic's next append afresh. The old number would be refused, and if that refusal were lost, the append
+     * would have to fail as one that may have gone with the topic.
+     */
+    public void deleted(String topic) {
+        long hash = TopicNames.hash(topic);
+        Position old = positions.resume(hash);
+        if (old.sequence() > 0) {
+            positions.remember(hash, positions.restart(old));
+        }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.cleave.client.read;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
@@ -10,6 +11,13 @@ import org.apache.kafka.common.protocol.Errors;
 /** Deletes topics. */
 public final class Deletions extends ErrandKind<Question<Boolean>> {
     private static final int TIMEOUT_MILLIS = 30_000;
+
+    private final Consumer<String> gone;
+
+    /** @param gone told of each topic just before its deletion is confirmed */
+    public Deletions(Consumer<String> gone) {
+        this.gone = gone;
+    }
 
     @Override
     ApiMessage request(List<Question<Boolean>> orders) {
@@ -23,11 +31,11 @@ public final class Deletions extends ErrandKind<Question<Boolean>> {
         return order -> {
             var answer = ((DeleteTopicsResponseData) response).responses().find(order.topic);
             Errors error = answer == null ? Errors.REQUEST_TIMED_OUT : Errors.forCode(answer.errorCode());
-            return switch (error) {
-                case NONE -> order.answer(true);
-                case UNKNOWN_TOPIC_OR_PARTITION -> order.answer(false);
-                default -> order.retryOrFail(error);
-            };
+            if (error != Errors.NONE && error != Errors.UNKNOWN_TOPIC_OR_PARTITION) {
+                return order.retryOrFail(error);
+            }
+            gone.accept(order.topic);
+            return order.answer(error == Errors.NONE);
         };
     }
 }

@@ -5,6 +5,7 @@ import static io.cleave.client.Attempt.Result.STORED;
 import static io.cleave.client.Attempt.Result.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.client.Attempt;
 import io.cleave.client.AppendException.Fate;
 import io.cleave.client.ClientOptions;
 import io.cleave.client.append.Writer.Written;
@@ -208,6 +209,20 @@ class AppenderTest {
         network.heal();
 
         assertThat(append.offset()).isCompletedWithValue(0L);
+    }
+
+    /** A refusal would leave it unable to tell, after a lost answer, whether the append went with the old topic. */
+    @Test
+    void anAppendAfterTheClientsOwnDeletionNeedsNoRefusal() {
+        writer.append("a");
+        network.heal();
+        cluster.delete("a");
+        writer.appender.deleted("a");
+
+        Written append = writer.append("a");
+        network.heal();
+
+        assertThat(append.attempts()).containsExactly(Attempt.Result.STORED);
     }
 
     @Test

@@ -30,8 +30,8 @@ public interface Broker {
      */
     void look(long ringVersion, long askedAtNanos, List<String> topics, Consumer<List<Sighting>> answer);
 
-    /** For this node's own topics. */
-    void manage(TopicAction action, List<String> topics, Consumer<List<Outcome>> answer);
+    /** For this node's own topics. The ring keeps an order that was meant for an earlier owner from acting late. */
+    void manage(long ringVersion, TopicAction action, List<String> topics, Consumer<List<Outcome>> answer);
 
     /** Up to {@code limit} of the topics that this node serves. */
     void list(int limit, Consumer<List<String>> answer);

@@ -84,12 +84,12 @@ final class Desk {
         });
     }
 
-    void manage(TopicAction action, List<String> names, Consumer<List<Outcome>> answer) {
+    void manage(long ringVersion, TopicAction action, List<String> names, Consumer<List<Outcome>> answer) {
         if (estate.log.stalledNanos() > STALLED_NANOS) {
             answer.accept(Collections.nCopies(names.size(), Outcome.NOT_OWNER));
             return;
         }
-        submit(new Request<>(Broker.NO_RING, world.clock().nanos(), names, Outcome.NOT_OWNER, answer) {
+        submit(new Request<>(ringVersion, world.clock().nanos(), names, Outcome.NOT_OWNER, answer) {
             @Override
             long hashOf(String name) {
                 return TopicNames.hash(name);

@@ -149,12 +149,12 @@ public final class Node implements Broker {
     }
 
     @Override
-    public void manage(TopicAction action, List<String> topics, Consumer<List<Outcome>> answer) {
-        Desk desk = deskFor(NO_RING);
+    public void manage(long ringVersion, TopicAction action, List<String> topics, Consumer<List<Outcome>> answer) {
+        Desk desk = deskFor(ringVersion);
         if (desk == null) {
             answer.accept(Collections.nCopies(topics.size(), Outcome.NOT_OWNER));
         } else {
-            desk.manage(action, topics, answer);
+            desk.manage(ringVersion, action, topics, answer);
         }
     }
 

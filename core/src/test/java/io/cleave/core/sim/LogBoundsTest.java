@@ -3,6 +3,7 @@ package io.cleave.core.sim;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.node.Broker;
 import io.cleave.core.node.NodeSettings;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
@@ -30,7 +31,7 @@ class LogBoundsTest {
                     .limit(TOPICS)
                     .toList();
             List<Outcome> created = new ArrayList<>();
-            node.call(broker -> broker.manage(TopicAction.CREATE, topics, created::addAll));
+            node.call(broker -> broker.manage(Broker.NO_RING, TopicAction.CREATE, topics, created::addAll));
             s.await("the topics are created", () -> created.size() == TOPICS);
 
             node.crash();

@@ -125,7 +125,7 @@ public final class Audit {
         Map<Long, SplitView> splits = new HashMap<>();
         evidence.looks.forEach(look -> look.splits().forEach(split -> splits.put(split.id(), split)));
         System.out.println("appends: "
-                + count(evidence.answers, answer -> answer.sent().writer()
+                + count(evidence.answers, answer -> answer.sent().writer().replaceAll("\\d$", "")
                         + (answer.fate() == Fate.ACKNOWLEDGED ? "" : " " + answer.fate())));
         System.out.println("read: "
                 + count(evidence.steps, step -> step instanceof Evidence.Start ? "expiries" : step.reader().replaceAll("-\\d+", "")));

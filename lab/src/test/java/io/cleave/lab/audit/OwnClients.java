@@ -13,7 +13,6 @@ import io.cleave.client.TopicRecord;
 import io.cleave.core.ring.Ring;
 import io.cleave.lab.cluster.LocalCluster;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -34,6 +33,7 @@ import java.util.concurrent.atomic.AtomicReference;
 /** Writers and readers that use Cleave's own client. */
 final class OwnClients {
     private static final Duration PATIENT = Duration.ofMinutes(4);
+    private static final int TURNS_TO_LIVE = 20;
 
     private final LocalCluster cluster;
     private final Evidence evidence;
@@ -61,16 +61,27 @@ final class OwnClients {
         write(crew, "impatient", Duration.ofMillis(700), 3, 10);
         // And this one's ring is usually stale.
         write(crew, "drowsy", PATIENT, 30, 3000);
-        CleaveClient client = connect("deleter", PATIENT);
-        Pen pen = new Pen("deleter", evidence, seed);
-        ArrayDeque<String> doomed = new ArrayDeque<>();
+        CleaveClient client = connect("deleters", PATIENT);
+        for (int i = 0; i < 6; i++) {
+            delete(crew, client, "deleter" + i);
+        }
+    }
+
+    /** Every other topic is begun again once its deletion is confirmed, and then counts as any other. */
+    private void delete(Crew crew, CleaveClient client, String name) {
+        Pen pen = new Pen(name, evidence, seed);
         AtomicInteger count = new AtomicInteger();
-        crew.repeat("deleter", 20, () -> {
-            doomed.add("doomed-" + count.getAndIncrement());
-            append(client, pen.to(doomed.getLast())).join();
-            if (doomed.size() > 40) {
-                client.delete(doomed.getFirst()).join();
-                evidence.deleted.add(doomed.removeFirst());
+        crew.repeat(name, 50, () -> {
+            int turn = count.getAndIncrement();
+            client.append(name + "-" + turn, new byte[1]).join();
+            if (turn >= TURNS_TO_LIVE) {
+                String topic = name + "-" + (turn - TURNS_TO_LIVE);
+                client.delete(topic).join();
+                if (turn % 2 == 0) {
+                    append(client, pen.to(topic)).join();
+                } else {
+                    evidence.deleted.add(topic);
+                }
             }
         });
     }
@@ -136,7 +147,7 @@ final class OwnClients {
     /** With a new client, which knows nothing. */
     void readBack() {
         List<String> topics =
-                evidence.sent.stream().map(Evidence.Sent::topic).distinct().toList();
+                Stream.concat(evidence.sent.stream().map(Evidence.Sent::topic), evidence.deleted.stream()).distinct().toList();
         try (CleaveClient client = connect(Evidence.READ_BACK, Duration.ofSeconds(60))) {
             topics.stream()
                     .map(topic -> readWhole(client, Evidence.READ_BACK, topic))

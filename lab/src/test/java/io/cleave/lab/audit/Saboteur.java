@@ -98,11 +98,13 @@ final class Saboteur {
     private void atHandOver() {
         await("it serves", () -> admin.status().serving());
         boolean inCopy = random.nextInt(4) == 0;
-        SplitView split = meddler.begin(random, inCopy ? 150 : 0, true);
         repairs.add(() -> await("held splits are released", () -> {
             meddler.releaseAll();
             return true;
         }));
+        List<SplitView> begun = new ArrayList<>();
+        await("a hand-over begins", () -> begun.add(meddler.begin(random, inCopy ? 150 : 0, true)));
+        SplitView split = begun.get(0);
         ServerProcess giver = cluster.node(split.source());
         ServerProcess taker = split.children().stream()
                 .filter(SplitView.ChildView::moves)

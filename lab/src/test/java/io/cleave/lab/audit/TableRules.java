@@ -92,17 +92,28 @@ final class TableRules {
 
     private void clientsAgreeOnRings() {
         Map<String, Long> versions = new HashMap<>();
-        Map<Long, List<Route>> rings = new HashMap<>();
+        Map<Long, Map<Long, Integer>> rings = new HashMap<>();
         for (Routed routed : evidence.rings) {
             Ring ring = routed.ring();
             Long before = versions.put(routed.client(), ring.version());
             if (before != null && before > ring.version()) {
                 findings.add("went back: %s from ring %d to %d".formatted(routed.client(), before, ring.version()));
             }
-            if (!rings.computeIfAbsent(ring.version(), first -> ring.routes()).equals(ring.routes())) {
+            if (!rings.computeIfAbsent(ring.version(), first -> owners(ring)).equals(owners(ring))) {
                 findings.add("two rings: with version " + ring.version());
             }
         }
+    }
+
+    /** Where the owner changes. A client needn't hear of a boundary that has one owner on both sides. */
+    private static Map<Long, Integer> owners(Ring ring) {
+        NavigableMap<Long, Integer> owners = new TreeMap<>();
+        for (Route route : ring.routes()) {
+            if (owners.isEmpty() || owners.lastEntry().getValue() != route.node()) {
+                owners.put(route.range().first(), route.node());
+            }
+        }
+        return owners;
     }
 
     private void splitsEndOnce() {

@@ -3,10 +3,13 @@ package io.cleave.lab.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.cleave.client.CleaveClient;
+import io.cleave.lab.client.Scribe;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -57,6 +60,33 @@ class FrozenOwnerIT {
             }
             assertThat(Stock.read(consumer, count -> count >= RECORDS)).containsEntry(TOPIC, values);
             assertThat(consumer.endOffsets(consumer.assignment()).values()).containsOnly((long) RECORDS);
+        }
+    }
+
+    /** The first attempt waits in the frozen owner's socket, and is read only after the retry has had its effect. */
+    @Test
+    void aDeletionLeftWithAFrozenOwnerSparesTheTopicThatWasBegunSince(
+            @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+        ClusterSpec spec = ClusterSpec.ofNodes(4).withMachines(4).withStoreMembers(1);
+        try (LocalCluster cluster = LocalCluster.start(folder, spec);
+                CleaveClient client = CleaveClient.connect(cluster.bootstrapServers());
+                Scribe load = new Scribe(client, IntStream.range(0, 1000).mapToObj(i -> "load-" + i).toList())) {
+            client.append(TOPIC, new byte[1]).join();
+            // Opens the connection that deletions use.
+            assertThat(client.create(TOPIC).join()).isFalse();
+            int owner = cluster.admin().locate(TOPIC).partition().owner();
+            // With a write in flight, the owner wakes to a stalled log and would pass the order on to its heir.
+            load.awaitProgress();
+
+            cluster.node(owner).pause();
+            assertThat(client.delete(TOPIC).join()).isTrue();
+            assertThat(client.append(TOPIC, new byte[2]).join()).isZero();
+            cluster.node(owner).resume();
+            cluster.awaitServing();
+
+            await().during(Duration.ofSeconds(3))
+                    .atMost(Duration.ofSeconds(20))
+                    .until(() -> client.endOffset(TOPIC).join() == 1);
         }
     }
 

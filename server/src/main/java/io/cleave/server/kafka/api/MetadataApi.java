@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.api;
 
+import io.cleave.core.node.Broker;
 import io.cleave.core.ring.Route;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Member;
@@ -63,7 +64,7 @@ public final class MetadataApi {
         asked.topics().forEach(topic -> topics.add(Objects.requireNonNullElse(topic.name(), "")));
         TopicAction action = asked.allowAutoTopicCreation() ? TopicAction.CREATE : TopicAction.CHECK;
         directory
-                .manage(action, topics.stream().filter(TopicNames::isLegal).toList(), PATIENCE)
+                .manage(Broker.NO_RING, action, topics.stream().filter(TopicNames::isLegal).toList(), PATIENCE)
                 .thenAccept(outcomes -> request.on(
                         thread, () -> answer(request, topics, topic -> errorOf(action, outcomes.get(topic)))));
     }

@@ -43,7 +43,7 @@ public final class TopicAdminApi {
                 .toList();
         TopicAction action = asked.validateOnly() ? TopicAction.CHECK : TopicAction.CREATE;
         directory
-                .manage(action, acceptable, patience(asked.timeoutMs()))
+                .manage(request.ring(), action, acceptable, patience(asked.timeoutMs()))
                 .thenAccept(outcomes -> request.on(thread, () -> request.answer(created(asked, outcomes))));
     }
 
@@ -52,7 +52,7 @@ public final class TopicAdminApi {
         Set<String> topics = new LinkedHashSet<>(asked.topicNames());
         List<String> legal = topics.stream().filter(TopicNames::isLegal).toList();
         directory
-                .manage(TopicAction.DELETE, legal, patience(asked.timeoutMs()))
+                .manage(request.ring(), TopicAction.DELETE, legal, patience(asked.timeoutMs()))
                 .thenAccept(outcomes -> request.on(thread, () -> request.answer(deleted(topics, outcomes))));
     }
 

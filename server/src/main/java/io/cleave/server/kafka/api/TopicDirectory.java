@@ -37,6 +37,8 @@ public final class TopicDirectory {
 
     private static final Duration RETRY_AFTER = Duration.ofMillis(50);
 
+    private record Order(long ringVersion, TopicAction action) {}
+
     private final Broker broker;
     private final Network network;
     private final Supplier<Table> tables;
@@ -58,6 +60,7 @@ public final class TopicDirectory {
         if (message instanceof Directory.Manage manage
                 && manage.topics().stream().allMatch(TopicNames::isLegal)) {
             broker.manage(
+                    manage.ringVersion(),
                     manage.action(),
                     manage.topics(),
                     outcomes -> network.send(from, new Directory.Managed(manage.id(), outcomes)));
@@ -73,11 +76,11 @@ public final class TopicDirectory {
     }
 
     /** An outcome for each legal name: UNKNOWN if its owner didn't answer in time, NOT_OWNER if none was found. */
-    CompletableFuture<Map<String, Outcome>> manage(TopicAction action, Collection<String> topics, Duration patience) {
+    CompletableFuture<Map<String, Outcome>> manage(long ringVersion, TopicAction action, Collection<String> topics, Duration patience) {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
         Map<String, Outcome> outcomes = new HashMap<>();
         return CompletableFuture.completedFuture(topics)
-                .thenComposeAsync(all -> askOwners(action, all, outcomes, deadlineNanos), thread)
+                .thenComposeAsync(all -> askOwners(new Order(ringVersion, action), all, outcomes, deadlineNanos), thread)
                 .thenApply(done -> outcomes);
     }
 
@@ -106,7 +109,7 @@ public final class TopicDirectory {
     }
 
     private CompletableFuture<Void> askOwners(
-            TopicAction action, Collection<String> topics, Map<String, Outcome> outcomes, long deadlineNanos) {
+            Order order, Collection<String> topics, Map<String, Outcome> outcomes, long deadlineNanos) {
         Table table = tables.get();
         Map<Integer, List<String>> byOwner = topics.stream()
                 .collect(Collectors.groupingBy(
@@ -120,16 +123,16 @@ public final class TopicDirectory {
             }
             for (int from = 0; from < owned.size(); from += TOPICS_PER_QUESTION) {
                 List<String> some = owned.subList(from, Math.min(owned.size(), from + TOPICS_PER_QUESTION));
-                questions.add(askOwner(owner, action, List.copyOf(some), outcomes, deadlineNanos));
+                questions.add(askOwner(owner, order, List.copyOf(some), outcomes, deadlineNanos));
             }
         });
-        return all(questions).thenCompose(done -> retryRefused(action, topics, outcomes, deadlineNanos));
+        return all(questions).thenCompose(done -> retryRefused(order, topics, outcomes, deadlineNanos));
     }
 
     private CompletableFuture<Void> askOwner(
-            Member owner, TopicAction action, List<String> topics, Map<String, Outcome> outcomes, long deadlineNanos) {
+            Member owner, Order order, List<String> topics, Map<String, Outcome> outcomes, long deadlineNanos) {
         topics.forEach(topic -> outcomes.put(topic, Outcome.UNKNOWN));
-        return ask(owner, id -> new Directory.Manage(id, action, topics), deadlineNanos, answer -> {
+        return ask(owner, id -> new Directory.Manage(id, order.ringVersion(), order.action(), topics), deadlineNanos, answer -> {
             if (answer instanceof Directory.Managed managed
                     && managed.outcomes().size() == topics.size()) {
                 for (int i = 0; i < topics.size(); i++) {
@@ -141,16 +144,17 @@ public final class TopicDirectory {
 
     /** A refusal did nothing, so it is safe to ask again once the route has settled. Silence isn't. */
     private CompletableFuture<Void> retryRefused(
-            TopicAction action, Collection<String> topics, Map<String, Outcome> outcomes, long deadlineNanos) {
+            Order order, Collection<String> topics, Map<String, Outcome> outcomes, long deadlineNanos) {
         List<String> refused = topics.stream()
                 .filter(topic -> outcomes.get(topic) == Outcome.NOT_OWNER)
                 .toList();
-        if (refused.isEmpty() || deadlineNanos - System.nanoTime() < 2 * RETRY_AFTER.toNanos()) {
+        // A client that holds the ring asks again by itself, and may have had its way elsewhere long ago.
+        if (refused.isEmpty() || order.ringVersion() != Broker.NO_RING || deadlineNanos - System.nanoTime() < 2 * RETRY_AFTER.toNanos()) {
             return all(List.of());
         }
         CompletableFuture<Boolean> pause = new CompletableFuture<>();
         thread.schedule(() -> pause.complete(true), RETRY_AFTER.toNanos(), TimeUnit.NANOSECONDS);
-        return pause.thenCompose(over -> askOwners(action, refused, outcomes, deadlineNanos));
+        return pause.thenCompose(over -> askOwners(order, refused, outcomes, deadlineNanos));
     }
 
     /** Completes when the node has answered, or at the deadline. */

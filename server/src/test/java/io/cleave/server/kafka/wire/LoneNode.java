@@ -63,7 +63,7 @@ final class LoneNode implements Conversation, Clock {
         directory = new TopicDirectory(node, this::loopBack, () -> TABLE, thread);
         fetcher =
                 new Fetcher(new FetchApi(node, logs, watches, ringUpdates, budgets.responses(), Limits.SMALL), thread);
-        node.manage(TopicAction.CREATE, List.of("t"), outcomes -> {});
+        node.manage(0, TopicAction.CREATE, List.of("t"), outcomes -> {});
         channel.pipeline().addLast(new Connection(channel, Limits.SMALL, budgets, this));
     }
 
