@@ -1,0 +1,100 @@
+# The audit
+
+An independent review listed what the documents promise, before reading the code, and built a check from outside that
+shares no workload, fault schedule or rule with the lab. It uses the lab only to start processes and to cut cables.
+
+    lab/audit.sh 120 1 2        # seconds of faults, then seeds; about four minutes, and about six cores for each seed
+
+Even seeds keep records for 15 s, and every third has slow gossip. A seed fixes the order of the episodes but not the
+timing, so no two runs are alike. `AuditIT` runs a few episodes in the build. It needs network namespaces, as the lab does.
+
+## What is promised
+
+| | promise | where | the audit's name for a breach |
+| --- | --- | --- | --- |
+| 1 | An acknowledged append stays at its offset, unaltered, until it expires or its topic is deleted | guarantees | lost, replaced, invented |
+| 2 | An idempotent retry is stored once, and a writer's order is kept, for stock clients and ours | guarantees, java-client | duplicated, reordered |
+| 3 | `NOT_STORED` is never stored; `UNKNOWN` is stored once at most | java-client | stored though refused, duplicated |
+| 4 | Only the owner acknowledges, however stale the client's ring | guarantees | not the owner |
+| 5 | A reader gets each record once and in order, and is told of any gap; what it saw stays | java-client | gap or repeat, sent back, replaced |
+| 6 | A topic's end covers every append acknowledged before the question | java-client | stale end, end ahead |
+| 7 | Records last for `retention` at least, offsets never restart, and a late reader gets the proper error | kafka-protocol | expired early, read failed |
+| 8 | A deleted topic stays deleted, and one written again is a new topic | java-client | revived, lost |
+| 9 | Versions and fences only rise, a version has one content, and a ring has no hole or overlap | guarantees | went back, forked history, two rings, hole or overlap |
+| 10 | A split ends within 30 s of its last progress, in one way, and a granted abort stands | guarantees | split stuck, split undone |
+| 11 | A full restart keeps the cluster, its ring and its open splits | guarantees | seeded again, went back |
+| 12 | One empty or old disk loses nothing; repair restores three copies, after which another may go | guarantees, operations | lost; waited in vain |
+| 13 | No copy counts on a drained node | operations | lost |
+| 14 | Once faults end, everything is served and every append is answered; no process exits by itself | guarantees | unanswered, append failed; waited in vain |
+| 15 | All of that holds with security on, and with the settings that `keys/` hands out | security | every run is secure |
+
+**Promised, but not checked here:** the times in [guarantees](../docs/guarantees.md), other than that of a split; fsync,
+which takes a real power loss; full and corrupted disks; a wiped store; backup and restore; that outsiders are kept out;
+a node's limits on hostile input; look-ups by timestamp; the policy; that disk space comes back. The documents name the
+tests for those. Ownership (4) is judged only between two looks at the table that agree, so not during a hand-over itself.
+
+## What it does
+
+Five nodes on five machines, three store members and two coordinators each have a namespace. Three of our clients write
+(one busy, one that gives up after 0.7 s, one whose ring is usually stale), as do two stock Java producers and kcat. Others
+delete topics and begin them again. Our tail, a stock consumer, kcat and a reader of whole topics follow. An operator
+asks for a split, move or merge every 0.4 s, and aborts one in four. Meanwhile `Saboteur` deals episodes from a shuffled deck:
+
+- the giver, the taker, the lease holder or two of them are killed, paused or cut off, in mid-copy or just after cutover;
+- three processes fail one after another; nodes pause for about as long as they may be silent;
+- a node comes back with an old or empty disk, after another lagged and while another is away; likewise a store member;
+- everything is killed, sometimes with a node's and a store member's disk spoiled too;
+- a node is lost and a second goes as soon as repair says that it may; a drained node and another lose their disks together.
+
+Cuts are two-way, one-way, or leave a node its log and its clients but no news. At the end a new client reads everything back.
+
+**The checks can fail.** `RulesTest` spoils a sound record in 24 ways, and each is named. They also found the first bug below.
+
+## What it found
+
+**1. A late deletion destroyed acknowledged appends.** A client sent a deletion to an owner that was frozen. It sent it
+again to the heir, was told that the topic was gone, and wrote to the name again. The old owner woke, read the first
+request, found that it no longer served the topic, and passed the order on to the heir. Reading the code suggested it;
+writers that reuse a name were then added, and lost two records in one run of 90 s. By hand it took an owner under load.
+
+Our client's deletions now name its ring, as appends do, and are refused if the topic has changed owner since. The client
+also resets a connection that it gives up on, or the kernel would go on sending its requests after a cut had healed.
+`FrozenOwnerIT.aDeletionLeftWithAFrozenOwner…` holds it.
+
+**This is not mended for stock clients**, whose request names no ring: the documents promised too much there, and now say
+so. Nor is it proof against a request that is overtaken by its own retry at an owner that stays the owner. That needs the
+client to drop the connection first, which takes 16 s of silence or an error. Closing both holes needs an id for each life
+of a topic, which a deletion would name.
+
+**2. An append after the client's own deletion could fail as `UNKNOWN`.** It went out with the old topic's sequence number,
+to be refused and renumbered. If a node died with that refusal, the client could no longer tell whether the append had gone
+with the old topic. It happened twice in the same run. The client now renumbers as soon as its deletion is confirmed
+(`AppenderTest.anAppendAfterTheClientsOwnDeletion…`). After somebody else's deletion it can still happen, as documented.
+
+**Not bugs.** The first two runs reported different rings under one version. Clients aren't told of a boundary that has the
+same owner on both sides, so the rule was wrong; it now compares the owner of every hash. One node used up `stop.patience`,
+because a slow merge was working on its last partition, as [operations](../docs/operations.md) says it would.
+
+Reading retention, repair, the roll of a ledger against its closing, and `core/node` turned up nothing else.
+
+## Runs
+
+On 16 cores of a 32-core machine that other work overloaded, with data in memory. Times there mean nothing.
+
+| code | seed | seconds of faults | episodes | appends | changes done, aborted | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| before the fixes | 1 | 90 | 14 | 198,804 | 104, 9 | findings 1 and 2 |
+| with them | 1 | 190 | 14 | 395,535 | 169, 16 | passed |
+| with them | 4 | 190 | 13 | 341,634 | 106, 20 | passed |
+| with them | 6 | 190 | 14 | 337,536 | 129, 19 | passed |
+
+"With them" is the commit *Refuse a deletion that was left with an earlier owner*, before it was rebased.
+
+## Two changed fault tests
+
+- **`WireIT.connectionsThatStall…`** first demanded that one given connection of ten be dropped, then any one, and now all
+  ten, as well as an append of 1 MB meanwhile. The wait is the same. It is stricter than it ever was. No version tells the
+  2 s limit under pressure from the ordinary 30 s, since it waits for 60.
+- **`ControlPlaneIT.appendsGoOnWithTheStore…`** waited for a coordinator to log that its lease had lapsed, which it learns
+  only from its session ending. It now sleeps for two leases. Every assertion is unchanged, and the store is frozen for
+  longer than any session lasts, so it is as strict. It doesn't observe a session's end while the store is frozen.
