@@ -74,7 +74,8 @@ public final class CleaveClient implements AutoCloseable {
                 transport -> new BulkReads(new Errands<>(transport, Engine.CLOCK, new Fetches(listener), timeout)));
         ends = engine.start(transport -> new Errands<>(transport, Engine.CLOCK, new EndOffsets(listener), timeout));
         creations = engine.start(transport -> new Errands<>(transport, Engine.CLOCK, new Creations(), timeout));
-        deletions = engine.start(transport -> new Errands<>(transport, Engine.CLOCK, new Deletions(appender::deleted), timeout));
+        deletions = engine.start(
+                transport -> new Errands<>(transport, Engine.CLOCK, new Deletions(appender::deleted), timeout));
         engine.stepSoon();
     }
 

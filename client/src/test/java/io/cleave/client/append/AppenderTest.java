@@ -5,8 +5,8 @@ import static io.cleave.client.Attempt.Result.STORED;
 import static io.cleave.client.Attempt.Result.UNKNOWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.client.Attempt;
 import io.cleave.client.AppendException.Fate;
+import io.cleave.client.Attempt;
 import io.cleave.client.ClientOptions;
 import io.cleave.client.append.Writer.Written;
 import io.cleave.client.model.ModelCluster;

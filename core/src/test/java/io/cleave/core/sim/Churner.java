@@ -72,7 +72,11 @@ final class Churner {
 
     private void request(Broker broker, Consumer<Outcome> answer) {
         if (step != Step.APPEND) {
-            broker.manage(Broker.NO_RING, TopicAction.valueOf(step.name()), List.of(topic), outcomes -> answer.accept(outcomes.get(0)));
+            broker.manage(
+                    Broker.NO_RING,
+                    TopicAction.valueOf(step.name()),
+                    List.of(topic),
+                    outcomes -> answer.accept(outcomes.get(0)));
             return;
         }
         // A new producer for each life of the topic, and the same one for each retry.

@@ -158,8 +158,8 @@ final class Scenario {
     }
 
     Outcome manage(NodeHost node, TopicAction action, String topic) {
-        return awaitAnswer(answer ->
-                node.call(broker -> broker.manage(Broker.NO_RING, action, List.of(topic), outcomes -> answer.accept(outcomes.get(0)))));
+        return awaitAnswer(answer -> node.call(broker ->
+                broker.manage(Broker.NO_RING, action, List.of(topic), outcomes -> answer.accept(outcomes.get(0)))));
     }
 
     void loseSealRequests() {

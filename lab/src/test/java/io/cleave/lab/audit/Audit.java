@@ -1,5 +1,6 @@
 package io.cleave.lab.audit;
 
+import io.cleave.lab.audit.Evidence.Fate;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.net.Sandbox;
@@ -21,7 +22,6 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
-import io.cleave.lab.audit.Evidence.Fate;
 
 /**
  * A black-box audit of the documents' promises, which shares no workload, schedule or check with the rest of the lab.
@@ -125,10 +125,16 @@ public final class Audit {
         Map<Long, SplitView> splits = new HashMap<>();
         evidence.looks.forEach(look -> look.splits().forEach(split -> splits.put(split.id(), split)));
         System.out.println("appends: "
-                + count(evidence.answers, answer -> answer.sent().writer().replaceAll("\\d$", "")
-                        + (answer.fate() == Fate.ACKNOWLEDGED ? "" : " " + answer.fate())));
+                + count(
+                        evidence.answers,
+                        answer -> answer.sent().writer().replaceAll("\\d$", "")
+                                + (answer.fate() == Fate.ACKNOWLEDGED ? "" : " " + answer.fate())));
         System.out.println("read: "
-                + count(evidence.steps, step -> step instanceof Evidence.Start ? "expiries" : step.reader().replaceAll("-\\d+", "")));
+                + count(
+                        evidence.steps,
+                        step -> step instanceof Evidence.Start
+                                ? "expiries"
+                                : step.reader().replaceAll("-\\d+", "")));
         System.out.println("changes: " + count(splits.values(), split -> split.kind() + " " + split.phase()));
         System.out.printf(
                 "%d ends, %d deletions, %d commits, %d fences%n",

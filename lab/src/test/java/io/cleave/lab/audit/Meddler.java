@@ -1,6 +1,7 @@
 package io.cleave.lab.audit;
 
 import io.cleave.core.table.Phase;
+import io.cleave.lab.audit.Evidence.Look;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.server.admin.api.AdminClient;
 import io.cleave.server.admin.api.AdminException;
@@ -11,7 +12,6 @@ import io.cleave.server.admin.api.StatusView;
 import java.time.Duration;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import io.cleave.lab.audit.Evidence.Look;
 
 /** An operator who keeps reshaping the cluster, and watches it through the admin API. */
 final class Meddler {

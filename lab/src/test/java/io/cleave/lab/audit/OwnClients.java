@@ -11,15 +11,6 @@ import io.cleave.client.RecordHandler;
 import io.cleave.client.Tail;
 import io.cleave.client.TopicRecord;
 import io.cleave.core.ring.Ring;
-import io.cleave.lab.cluster.LocalCluster;
-import java.time.Duration;
-import java.util.List;
-import java.util.Objects;
-import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.random.RandomGenerator;
-import java.util.stream.Stream;
 import io.cleave.lab.audit.Evidence.Accepted;
 import io.cleave.lab.audit.Evidence.End;
 import io.cleave.lab.audit.Evidence.Fate;
@@ -27,8 +18,17 @@ import io.cleave.lab.audit.Evidence.Got;
 import io.cleave.lab.audit.Evidence.Routed;
 import io.cleave.lab.audit.Evidence.Start;
 import io.cleave.lab.audit.Evidence.Value;
+import io.cleave.lab.cluster.LocalCluster;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Writers and readers that use Cleave's own client. */
 final class OwnClients {
@@ -146,8 +146,9 @@ final class OwnClients {
 
     /** With a new client, which knows nothing. */
     void readBack() {
-        List<String> topics =
-                Stream.concat(evidence.sent.stream().map(Evidence.Sent::topic), evidence.deleted.stream()).distinct().toList();
+        List<String> topics = Stream.concat(evidence.sent.stream().map(Evidence.Sent::topic), evidence.deleted.stream())
+                .distinct()
+                .toList();
         try (CleaveClient client = connect(Evidence.READ_BACK, Duration.ofSeconds(60))) {
             topics.stream()
                     .map(topic -> readWhole(client, Evidence.READ_BACK, topic))
@@ -189,23 +190,25 @@ final class OwnClients {
     }
 
     private CleaveClient connect(String name, Duration timeout) {
-        return cluster.doors().connect(ClientOptions.DEFAULTS.withTimeout(timeout).withListener(new ClientListener() {
-            @Override
-            public void attemptEnded(String topic, byte[] value, Attempt attempt, long offset) {
-                if (attempt.result() == Attempt.Result.STORED) {
-                    evidence.accepted.add(new Accepted(topic, attempt.node(), attempt.sentAtNanos(), System.nanoTime()));
-                }
-            }
+        return cluster.doors()
+                .connect(ClientOptions.DEFAULTS.withTimeout(timeout).withListener(new ClientListener() {
+                    @Override
+                    public void attemptEnded(String topic, byte[] value, Attempt attempt, long offset) {
+                        if (attempt.result() == Attempt.Result.STORED) {
+                            evidence.accepted.add(
+                                    new Accepted(topic, attempt.node(), attempt.sentAtNanos(), System.nanoTime()));
+                        }
+                    }
 
-            @Override
-            public void endReported(String topic, long end, int node, long askedAtNanos) {
-                evidence.ends.add(new End(topic, end, askedAtNanos, System.nanoTime()));
-            }
+                    @Override
+                    public void endReported(String topic, long end, int node, long askedAtNanos) {
+                        evidence.ends.add(new End(topic, end, askedAtNanos, System.nanoTime()));
+                    }
 
-            @Override
-            public void ringChanged(Ring ring) {
-                evidence.rings.add(new Routed(name, ring));
-            }
-        }));
+                    @Override
+                    public void ringChanged(Ring ring) {
+                        evidence.rings.add(new Routed(name, ring));
+                    }
+                }));
     }
 }

@@ -1,12 +1,12 @@
 package io.cleave.lab.audit;
 
+import io.cleave.lab.audit.Evidence.Sent;
+import io.cleave.lab.audit.Evidence.Value;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
-import io.cleave.lab.audit.Evidence.Sent;
-import io.cleave.lab.audit.Evidence.Value;
 
 /** One writer's values, and the topics that all writers share. One thread uses each. */
 final class Pen {

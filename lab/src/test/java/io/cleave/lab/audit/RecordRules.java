@@ -1,5 +1,13 @@
 package io.cleave.lab.audit;
 
+import io.cleave.lab.audit.Evidence.Answer;
+import io.cleave.lab.audit.Evidence.End;
+import io.cleave.lab.audit.Evidence.Fate;
+import io.cleave.lab.audit.Evidence.Got;
+import io.cleave.lab.audit.Evidence.Sent;
+import io.cleave.lab.audit.Evidence.Start;
+import io.cleave.lab.audit.Evidence.Step;
+import io.cleave.lab.audit.Evidence.Value;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -9,14 +17,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
-import io.cleave.lab.audit.Evidence.Answer;
-import io.cleave.lab.audit.Evidence.End;
-import io.cleave.lab.audit.Evidence.Fate;
-import io.cleave.lab.audit.Evidence.Got;
-import io.cleave.lab.audit.Evidence.Sent;
-import io.cleave.lab.audit.Evidence.Start;
-import io.cleave.lab.audit.Evidence.Step;
-import io.cleave.lab.audit.Evidence.Value;
 
 /** The first promise, for one topic: there is one sequence of records that explains all that anybody was told. */
 final class RecordRules {
@@ -42,8 +42,8 @@ final class RecordRules {
         Function<String, RecordRules> of =
                 name -> topics.computeIfAbsent(name, absent -> new RecordRules(name, retention, findings));
         evidence.sent.forEach(sent -> of.apply(sent.topic()).sent.put(sent.value(), sent));
-        evidence.answers.forEach(
-                answer -> of.apply(answer.sent().topic()).answers.put(answer.sent().value(), answer));
+        evidence.answers.forEach(answer ->
+                of.apply(answer.sent().topic()).answers.put(answer.sent().value(), answer));
         evidence.steps.forEach(step -> of.apply(step.topic()).steps.add(step));
         evidence.ends.forEach(end -> of.apply(end.topic()).ends.add(end));
         topics.forEach((name, rules) -> {

@@ -1,21 +1,12 @@
 package io.cleave.lab.audit;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.Ring;
 import io.cleave.core.ring.Route;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
-import io.cleave.server.admin.api.CommitView;
-import io.cleave.server.admin.api.PartitionView;
-import io.cleave.server.admin.api.SplitView;
-import io.cleave.server.admin.api.StatusView;
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.lab.audit.Evidence.Accepted;
 import io.cleave.lab.audit.Evidence.Answer;
 import io.cleave.lab.audit.Evidence.End;
@@ -26,6 +17,16 @@ import io.cleave.lab.audit.Evidence.Routed;
 import io.cleave.lab.audit.Evidence.Sent;
 import io.cleave.lab.audit.Evidence.Start;
 import io.cleave.lab.audit.Evidence.Value;
+import io.cleave.server.admin.api.CommitView;
+import io.cleave.server.admin.api.PartitionView;
+import io.cleave.server.admin.api.SplitView;
+import io.cleave.server.admin.api.StatusView;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 
 /** Each of the audit's rules can fail: a sound record passes, and each way of spoiling it is named. */
 class RulesTest {
@@ -126,7 +127,23 @@ class RulesTest {
                 List.of(new PartitionView(
                         1, first, HashRange.format(last), 3, 5, PartitionView.State.SERVING, 1, 0, 0, "", 0)),
                 List.of(new SplitView(
-                        1, Split.Kind.SPLIT, phase, 1, 3, List.of(), 1, 0, false, "", "", stalledMs, 1, 2, 0, 0, "",
+                        1,
+                        Split.Kind.SPLIT,
+                        phase,
+                        1,
+                        3,
+                        List.of(),
+                        1,
+                        0,
+                        false,
+                        "",
+                        "",
+                        stalledMs,
+                        1,
+                        2,
+                        0,
+                        0,
+                        "",
                         List.of()))));
     }
 }

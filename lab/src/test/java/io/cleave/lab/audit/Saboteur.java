@@ -124,7 +124,10 @@ final class Saboteur {
         Crew.rest(700);
         admin.hold(split.id(), false);
         if (!inCopy) {
-            Threads.await(Duration.ofSeconds(2), Duration.ZERO, () -> admin.split(split.id()).phase() != Phase.INTENT);
+            Threads.await(
+                    Duration.ofSeconds(2),
+                    Duration.ZERO,
+                    () -> admin.split(split.id()).phase() != Phase.INTENT);
             rest(random.nextBoolean() ? 1 : 25);
         }
         victims.stream().distinct().forEach(this::strike);
@@ -163,7 +166,10 @@ final class Saboteur {
             node.saveDisk();
         }
         evidence.tell("%s lags".formatted(other));
-        disturb(network.cutPort(only(other), Party.of(others(other)), other.config().address(Setting.BOOKIE_PORT).port()));
+        disturb(network.cutPort(
+                only(other),
+                Party.of(others(other)),
+                other.config().address(Setting.BOOKIE_PORT).port()));
         rest(1500);
         spoil(node);
         repairs.remove().run();
@@ -204,7 +210,9 @@ final class Saboteur {
         awaitWhole();
         spoil(node);
         Crew.rest(4000);
-        await("repair replaces " + node, () -> admin.status().serving() && admin.copies().shortLedgers() == 0);
+        await(
+                "repair replaces " + node,
+                () -> admin.status().serving() && admin.copies().shortLedgers() == 0);
         // No copy counts on the first any more, so a second may go.
         spoil(Crew.any(others(node), random));
     }
@@ -216,8 +224,10 @@ final class Saboteur {
         evidence.tell("node-%d is drained".formatted(id));
         repairs.add(() -> await("it is undrained", () -> !admin.drain(id, false).draining()));
         admin.drain(id, true);
-        await("it is drained", () -> admin.copies().draining().getOrDefault(id, 1) == 0
-                && admin.partitions().stream().noneMatch(partition -> partition.owner() == id));
+        await(
+                "it is drained",
+                () -> admin.copies().draining().getOrDefault(id, 1) == 0
+                        && admin.partitions().stream().noneMatch(partition -> partition.owner() == id));
         awaitWhole();
         spoil(cluster.node(id));
         spoil(Crew.any(others(cluster.node(id)), random));
@@ -256,7 +266,8 @@ final class Saboteur {
                 List<ServerProcess> control = new ArrayList<>(cluster.storeMembers());
                 control.addAll(cluster.coordinators());
                 disturb(network.cut(only(victim), Party.of(control).without(only(victim)), false));
-                int peerPort = cluster.node(0).config().address(Setting.PEER_PORT).port();
+                int peerPort =
+                        cluster.node(0).config().address(Setting.PEER_PORT).port();
                 disturb(network.cutPort(only(victim), Party.of(others(victim)), peerPort));
                 yield "cut off from news";
             }
@@ -285,7 +296,9 @@ final class Saboteur {
         await("it is whole", () -> {
             StatusView status = admin.status();
             return status.serving()
-                    && status.nodes().stream().allMatch(node -> node.draining() || (node.live() && node.silentMs() >= 0 && node.silentMs() < 500))
+                    && status.nodes().stream()
+                            .allMatch(node ->
+                                    node.draining() || (node.live() && node.silentMs() >= 0 && node.silentMs() < 500))
                     && admin.copies().shortLedgers() == 0;
         });
     }
@@ -299,14 +312,16 @@ final class Saboteur {
                 return false;
             }
         })) {
-            throw new IllegalStateException("waited in vain until " + what + ": " + admin.status().problems());
+            throw new IllegalStateException(
+                    "waited in vain until " + what + ": " + admin.status().problems());
         }
     }
 
     private ServerProcess leaseHolder() {
         String address = admin.status().leaseHolderAdmin();
         return cluster.coordinators().stream()
-                .filter(each -> each.config().address(Setting.ADMIN_PORT).toString().equals(address))
+                .filter(each ->
+                        each.config().address(Setting.ADMIN_PORT).toString().equals(address))
                 .findFirst()
                 .orElseThrow();
     }

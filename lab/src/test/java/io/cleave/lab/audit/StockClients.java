@@ -1,9 +1,17 @@
 package io.cleave.lab.audit;
 
+import io.cleave.lab.audit.Evidence.End;
+import io.cleave.lab.audit.Evidence.Fate;
+import io.cleave.lab.audit.Evidence.Got;
+import io.cleave.lab.audit.Evidence.Start;
+import io.cleave.lab.audit.Evidence.Value;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.os.Programs;
 import io.cleave.lab.os.Threads;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -15,14 +23,6 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
-import io.cleave.lab.audit.Evidence.End;
-import io.cleave.lab.audit.Evidence.Fate;
-import io.cleave.lab.audit.Evidence.Got;
-import io.cleave.lab.audit.Evidence.Start;
-import io.cleave.lab.audit.Evidence.Value;
-import java.io.BufferedReader;
-import java.io.InputStream;
-import java.io.OutputStream;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -63,34 +63,38 @@ final class StockClients {
         settings.put("auto.offset.reset", "none");
         KafkaConsumer<byte[], byte[]> consumer =
                 new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
-        List<TopicPartition> topics = Stream.concat(Pen.HOT.stream(), Pen.WARM.stream().limit(WARM))
+        List<TopicPartition> topics = Stream.concat(
+                        Pen.HOT.stream(), Pen.WARM.stream().limit(WARM))
                 .map(topic -> new TopicPartition(topic, 0))
                 .toList();
         consumer.assign(topics);
         topics.forEach(topic -> consumer.seek(topic, 0));
         crew.repeat("consumer", 0, () -> consume(consumer), () -> catchUp(consumer));
         if (Programs.find("kcat").isPresent()) {
-            Process kcat = kcat("-C", "-E", "-u", "-o", "beginning", "-X", "auto.offset.reset=earliest", "-f", "%o %s\\n");
+            Process kcat =
+                    kcat("-C", "-E", "-u", "-o", "beginning", "-X", "auto.offset.reset=earliest", "-f", "%o %s\\n");
             Threads.start("kcat-reader", () -> consumeWithKcat(kcat));
         }
     }
 
     private void produce(Crew crew, String codec) throws IOException {
         Properties settings = settings();
-        settings.putAll(Map.of("compression.type", codec, "delivery.timeout.ms", PATIENCE_MS, "max.block.ms", PATIENCE_MS));
+        settings.putAll(
+                Map.of("compression.type", codec, "delivery.timeout.ms", PATIENCE_MS, "max.block.ms", PATIENCE_MS));
         KafkaProducer<byte[], byte[]> producer =
                 new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
         Pen pen = new Pen("kafka-" + codec, evidence, seed);
         crew.repeat("producer-" + codec, 3, () -> {
             Pen.Letter letter = pen.next(WARM);
-            var unused = producer.send(new ProducerRecord<>(letter.sent().topic(), letter.bytes()), (stored, failure) -> {
-                if (failure == null) {
-                    evidence.answer(letter.sent(), Fate.ACKNOWLEDGED, stored.offset());
-                } else {
-                    evidence.answer(letter.sent(), Fate.UNKNOWN, Evidence.NO_OFFSET);
-                    evidence.complaints.add("stock append failed: " + failure);
-                }
-            });
+            var unused =
+                    producer.send(new ProducerRecord<>(letter.sent().topic(), letter.bytes()), (stored, failure) -> {
+                        if (failure == null) {
+                            evidence.answer(letter.sent(), Fate.ACKNOWLEDGED, stored.offset());
+                        } else {
+                            evidence.answer(letter.sent(), Fate.UNKNOWN, Evidence.NO_OFFSET);
+                            evidence.complaints.add("stock append failed: " + failure);
+                        }
+                    });
         });
     }
 
@@ -153,7 +157,8 @@ final class StockClients {
                 if (offset != next) {
                     evidence.steps.add(new Start("kcat", topic, offset, System.nanoTime()));
                 }
-                evidence.steps.add(new Got("kcat", topic, offset, Value.of(parts[1].getBytes(StandardCharsets.US_ASCII))));
+                evidence.steps.add(
+                        new Got("kcat", topic, offset, Value.of(parts[1].getBytes(StandardCharsets.US_ASCII))));
                 next = offset + 1;
             }
             evidence.tell("the reading kcat has exited");
@@ -163,11 +168,13 @@ final class StockClients {
     }
 
     private Process kcat(String... arguments) {
-        List<String> command = new ArrayList<>(List.of("kcat", "-q", "-F", keys.resolve("client.kcat").toString()));
+        List<String> command = new ArrayList<>(
+                List.of("kcat", "-q", "-F", keys.resolve("client.kcat").toString()));
         command.addAll(List.of("-b", cluster.bootstrapServers(), "-t", Pen.HOT.get(0)));
         command.addAll(List.of(arguments));
         return Programs.startTied(new ProcessBuilder(command)
-                .redirectError(ProcessBuilder.Redirect.appendTo(keys.resolveSibling("kcat.log").toFile())));
+                .redirectError(ProcessBuilder.Redirect.appendTo(
+                        keys.resolveSibling("kcat.log").toFile())));
     }
 
     private Properties settings() throws IOException {

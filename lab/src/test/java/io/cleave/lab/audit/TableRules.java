@@ -5,6 +5,9 @@ import io.cleave.core.ring.Ring;
 import io.cleave.core.ring.Route;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Phase;
+import io.cleave.lab.audit.Evidence.Accepted;
+import io.cleave.lab.audit.Evidence.Look;
+import io.cleave.lab.audit.Evidence.Routed;
 import io.cleave.server.admin.api.CommitView;
 import io.cleave.server.admin.api.PartitionView;
 import io.cleave.server.admin.api.SplitView;
@@ -17,10 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
-import io.cleave.lab.audit.Evidence.Accepted;
-import io.cleave.lab.audit.Evidence.Look;
 import java.util.function.BiFunction;
-import io.cleave.lab.audit.Evidence.Routed;
 
 /** Promises two to four, and that only an owner acknowledges, from what the admin API and the clients' rings showed. */
 final class TableRules {

@@ -70,7 +70,9 @@ class FrozenOwnerIT {
         ClusterSpec spec = ClusterSpec.ofNodes(4).withMachines(4).withStoreMembers(1);
         try (LocalCluster cluster = LocalCluster.start(folder, spec);
                 CleaveClient client = CleaveClient.connect(cluster.bootstrapServers());
-                Scribe load = new Scribe(client, IntStream.range(0, 1000).mapToObj(i -> "load-" + i).toList())) {
+                Scribe load = new Scribe(
+                        client,
+                        IntStream.range(0, 1000).mapToObj(i -> "load-" + i).toList())) {
             client.append(TOPIC, new byte[1]).join();
             // Opens the connection that deletions use.
             assertThat(client.create(TOPIC).join()).isFalse();

@@ -64,7 +64,11 @@ public final class MetadataApi {
         asked.topics().forEach(topic -> topics.add(Objects.requireNonNullElse(topic.name(), "")));
         TopicAction action = asked.allowAutoTopicCreation() ? TopicAction.CREATE : TopicAction.CHECK;
         directory
-                .manage(Broker.NO_RING, action, topics.stream().filter(TopicNames::isLegal).toList(), PATIENCE)
+                .manage(
+                        Broker.NO_RING,
+                        action,
+                        topics.stream().filter(TopicNames::isLegal).toList(),
+                        PATIENCE)
                 .thenAccept(outcomes -> request.on(
                         thread, () -> answer(request, topics, topic -> errorOf(action, outcomes.get(topic)))));
     }

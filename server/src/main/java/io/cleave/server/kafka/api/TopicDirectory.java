@@ -76,11 +76,13 @@ public final class TopicDirectory {
     }
 
     /** An outcome for each legal name: UNKNOWN if its owner didn't answer in time, NOT_OWNER if none was found. */
-    CompletableFuture<Map<String, Outcome>> manage(long ringVersion, TopicAction action, Collection<String> topics, Duration patience) {
+    CompletableFuture<Map<String, Outcome>> manage(
+            long ringVersion, TopicAction action, Collection<String> topics, Duration patience) {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
         Map<String, Outcome> outcomes = new HashMap<>();
         return CompletableFuture.completedFuture(topics)
-                .thenComposeAsync(all -> askOwners(new Order(ringVersion, action), all, outcomes, deadlineNanos), thread)
+                .thenComposeAsync(
+                        all -> askOwners(new Order(ringVersion, action), all, outcomes, deadlineNanos), thread)
                 .thenApply(done -> outcomes);
     }
 
@@ -132,14 +134,18 @@ public final class TopicDirectory {
     private CompletableFuture<Void> askOwner(
             Member owner, Order order, List<String> topics, Map<String, Outcome> outcomes, long deadlineNanos) {
         topics.forEach(topic -> outcomes.put(topic, Outcome.UNKNOWN));
-        return ask(owner, id -> new Directory.Manage(id, order.ringVersion(), order.action(), topics), deadlineNanos, answer -> {
-            if (answer instanceof Directory.Managed managed
-                    && managed.outcomes().size() == topics.size()) {
-                for (int i = 0; i < topics.size(); i++) {
-                    outcomes.put(topics.get(i), managed.outcomes().get(i));
-                }
-            }
-        });
+        return ask(
+                owner,
+                id -> new Directory.Manage(id, order.ringVersion(), order.action(), topics),
+                deadlineNanos,
+                answer -> {
+                    if (answer instanceof Directory.Managed managed
+                            && managed.outcomes().size() == topics.size()) {
+                        for (int i = 0; i < topics.size(); i++) {
+                            outcomes.put(topics.get(i), managed.outcomes().get(i));
+                        }
+                    }
+                });
     }
 
     /** A refusal did nothing, so it is safe to ask again once the route has settled. Silence isn't. */
@@ -149,7 +155,9 @@ public final class TopicDirectory {
                 .filter(topic -> outcomes.get(topic) == Outcome.NOT_OWNER)
                 .toList();
         // A client that holds the ring asks again by itself, and may have had its way elsewhere long ago.
-        if (refused.isEmpty() || order.ringVersion() != Broker.NO_RING || deadlineNanos - System.nanoTime() < 2 * RETRY_AFTER.toNanos()) {
+        if (refused.isEmpty()
+                || order.ringVersion() != Broker.NO_RING
+                || deadlineNanos - System.nanoTime() < 2 * RETRY_AFTER.toNanos()) {
             return all(List.of());
         }
         CompletableFuture<Boolean> pause = new CompletableFuture<>();
