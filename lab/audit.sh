@@ -7,10 +7,11 @@ cd "$(dirname "$0")/.."
 seconds=$1
 shift
 mvn -q -B -Dquick -DskipTests -pl lab -am package
+lab=$(ls lab/target/cleave-lab-*.jar)
 runs=$(mktemp -d "${TMPDIR:-/tmp}/audit.XXXXXX")
 echo "logs are in $runs"
 for seed; do
-    java -Xmx3g -cp "lab/target/test-classes:lab/target/classes:lab/target/lib/*" io.cleave.lab.audit.Audit \
+    java -Xmx3g -cp "lab/target/test-classes:$lab:lab/target/lib/*" io.cleave.lab.audit.Audit \
         "$runs/$seed" "$seed" "$seconds" >"$runs/$seed.txt" 2>"$runs/$seed-clients.log" &
 done
 wait
