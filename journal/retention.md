@@ -63,6 +63,38 @@ node may go on serving expired records until the bookies have deleted them.
 | producers' state | 10,000 for a topic, and a newcomer replaces one that has been idle for a day |
 | the store's files | three snapshots and their logs, with a snapshot every 10,000 to 20,000 writes |
 
+## An hour
+
+    CLEAVE_SERVER_OPTS=-Dzookeeper.snapCount=2000 CLEAVE_NODE_OPTS='-Xms64m -Xmx256m -XX:SoftMaxHeapSize=128m' \
+      ./cleave lab soak --dir /dev/shm/soak --for 1h --retention 2m
+
+One run, on 16 cores of a very busy machine, with the data in memory, so it says nothing of waits. Four nodes took 2,000
+appends of 200 bytes a second on 2,000 topics, 7.2 million in all. There were 657 splits and merges, and one node was
+killed five times and left down for three minutes. The table kept 256 commits and the store took snapshots ten times as
+often as usual. With their defaults, neither would have reached its bound within the hour.
+
+Every append got the offset that it should, and live readers of 200 topics got every record in order. Each minute, 100
+topics were read from start to end. None had lost a record early, and none held one older than 140 s.
+
+Means, with the highest in brackets. [Every sample](retention-hour.csv) is kept.
+
+| | minutes 6-20 | 21-40 | 41-60 | level? |
+| --- | --- | --- | --- | --- |
+| four nodes' disks, MiB | 464 (526) | 477 (531) | 484 (541) | yes |
+| a node's live heap, MiB | 19.2 (19.3) | 19.3 (19.4) | 19.4 (19.6) | nearly |
+| a node's resident memory, MiB | 385 (391) | 384 (391) | 389 (394) | yes |
+| the coordinator's live heap, MiB | 9.8 (10.0) | 9.9 (10.1) | 9.9 (10.1) | yes |
+| a store member's live heap, MiB | 8.3 (8.8) | 8.5 (8.9) | 8.6 (9.1) | nearly |
+| a store member's disk, MiB | 2.5 (3.2) | 4.4 (4.8) | 4.5 (4.8) | from minute 24 |
+| nodes in the store | 381 (518) | 400 (508) | 379 (503) | yes |
+
+Two heaps creep by about 0.1 MiB in twenty minutes, and an hour can't show whether that stops. For nodes we suspect
+BookKeeper, which remembers each deleted ledger for a week, but didn't check. A bookie's index had 5 MB at the end, too
+little to show a trend in the disk's figure.
+
+Once, as it restarted the node and ordered a split, the lab's own thread stood still for 46 s. Appends went on. It didn't
+happen at the other four restarts, and we didn't find the cause.
+
 ## Limits
 
 - There is one age for the cluster, and no limit by size. Each log goes by the setting of the node that keeps it.
