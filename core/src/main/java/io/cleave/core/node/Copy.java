@@ -38,6 +38,8 @@ final class Copy {
     private boolean pulling;
     private boolean writing;
     private long pulledAtNanos;
+    private long pullBeganNanos;
+    private long lastPullTookNanos;
     private int lastChunkTopics;
 
     private long passTopics;
@@ -80,7 +82,7 @@ final class Copy {
         }
         pulledAtNanos = now;
         int full = cursor.isFirstPass() ? chunkTopics : LATER_CHUNK_FACTOR * chunkTopics;
-        int limit = paced ? (int) Math.min(full, Math.ceil(topicsPerSecond / PACED_PULLS_PER_SECOND)) : full;
+        int limit = paced ? (int) Math.min(full, Math.ceil(topicsPerSecond * pacedPullSeconds())) : full;
         HashRange left = new HashRange(cursor.next(), stage.range.last());
         world.network()
                 .send(
@@ -97,6 +99,11 @@ final class Copy {
         return now + RESEND_NANOS;
     }
 
+    /** An overloaded giver answers slowly, and a copy that asked for as little each time would fall far below its pace. */
+    private double pacedPullSeconds() {
+        return Math.max(1.0 / PACED_PULLS_PER_SECOND, lastPullTookNanos / 1e9);
+    }
+
     private long pause(boolean owned, double topicsPerSecond) {
         if (topicsPerSecond > 0) {
             return (long) (lastChunkTopics * 1e9 / topicsPerSecond);
@@ -106,6 +113,7 @@ final class Copy {
 
     private void beginPull(boolean owned, long now) {
         pulling = true;
+        pullBeganNanos = now;
         pullId = world.random().nextLong();
         if (isBetweenPasses()) {
             // Changes pile up during a rest, so one more open pass goes before the sealed one.
@@ -120,6 +128,7 @@ final class Copy {
             return;
         }
         pulling = false;
+        lastPullTookNanos = world.clock().nanos() - pullBeganNanos;
         steps++;
         lastChunkTopics = chunk.count();
         passTopics += chunk.count();
