@@ -46,7 +46,7 @@ A copy takes one chunk in each round trip, which on one machine is a few millise
 or more.
 
 - The sealed pass needed several chunks, and the pause was 226 ms. Passes after the first now take chunks four times as
-  large. PAUSE
+  large. The pause was then 10 ms, though on roomier machines.
 - A copy paced to 1,000 topics a second asked for 50 at a time. From an heir that was working off a backlog it took 78 s
   instead of 25, though the split was just what the heir needed. It now asks for as many as the last round trip was worth.
 
@@ -70,3 +70,5 @@ two runs had 328 and 196 ms, so a fleet's well-filled machines now use G1.
 - The tailed topics are every 50th, so with 30 load machines only 3 had any, and those ran out of sockets. We let each
   machine sample its own topics, but then each tailed its busiest, which tripled the reads. That was undone, and the runs
   use 29 machines.
+- The checker once reported two owners. It compared two load machines' times, and their clocks had drifted 144 ms apart,
+  where it allows 100. We set the clocks rather than allow more.
