@@ -80,7 +80,7 @@ Means, with the highest in brackets. [Every sample](retention-hour.csv) is kept.
 
 | | minutes 6-20 | 21-40 | 41-60 | level? |
 | --- | --- | --- | --- | --- |
-| four nodes' disks, MiB | 464 (526) | 477 (531) | 484 (541) | yes |
+| four nodes' disks, MiB | 464 (526) | 477 (531) | 484 (541) | nearly |
 | a node's live heap, MiB | 19.2 (19.3) | 19.3 (19.4) | 19.4 (19.6) | nearly |
 | a node's resident memory, MiB | 385 (391) | 384 (391) | 389 (394) | yes |
 | the coordinator's live heap, MiB | 9.8 (10.0) | 9.9 (10.1) | 9.9 (10.1) | yes |
@@ -89,8 +89,8 @@ Means, with the highest in brackets. [Every sample](retention-hour.csv) is kept.
 | nodes in the store | 381 (518) | 400 (508) | 379 (503) | yes |
 
 Two heaps creep by about 0.1 MiB in twenty minutes, and an hour can't show whether that stops. For nodes we suspect
-BookKeeper, which remembers each deleted ledger for a week, but didn't check. A bookie's index had 5 MB at the end, too
-little to show a trend in the disk's figure.
+BookKeeper, which remembers each deleted ledger for a week, but didn't check. The disks' mean rose by 4%, far less than it swings
+with each restart. A bookie's index had 5 MB at the end and may account for that, but wasn't sampled.
 
 Once, as it restarted the node and ordered a split, the lab's own thread stood still for 46 s. Appends went on. It didn't
 happen at the other four restarts, and we didn't find the cause.
