@@ -46,7 +46,7 @@ A copy takes one chunk in each round trip, which on one machine is a few millise
 or more.
 
 - The sealed pass needed several chunks, and the pause was 226 ms. Passes after the first now take chunks four times as
-  large. The pause was then 10 ms, though on roomier machines.
+  large. The pause was then 10 and 42 ms, though on roomier machines.
 - A copy paced to 1,000 topics a second asked for 50 at a time. From an heir that was working off a backlog it took 78 s
   instead of 25, though the split was just what the heir needed. It now asks for as many as the last round trip was worth.
 
