@@ -27,4 +27,9 @@ the wait before the next, until 20 calm seconds have passed.
 - A small bookie flushes every 10 s instead of every second, unless 2 MB have arrived.
 - The lab gives such crowded nodes a linger of 156 ms. The hot node waits a fifth of that.
 
-[docs/performance.md](../docs/performance.md) has the result.
+## Where it stands
+
+With these changes 400 nodes of 150 MiB each took 2 million topics, served the load, began the split and rode out the
+coordinator's pause. In the full restart, 324 had rejoined when the lab gave up starting the rest: it had waited 60 s
+for a killed process to exit. The likely cause is that it waited by process id, and that among 20,000 threads the id had
+been reused. That has been changed, but **the workload has not been run to a verdict.**
