@@ -87,10 +87,45 @@ On 16 cores of a 32-core machine that other work overloaded, with data in memory
 | with them | 1 | 190 | 14 | 395,535 | 169, 16 | passed |
 | with them | 4 | 190 | 13 | 341,634 | 106, 20 | passed |
 | with them | 6 | 190 | 14 | 337,536 | 129, 19 | passed |
+| 0c494a8 | 11 | 120 | 14 | 232,379 | 115, 13 | passed |
+| 0c494a8 | 12 | 120 | 15 | 224,169 | 89, 12 | passed |
 
 "With them" is the commit *Refuse a deletion that was left with an earlier owner*, before it was rebased.
+A second independent review repeated the audit at 0c494a8, after the last fixes: once, with two new seeds. Its count of
+appends includes those answered `NOT_STORED` or `UNKNOWN` (5,722 and 5,987), all from the client that gives up early.
 
-## Two changed fault tests
+## The report of two owners at scale
+
+[At scale](../docs/at-scale.md) puts one `TWO_OWNERS` report down to clocks. The second review read the results of all 29
+load machines, from that run and from its repeat. **It agrees, on strong evidence that falls short of proof.**
+
+The rule objects if the old owner acknowledged an attempt that was sent after the new owner's first answer. It allows
+nothing within one machine, and 100 ms between two. Here the excess was 116.9 ms, between parts 72 and 54.
+
+| seconds, by each machine's own clock | part 54 | part 72 | difference, ms |
+| --- | --- | --- | --- |
+| last attempt sent that the old owner acknowledged | 46.773 | 46.910 | 137 |
+| first client takes the new ring | 46.785 | 46.924 | 139 |
+| first answer from the new owner | 46.793 | 46.938 | 145 |
+
+- **The whole hand-over is shifted**, by about the 144 ms that the clocks are said to have differed. An old owner that went
+  on too long would delay the first row, but would hardly treat all 35 clients of one machine alike, and those of another not.
+- **By any one clock the order is right.** On all 29 machines the last such attempt came 18 to 50 ms before the first answer.
+- **Clocks were certainly off.** One load machine saw the cutover 56 ms before the coordinator's stamp on it.
+- **With the clocks set, the shift is gone.** In the repeat the machines' first answers lie within 12 ms, against 145, and
+  the order holds across all of them by 81 ms, with no allowance.
+- No other rule objected, and all 58,036,001 appends were read back in order.
+
+**What can't be verified.** The measured offsets aren't among the results, and were taken after the run. So the 144 ms and
+the corrected margin of 14 ms can't be recomputed, though both fit the above. Only each machine's summary was fetched, not
+its appends, and the old owner logs no time for its seal. The shift is inferred from the very hand-over that it excuses,
+so a real overlap of a few milliseconds, seen only between machines, can't be excluded. The repeat's hand-over was slower
+and had another taker, so it is no replay. That run's verdict stays a failure, explained.
+
+The same allowance means that a pass across machines doesn't rule out an overlap of under 100 ms between two of them. Runs
+on one machine have one clock, and allow none. Recording each machine's offset in its result would settle the next case.
+
+## Changed fault tests
 
 - **`WireIT.connectionsThatStall…`** first demanded that one given connection of ten be dropped, then any one, and now all
   ten, as well as an append of 1 MB meanwhile. The wait is the same. It is stricter than it ever was. No version tells the
@@ -98,3 +133,10 @@ On 16 cores of a 32-core machine that other work overloaded, with data in memory
 - **`ControlPlaneIT.appendsGoOnWithTheStore…`** waited for a coordinator to log that its lease had lapsed, which it learns
   only from its session ending. It now sleeps for two leases. Every assertion is unchanged, and the store is frozen for
   longer than any session lasts, so it is as strict. It doesn't observe a session's end while the store is frozen.
+- **The lab's wait for a server's exit** (76e734a, checked by the second review) polls `isAlive` each millisecond instead of
+  using `onExit`. It weakens no test. The limit is still 60 s, running out still throws, and no test catches that.
+  `isAlive` turns false only once the JVM has reaped that very child, so no restart or change of disk can come sooner than
+  the exit, and a server that hangs on SIGTERM still fails. No fault, seed or assertion changed. The wait may end about 1 ms
+  later, and an interrupt now fails it. In JDK 17 `onExit` does look the process up by its id, but the review didn't
+  reproduce a reuse. `Programs.run`, `Sandbox`, `PartsIT` and `SwitchboardIT` still use it, where a reuse could stall or fail
+  a test, but not pass one.
