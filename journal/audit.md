@@ -134,7 +134,7 @@ on one machine have one clock, and allow none. Recording each machine's offset i
   only from its session ending. It now sleeps for two leases. Every assertion is unchanged, and the store is frozen for
   longer than any session lasts, so it is as strict. It doesn't observe a session's end while the store is frozen.
 - **The lab's wait for a server's exit** (76e734a, checked by the second review) polls `isAlive` each millisecond instead of
-  using `onExit`. It weakens no test. The limit is still 60 s, running out still throws, and no test catches that.
+  using `onExit`. It weakens no test. The limit is still 60 s, and running out still throws, with the same consequences.
   `isAlive` turns false only once the JVM has reaped that very child, so no restart or change of disk can come sooner than
   the exit, and a server that hangs on SIGTERM still fails. No fault, seed or assertion changed. The wait may end about 1 ms
   later, and an interrupt now fails it. In JDK 17 `onExit` does look the process up by its id, but the review didn't
