@@ -71,3 +71,15 @@ heirs were replaying the same 30 MB, two of them for a few cold partitions. A no
 now gets one heir, and the inheritance is streamed into the log instead of written a round trip at a time.
 
 Not tried: reading the log while the node is only suspected, and serving before the inheritance is rewritten.
+
+## Open: second 27
+
+hot-split.yaml still misses its 25 ms in most runs, and not in the split's second. In one full run on a second machine,
+the split's second had a p99 of 9 ms among neighbours of 7, and second 27 had 30. That was the only second in which the
+load generator ran late, by 32 ms, and its JVM's log shows its only collection of the timed run ending at about that
+moment. The generator and the Java clients share that JVM. The same second was the worst in two of the three runs on the
+idle machine.
+
+We guessed that the heap was growing into untouched memory, and capped it softly at 3 GB. That was worse: a collection
+every two seconds, four bad seconds, and 35 ms. No safepoint in that run took over 4.2 ms, so it isn't a pause. The next
+things to try are another collector for the lab, and less garbage in the client, which makes 1.6 KB for each append.
