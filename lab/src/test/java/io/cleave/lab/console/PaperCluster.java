@@ -111,7 +111,12 @@ final class PaperCluster implements Candidate, Clock, Logs {
     }
 
     @Override
-    public List<Commit> commitsAfter(long version, int limit) {
+    public long committedVersion() {
+return table().version();
+}
+
+@Override
+public List<Commit> commitsAfter(long version, int limit) {
         return List.of();
     }
 

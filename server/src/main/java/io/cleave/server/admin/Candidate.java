@@ -23,6 +23,9 @@ public interface Candidate {
     /** Counts the logs' copies. It fails if this process doesn't hold the lease, or the store is away. */
     CompletableFuture<CopyReport> copies();
 
+    /** Asks the store, since {@link #table} may not have heard of a change that was just confirmed. It may block. */
+    long committedVersion();
+
     /** Reads the table's history from the store, oldest first. It may block for a bounded time, and may throw. */
     List<Commit> commitsAfter(long version, int limit);
 }

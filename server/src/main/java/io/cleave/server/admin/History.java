@@ -6,6 +6,7 @@ import io.cleave.server.admin.api.CommitView;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** The table's newest commits, read from the store. Any candidate can answer, with or without the lease. */
 final class History {
@@ -22,7 +23,7 @@ final class History {
     List<CommitView> newest(Call call) {
         long limit = Math.min(MOST_SHOWN, Call.number(call.parameter("limit").orElse("50"), "the limit"));
         boolean all = call.parameter("all").orElse("false").equals("true");
-        long newest = candidate.table().version();
+        long newest = fromStore(candidate::committedVersion);
         Deque<CommitView> found = new ArrayDeque<>();
         for (long last = newest; last > Math.max(0, newest - MOST_READ) && found.size() < limit; last -= PAGE) {
             List<Commit> page = read(Math.max(0, last - PAGE), (int) Math.min(PAGE, last));
@@ -44,8 +45,12 @@ final class History {
     }
 
     private List<Commit> read(long after, int limit) {
+        return fromStore(() -> candidate.commitsAfter(after, limit));
+    }
+
+    private static <T> T fromStore(Supplier<T> read) {
         try {
-            return candidate.commitsAfter(after, limit);
+            return read.get();
         } catch (RuntimeException e) {
             throw AdminException.unavailable("the history is in the store, which doesn't answer: " + e.getMessage());
         }

@@ -83,6 +83,11 @@ public final class CoordinatorRole implements Candidate, AutoCloseable {
     }
 
     @Override
+    public long committedVersion() {
+        return new TableReader(process.store()).newestVersion();
+    }
+
+    @Override
     public List<Commit> commitsAfter(long version, int limit) {
         TableReader reader = new TableReader(process.store());
         long forgotten = Math.min(limit, Math.max(0, reader.oldestCommit() - 1 - version));

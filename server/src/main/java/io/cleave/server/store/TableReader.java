@@ -47,6 +47,14 @@ public final class TableReader {
         return versionOf(session.call(client -> client.exists(layout.table(), false)));
     }
 
+    /** Like {@link #version}, once this session's store member has caught up with the leader. */
+    public long newestVersion() {
+        return session.call(client -> {
+            client.sync(layout.table());
+            return versionOf(client.exists(layout.table(), false));
+        });
+    }
+
     /** Tells this table from one that is seeded or restored in its place later. 0 before seeding. */
     public long createdAtMs() {
         Stat table = session.call(client -> client.exists(layout.table(), false));

@@ -53,9 +53,15 @@ class AdminServerTest {
             return CompletableFuture.failedFuture(new IllegalStateException("no lease"));
         }
 
+        /** The store is ahead of what this process has heard. */
         @Override
-        public List<Commit> commitsAfter(long version, int limit) {
-            return List.of();
+        public long committedVersion() {
+return 1;
+}
+
+@Override
+public List<Commit> commitsAfter(long version, int limit) {
+            return List.of(new Commit(1, 1, 1, 1, 0, "alice", "seeded the ring", List.of()));
         }
     }
 
@@ -74,6 +80,7 @@ class AdminServerTest {
             GET  | /metrics            | ``                                  | 200 | cleave_lease_holder 0
             GET  | /readyz             | ``                                  | 503 | quorum of the store
             GET  | /v1/status          | ``                                  | 503 | quorum of the store
+            GET  | /v1/history         | ``                                  | 200 | alice
             GET  | /v1/nothing         | ``                                  | 404 | openapi.yaml
             GET  | /v1/splits/1/abort  | ``                                  | 405 | no GET
             POST | /v1/splits/x/abort  | ``                                  | 400 | must be a number
