@@ -14,7 +14,8 @@ Only committed commits travel, so a process may believe whoever is furthest ahea
 - **Those whom a change concerns** get "look at version N" from the coordinator and pull it at once.
 - **Everybody else** hears a rumour. Live nodes sit on a circle by id, and each tells the first live node at distance 1,
   2, 4 and so on: 9 neighbours at 400 nodes. A rumour carries the new commits, or only the version if they hold more
-  than 64 changes. A burst of commits shares rumours, one every 50 ms, and mere notes of progress gather for 2 s.
+  than 64 changes. A burst of commits shares rumours, one every 50 ms; if it goes on, the gap grows to 2 ms for
+  each node of the cluster. And mere notes of progress gather for 2 s.
 - **Losses are made up for** by telling one neighbour a second which version we have. A process remembers 256 commits
   for those who pull, and sends the whole table to anyone further behind.
 - **The store** is read at a start, and while the coordinator is silent. The first read is of the whole table,

@@ -86,7 +86,7 @@ public final class Coordinator {
         departures = new Departures(liveness, network);
         autopilot = new Autopilot(clock, time, liveness, loads, requests);
         heat = new HeatHistory(clock, time, loads);
-        notices = new Notices(network, table);
+        notices = new Notices(settings, network, table);
         holdings = new Holdings(table);
         followTable();
     }
@@ -145,9 +145,9 @@ public final class Coordinator {
         Draft draft = new Draft(holdings.table(), clock.wallMillis());
         List<Runnable> byUrgency = List.of(
                 () -> membership.evict(draft, holdings),
+                () -> membership.admit(draft, holdings.table()),
                 () -> failover.bequeath(draft, holdings),
                 () -> steps.step(draft, holdings),
-                () -> membership.admit(draft, holdings.table()),
                 () -> founding.deal(draft, holdings),
                 () -> settlement.settle(draft, holdings),
                 () -> departures.dismiss(draft, holdings),

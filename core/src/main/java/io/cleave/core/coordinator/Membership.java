@@ -46,7 +46,8 @@ final class Membership {
 
     void evict(Draft draft, Holdings holdings) {
         liveness.overdue().forEach((incarnation, why) -> {
-            if (!draft.isFull()) {
+            // One that asks to join is about to replace its old self, and can then have its partitions back.
+            if (!draft.isFull() && !asking.containsKey(incarnation.node())) {
                 draft.evict(holdings.memberOf(incarnation), why);
             }
         });

@@ -18,11 +18,13 @@ import java.util.Set;
 
 /** Tells nodes of the commits that concern them. The rest reaches them by gossip. */
 final class Notices {
+    private final long nodeTimeoutMs;
     private final Network network;
     private final Map<Integer, Long> concerning = new HashMap<>();
     private long concerningAll;
 
-    Notices(Network network, Table table) {
+    Notices(Settings settings, Network network, Table table) {
+        nodeTimeoutMs = settings.nodeTimeout().toMillis();
         this.network = network;
         concerningAll = table.version();
     }
@@ -32,7 +34,7 @@ final class Notices {
         long version = table.isLive(incarnation)
                 ? Math.max(concerningAll, concerning.getOrDefault(incarnation.node(), 0L))
                 : table.version();
-        network.send(to, new LookAt(table.leader().fence(), version));
+        network.send(to, new LookAt(table.leader().fence(), version, nodeTimeoutMs));
     }
 
     void tell(Member member, Table table) {

@@ -23,6 +23,10 @@ import java.util.stream.Stream;
 final class Rebalancer {
     private static final long LOOK_EVERY_MS = 100;
     private static final int FILL_AFTER_TIMEOUTS = 5;
+
+    /** Filling is never urgent, and every node applies every move's commits. So 400 nodes make one move a second. */
+    private static final double FILL_GAP_MS_PER_MEMBER = 2.5;
+
     private static final int TOPICS_PER_SECOND = 20_000;
     private static final int MOST_AT_ONCE = 16;
     private static final Split.Terms TERMS = new Split.Terms(TOPICS_PER_SECOND, false, -1, Split.REBALANCER, "");
@@ -34,6 +38,7 @@ final class Rebalancer {
     private final Set<Incarnation> filling = new HashSet<>();
     private int share;
     private long lookedAt;
+    private long filledAt;
     private boolean due;
 
     Rebalancer(Settings settings, Attention time, Liveness liveness, Loads loads) {
@@ -87,7 +92,9 @@ final class Rebalancer {
         boolean calm = open == holdings.openSplits().size()
                 && table.evicted().isEmpty()
                 && holdings.unsettled().stream().allMatch(partition -> holdings.busyWith(partition.id()) != null);
-        if (draft.isEmpty() && calm && !filling.isEmpty()) {
+        boolean rested = time.since(filledAt) >= table.members().size() * FILL_GAP_MS_PER_MEMBER;
+        if (draft.isEmpty() && calm && rested && !filling.isEmpty()) {
+            filledAt = time.now();
             fill(draft, holdings);
         }
     }

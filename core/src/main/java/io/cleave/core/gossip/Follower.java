@@ -28,6 +28,11 @@ public final class Follower {
     /** A burst of commits, as when a cluster starts, travels in few rumours. */
     private static final long RUMOUR_GAP_NANOS = 50_000_000;
 
+    /** Every process passes news on, so beyond a few rumours in a row a large cluster slows down: 400 nodes, to 800 ms. */
+    private static final long LASTING_GAP_NANOS_PER_MEMBER = 2_000_000;
+
+    private static final int PROMPT_RUMOURS = 4;
+
     /** A long copy notes its progress several times a second, which changes no route, so that news can gather. */
     private static final long PROGRESS_GAP_NANOS = 2_000_000_000;
 
@@ -54,6 +59,7 @@ public final class Follower {
     private int pullsLeft;
     private long spreadVersion;
     private long nextRumourNanos;
+    private long restedAtNanos;
     private long nextPullNanos;
     private long nextReminderNanos;
 
@@ -76,6 +82,7 @@ public final class Follower {
         held = new HeldRumours(clock, (long)
                 (random.nextDouble() * Math.max(0, delay.minus(TICK).toNanos())));
         nextRumourNanos = clock.nanos();
+        restedAtNanos = clock.nanos();
         nextPullNanos = clock.nanos();
         nextReminderNanos = clock.nanos() + random.nextLong(REMINDER_GAP_NANOS);
     }
@@ -212,7 +219,10 @@ public final class Follower {
         Gossip rumour = new Gossip.Rumour(table.version(), changesIn(news) <= MAX_RUMOUR_CHANGES ? news : List.of());
         Overlay.neighbours(table, self).forEach(to -> network.send(to, rumour));
         spreadVersion = table.version();
-        nextRumourNanos = clock.nanos() + RUMOUR_GAP_NANOS;
+        long now = clock.nanos();
+        long lastingGap = table.members().size() * LASTING_GAP_NANOS_PER_MEMBER;
+        restedAtNanos = Math.max(restedAtNanos, now) + lastingGap;
+        nextRumourNanos = Math.max(now + RUMOUR_GAP_NANOS, restedAtNanos - PROMPT_RUMOURS * lastingGap);
     }
 
     private static boolean isOnlyProgress(List<Commit> news) {

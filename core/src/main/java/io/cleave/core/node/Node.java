@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,10 @@ import org.jspecify.annotations.Nullable;
  * <p>One thread makes every call, and calls {@link #tick} after each batch of other calls and mailbox tasks.
  */
 public final class Node implements Broker {
-    private static final long HEARTBEAT_NANOS = Duration.ofMillis(200).toNanos();
-    private static final long OUT_OF_TOUCH_NANOS = Duration.ofMillis(600).toNanos();
+    private static final long BRISK_HEARTBEAT_NANOS = Duration.ofMillis(200).toNanos();
+    private static final long SLOWEST_HEARTBEAT_NANOS = Duration.ofSeconds(1).toNanos();
+    private static final int HEARTBEATS_PER_TIMEOUT = 5;
+    private static final int OUT_OF_TOUCH_HEARTBEATS = 3;
     private static final long CATCH_UP_GAP_NANOS = Duration.ofMillis(20).toNanos();
 
     private final NodeInfo info;
@@ -39,6 +42,7 @@ public final class Node implements Broker {
     private @Nullable Owner owner;
     private long run;
     private long highestFence;
+    private long heartbeatNanos = BRISK_HEARTBEAT_NANOS;
     private long nextHeartbeatNanos;
     private long heardFromCoordinatorNanos;
     private long nextCatchUpNanos;
@@ -62,7 +66,7 @@ public final class Node implements Broker {
 
     /** Whether the coordinator that it knows of has stopped answering, so that the store should be asked for news. */
     public boolean isOutOfTouch() {
-        return world.clock().nanos() - heardFromCoordinatorNanos > OUT_OF_TOUCH_NANOS;
+        return world.clock().nanos() - heardFromCoordinatorNanos > OUT_OF_TOUCH_HEARTBEATS * heartbeatNanos;
     }
 
     /** Asks for its partitions to be handed over, and never joins again. It serves them until they are. */
@@ -102,6 +106,8 @@ public final class Node implements Broker {
         Owner current = owner();
         if (message instanceof Control.LookAt look && acceptsFence(from, look.fence())) {
             heardFromCoordinatorNanos = world.clock().nanos();
+            long asked = TimeUnit.MILLISECONDS.toNanos(look.nodeTimeoutMs()) / HEARTBEATS_PER_TIMEOUT;
+            heartbeatNanos = Math.max(BRISK_HEARTBEAT_NANOS, Math.min(SLOWEST_HEARTBEAT_NANOS, asked));
             if (look.version() > table.version()) {
                 world.network().send(from, new Gossip.Behind(table.version()));
             }
@@ -120,7 +126,9 @@ public final class Node implements Broker {
         long wakeAt = current == null ? Long.MAX_VALUE : current.step();
         long now = world.clock().nanos();
         if (now >= nextHeartbeatNanos || (current != null && current.hasNews())) {
-            nextHeartbeatNanos = now + HEARTBEAT_NANOS;
+            // A copy is resumed from its last report, so that mustn't be old.
+            boolean copying = current != null && current.isTaking();
+            nextHeartbeatNanos = now + (copying ? BRISK_HEARTBEAT_NANOS : heartbeatNanos);
             if (table.leader().fence() > 0) {
                 report(current);
             }

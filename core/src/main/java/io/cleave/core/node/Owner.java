@@ -115,6 +115,10 @@ final class Owner implements Logs.Listener {
                 taker.copies());
     }
 
+    boolean isTaking() {
+        return !estate.stages.isEmpty();
+    }
+
     boolean isDeposed() {
         return deposed;
     }

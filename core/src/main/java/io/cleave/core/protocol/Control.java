@@ -52,8 +52,10 @@ public sealed interface Control extends Message {
     /**
      * Says that {@code version} concerns the receiver, who fetches it from the sender if it is behind. It is also the
      * answer to every heartbeat and request to join.
+     *
+     * @param nodeTimeoutMs how long the sender lets a node be silent, which sets the pace of heartbeats
      */
-    record LookAt(long fence, long version) implements Control {}
+    record LookAt(long fence, long version, long nodeTimeoutMs) implements Control {}
 
     /** Sent with each heartbeat by a node that is being stopped, and wants its partitions handed over first. */
     record Leaving(Incarnation from) implements Control {}

@@ -45,6 +45,19 @@ class FollowerTest {
     }
 
     @Test
+    void aLongRunOfCommitsCostsALargeClusterFewRumours() {
+        found(400, 16, Duration.ZERO);
+
+        for (int i = 0; i < 100; i++) {
+            commit(List.of());
+            world.runFor(100 * MS);
+        }
+
+        assertThat(world.runUntil(this::allKnow, 5 * SECOND)).isTrue();
+        assertThat(sent).hasSizeLessThan(401 * 10 * 25);
+    }
+
+    @Test
     void lostRumoursAndDeadNeighboursAreMadeUpFor() {
         found(60, 16, Duration.ZERO);
         for (int i = 0; i < 20; i++) {

@@ -112,11 +112,11 @@ final class PaperCluster implements Candidate, Clock, Logs {
 
     @Override
     public long committedVersion() {
-return table().version();
-}
+        return table().version();
+    }
 
-@Override
-public List<Commit> commitsAfter(long version, int limit) {
+    @Override
+    public List<Commit> commitsAfter(long version, int limit) {
         return List.of();
     }
 

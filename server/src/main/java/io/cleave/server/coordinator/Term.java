@@ -165,7 +165,11 @@ final class Term implements AutoCloseable {
     }
 
     private void tellEveryNode() {
-        table.members().forEach(member -> send(member.info().peer(), new Control.LookAt(fence, table.version())));
+        Control.LookAt notice = new Control.LookAt(
+                fence,
+                table.version(),
+                process.config().duration(Setting.NODE_TIMEOUT).toMillis());
+        table.members().forEach(member -> send(member.info().peer(), notice));
     }
 
     private void refused(Address node, Control.StaleFence refusal) {

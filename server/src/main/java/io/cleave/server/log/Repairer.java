@@ -44,7 +44,8 @@ final class Repairer implements AutoCloseable {
     private final Set<Long> complainedOf = new HashSet<>();
     private List<Long> kept = List.of();
     private Table scannedWith = Table.UNSEEDED;
-    private long scannedAt;
+    private long scannedAt = System.nanoTime();
+    private Table lastSeen = Table.UNSEEDED;
 
     Repairer(int self, Supplier<Table> tables, ChainStore chains, CopyFiller filler, Absences absences) {
         this.self = self;
@@ -79,6 +80,9 @@ final class Repairer implements AutoCloseable {
     /** Takes a step for each of the ledgers with the fewest sound copies that can be helped. Says if any was taken. */
     private boolean workOnce() throws InterruptedException {
         Table table = tables.get();
+        if (isChurning(table)) {
+            return false;
+        }
         RepairPlan plan = new RepairPlan(table, absences.lost(table, System.nanoTime()));
         try {
             rescanIfDue(table);
@@ -109,11 +113,20 @@ final class Repairer implements AutoCloseable {
         return false;
     }
 
+    /** While many nodes come and go, as in a full restart, the store and the bookies are better left to failover. */
+    private boolean isChurning(Table table) {
+        boolean changed = !haveSameNodes(table, lastSeen);
+        lastSeen = table;
+        return changed && System.nanoTime() - scannedAt < RESCAN_NANOS;
+    }
+
+    private static boolean haveSameNodes(Table one, Table other) {
+        return one.members().equals(other.members()) && one.evicted().equals(other.evicted());
+    }
+
     /** Other nodes change these chains mostly when they close them, which shows in the table. */
     private void rescanIfDue(Table table) throws InterruptedException, ExecutionException, TimeoutException {
-        boolean same =
-                table.members().equals(scannedWith.members()) && table.evicted().equals(scannedWith.evicted());
-        if (same && System.nanoTime() - scannedAt < RESCAN_NANOS) {
+        if (haveSameNodes(table, scannedWith) && System.nanoTime() - scannedAt < RESCAN_NANOS) {
             return;
         }
         List<Integer> live =

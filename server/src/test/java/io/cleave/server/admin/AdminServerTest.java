@@ -56,11 +56,11 @@ class AdminServerTest {
         /** The store is ahead of what this process has heard. */
         @Override
         public long committedVersion() {
-return 1;
-}
+            return 1;
+        }
 
-@Override
-public List<Commit> commitsAfter(long version, int limit) {
+        @Override
+        public List<Commit> commitsAfter(long version, int limit) {
             return List.of(new Commit(1, 1, 1, 1, 0, "alice", "seeded the ring", List.of()));
         }
     }
