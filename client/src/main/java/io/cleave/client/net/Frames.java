@@ -43,7 +43,8 @@ final class Frames {
         short headerVersion = api.requestHeaderVersion(version);
         if (NAME_THE_RING.contains(api)) {
             byte[] named = ByteBuffer.allocate(Long.BYTES).putLong(ringVersion).array();
-            request.unknownTaggedFields().add(new RawTaggedField(Tags.RING_VERSION, named));
+            // Tags must be in rising order, and this is the lowest.
+            request.unknownTaggedFields().add(0, new RawTaggedField(Tags.RING_VERSION, named));
         }
         RequestHeaderData header = new RequestHeaderData()
                 .setRequestApiKey(api.id)

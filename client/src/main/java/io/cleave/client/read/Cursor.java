@@ -21,7 +21,8 @@ public abstract class Cursor extends Errand {
 
     static final int MAX_RESPONSE_BYTES = 4 << 20;
     private static final int MAX_TOPIC_BYTES = 1 << 20;
-    private static final byte[] EMPTY = {};
+    private static final long UNTOLD = -1;
+private static final byte[] EMPTY = {};
 
     long offset;
 
@@ -36,7 +37,7 @@ public abstract class Cursor extends Errand {
 
     abstract void deliver(TopicRecord record);
 
-    /** What to do after an answer that has said where the topic ends. */
+    /** What to do after an answer. Only a tail may not have been told where the topic ends. */
     abstract Next reached(long end);
 
     FetchTopic asked() {
@@ -56,10 +57,7 @@ public abstract class Cursor extends Errand {
             return retryOrFail(error);
         }
         long end = missing ? 0 : answer.highWatermark();
-        listener.endReported(topic, end, node, askedAtNanos);
-        if (end < offset) {
-            return retryOrFail(Errors.OFFSET_OUT_OF_RANGE);
-        }
+        if (end != UNTOLD) { listener.endReported(topic, end, node, askedAtNanos); if (end < offset) { return retryOrFail(Errors.OFFSET_OUT_OF_RANGE); } }
         try {
             if (answer.records() instanceof Records records) {
                 records.batches().forEach(this::deliverNew);

@@ -1,5 +1,7 @@
 package io.cleave.client.read;
 
+import org.apache.kafka.common.protocol.types.RawTaggedField;
+import io.cleave.client.wire.Tags;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -74,7 +76,7 @@ final class FetchSession {
                 .setSessionEpoch(epoch)
                 .setTopics((full ? members : untold)
                         .values().stream().map(Cursor::asked).toList());
-        if (!full) {
+        if (full) { request.unknownTaggedFields().add(new RawTaggedField(Tags.LIVE, new byte[0])); } else {
             request.setForgottenTopicsData(forgotten.stream()
                     .map(topic -> new ForgottenTopic().setTopic(topic).setPartitions(List.of(0)))
                     .toList());

@@ -16,5 +16,11 @@ public final class Tags {
      */
     public static final int RING_UPDATE = 10_001;
 
-    private Tags() {}
+    /**
+ * In a Fetch that opens a session, and empty: the reader takes records with a high watermark of -1. Those are sent as
+ * soon as they are durable, while saying where a topic ends takes a further log write.
+ */
+public static final int LIVE = 10_002;
+
+private Tags() {}
 }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Desk {
     static final Appended REFUSED_APPEND = Appended.without(Outcome.NOT_OWNER);
     static final Sighting REFUSED_LOOK = new Sighting(Outcome.NOT_OWNER, null);
+static final Sighting MISSING = new Sighting(Outcome.NO_SUCH_TOPIC, null);
 
     /** Far longer than a hand-over takes, and short enough not to hold up the rest of a connection for a failover. */
     private static final long HOLD_NANOS = Duration.ofMillis(250).toNanos();
@@ -33,6 +34,7 @@ final class Desk {
     private final Estate estate;
     private final Surroundings world;
     private final Runnable cutEntry;
+private final News news;
     private final Queue<Held> held = new ArrayDeque<>();
     private long nowNanos;
     private long nowMillis;
@@ -41,6 +43,7 @@ final class Desk {
         this.estate = estate;
         this.world = world;
         this.cutEntry = cutEntry;
+news = new News(estate.log, world.watcher());
     }
 
     void append(long ringVersion, List<Append> appends, Consumer<List<Appended>> answer) {
@@ -74,7 +77,7 @@ final class Desk {
                 Topic topic = existing(hashOf(name));
                 return topic != null && topic.name().equals(name)
                         ? new Sighting(Outcome.OK, topic.view())
-                        : new Sighting(Outcome.NO_SUCH_TOPIC, null);
+                        : MISSING;
             }
 
             @Override
@@ -206,7 +209,7 @@ final class Desk {
 
     private void changed(Topic topic) {
         estate.topics.put(topic, estate.log.stamp());
-        world.watcher().changed(topic.hash());
+        news.changed(topic);
         if (estate.log.isFull()) {
             cutEntry.run();
         }

@@ -47,7 +47,9 @@ final class Giver {
         }
         if (pull.seal()) {
             holding.seal();
-            world.watcher().left(holding.partition().range());
+            // Live readers get the last records first, so the taker needn't fetch those from our log.
+HashRange range = holding.partition().range();
+estate.log.afterDurable(() -> world.watcher().left(range), () -> {});
         }
         Handover.Chunk chunk = gather(pull);
         // Only durable metadata may leave: an heir would never hear of the rest, and would reuse its offsets.

@@ -210,7 +210,10 @@ public final class Rehearsal implements Clock, Broker.Watcher {
     }
 
     @Override
-    public void changed(long hash) {}
+    public boolean changed(long hash) { return hash % 16 == 0; }
+
+@Override
+public void durable(Map<String, Sighting> topics) {}
 
     @Override
     public void left(HashRange range) {}

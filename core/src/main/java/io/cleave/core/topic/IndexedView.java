@@ -17,13 +17,13 @@ record IndexedView(
         long end,
         long maxTimestamp,
         @SuppressWarnings("ArrayRecordComponent") byte[] edge) implements TopicView {
-    private static final int MAX_BATCHES_PER_READ = 1024;
+    private static final int MAX_BATCHES_PER_READ = 2048;
     private static final int SMALL_BATCH_BYTES = 256;
 
     /** Batches are read in growing waves, since their sizes aren't known until some have been seen. */
     private static final int FIRST_WAVE = 8;
 
-    private static final int LARGEST_WAVE = 128;
+    private static final int LARGEST_WAVE = 512;
 
     private record Found(AppendRecord header, StoredBatch batch) {}
 

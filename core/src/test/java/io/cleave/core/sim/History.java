@@ -43,7 +43,9 @@ final class History {
         return List.copyOf(byOffset.keySet());
     }
 
-    int acknowledgedCount() {
+    boolean covers(String topic) { return byOffset.containsKey(topic); }
+
+int acknowledgedCount() {
         return acknowledged.cardinality();
     }
 

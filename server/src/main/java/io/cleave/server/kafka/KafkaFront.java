@@ -1,5 +1,7 @@
 package io.cleave.server.kafka;
 
+import io.cleave.core.topic.Sighting;
+import java.util.Map;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.Broker;
 import io.cleave.core.protocol.Directory;
@@ -75,9 +77,10 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     }
 
     @Override
-    public void changed(long hash) {
-        watches.changed(hash);
-    }
+    public boolean changed(long hash) { return watches.changed(hash); }
+
+@Override
+public void durable(Map<String, Sighting> topics) { watches.durable(topics); }
 
     @Override
     public void left(HashRange range) {

@@ -54,7 +54,9 @@ public final class BookieHost implements AutoCloseable {
         bookie.admit(tableVersion);
     }
 
-    DiskSweeper sweeper(Retention retention, ChainStore chains) {
+    RecordCutter records() { return bookie.records(); }
+
+DiskSweeper sweeper(Retention retention, ChainStore chains) {
         return new DiskSweeper(retention, chains, bookie);
     }
 

@@ -1,5 +1,9 @@
 package io.cleave.server.log;
 
+import io.cleave.core.protocol.Network;
+import io.cleave.core.protocol.Records;
+import io.cleave.core.ring.Address;
+import java.util.function.BiConsumer;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.cleave.core.log.Logs;
@@ -34,6 +38,8 @@ public final class BookieLogs implements Logs, AutoCloseable {
     private volatile @Nullable LogWriter newestWriter;
     private volatile @Nullable Repairer repairer;
     private volatile @Nullable Reaper reaper;
+private volatile @Nullable BulkReader bulkReader;
+private volatile @Nullable RecordServer recordServer;
 
     public BookieLogs(Config config, StoreSession store, Supplier<Table> tables) {
         this.config = config;
@@ -87,7 +93,16 @@ public final class BookieLogs implements Logs, AutoCloseable {
                 .handle((chain, failure) -> chains.remembered(logId).firstKept());
     }
 
-    /** Starts this node's share of expiring old ledgers, and the clearing of its own bookie, until {@link #close()}. */
+    /** From now on records are read in bulk, and this node's bookie serves others so. Returns where their messages go. */
+public BiConsumer<Address, Records> startBulkReads(BookieHost bookie, Network network) {
+RecordServer server = new RecordServer(bookie.records(), network, budget);
+BulkReader client = new BulkReader(chains, tables, network, reader, reading.loop());
+recordServer = server;
+bulkReader = client;
+return (from, message) -> { if (message instanceof Records.Wanted wanted) { server.receive(from, wanted); } else { client.receive((Records.Found) message); } };
+}
+
+/** Starts this node's share of expiring old ledgers, and the clearing of its own bookie, until {@link #close()}. */
     public void startRetention(BookieHost bookie) {
         Retention retention = Retention.of(config);
         Expirer expirer =
@@ -128,7 +143,8 @@ public final class BookieLogs implements Logs, AutoCloseable {
         if (writer != null) {
             writer.abandon();
         }
-        writing.close();
+        RecordServer serving = recordServer; if (serving != null) { serving.close(); }
+writing.close();
         reading.close();
     }
 
@@ -145,6 +161,8 @@ public final class BookieLogs implements Logs, AutoCloseable {
                         && EntryIds.entryOf(id) >= chains.remembered(logId).firstKept()
                 ? writer.tail().read(id)
                 : null;
-        return recent != null ? CompletableFuture.completedFuture(recent) : reader.read(logId, id);
+        if (recent != null) { return CompletableFuture.completedFuture(recent); }
+BulkReader bulk = bulkReader;
+return bulk != null && EntryIds.isRecord(id) ? bulk.read(logId, id) : reader.read(logId, id);
     }
 }

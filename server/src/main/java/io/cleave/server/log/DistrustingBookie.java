@@ -57,7 +57,9 @@ final class DistrustingBookie extends BookieImpl {
         admittedAt = Math.min(admittedAt, tableVersion);
     }
 
-    SmoothStorage storage() {
+    RecordCutter records() { return records; }
+
+SmoothStorage storage() {
         return storage;
     }
 

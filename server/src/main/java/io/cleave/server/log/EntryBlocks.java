@@ -36,8 +36,7 @@ final class EntryBlocks {
     }
 
     /** Fails if the file no longer holds the bytes that were checked. */
-    ByteBuf readRecord(int position) throws IOException {
-        try (FileChannel file = FileChannel.open(place.file())) {
+    ByteBuf readRecord(OpenFiles files, int position) throws IOException { FileChannel file = files.get(place.file());
             int within = position % BLOCK_BYTES;
             ByteBuf blocks = read(file, position, Integer.BYTES);
             ByteBuf record = Envelope.recordAt(blocks, within);
@@ -46,7 +45,6 @@ final class EntryBlocks {
                 record = Envelope.recordAt(read(file, position, bytes), within);
             }
             return Objects.requireNonNull(record);
-        }
     }
 
     /** The whole blocks around a stretch of the payload. */

@@ -29,8 +29,7 @@ final class EntryReader {
     private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** Neighbouring entries go to the same bookie, whose disk has read ahead. */
-    private static final int ENTRIES_PER_STRIPE = 64;
+    
 
     private record Key(long logId, long id) {}
 
@@ -120,9 +119,7 @@ final class EntryReader {
         List<Source> doubtful = new ArrayList<>();
         List<Source> slow = new ArrayList<>();
         for (Ledger ledger : chains.remembered(read.key.logId()).holding(entry)) {
-            int copies = ledger.copies().size();
-            for (int i = 0; i < copies; i++) {
-                Copy copy = ledger.copies().get((int) ((entry / ENTRIES_PER_STRIPE + i) % copies));
+            for (int i = 0; i < ledger.copies().size(); i++) { Copy copy = ledger.copyToRead(entry, i);
                 Source source = new Source(ledger.id(), copy.node());
                 if (!read.awaited.contains(source)) {
                     (slowAt.containsKey(copy.node()) ? slow : entry < copy.whole() ? read.untried : doubtful)

@@ -1,5 +1,6 @@
 package io.cleave.server.log;
 
+import io.netty.buffer.ByteBufUtil;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.netty.buffer.ByteBuf;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * checks all of it. Later ones read only the {@link EntryBlocks blocks} that they need.
  */
 final class RecordCutter {
-    private static final int LEAST_BYTES_WORTH_BLOCKS = 32 * 1024;
+    private static final int LEAST_BYTES_WORTH_BLOCKS = 8 * 1024;
 
     interface Entries {
         ByteBuf read(long ledgerId, long entry) throws IOException, BookieException;
@@ -34,16 +35,29 @@ final class RecordCutter {
     }
 
     ByteBuf cut(long ledgerId, long recordId) throws IOException, BookieException {
+try (OpenFiles files = new OpenFiles()) { return Envelope.stored(ledgerId).wrapFlat(recordId, cut(files, ledgerId, recordId)); }
+}
+
+/** Whoever wants to know why a record can't be had must ask for it alone. */
+byte[] cutOrEmpty(OpenFiles files, long ledgerId, long recordId) {
+try {
+ByteBuf record = cut(files, ledgerId, recordId);
+byte[] bytes = ByteBufUtil.getBytes(record);
+record.release();
+return bytes;
+} catch (IOException | BookieException | RuntimeException e) { return new byte[0]; }
+}
+
+private ByteBuf cut(OpenFiles files, long ledgerId, long recordId) throws IOException, BookieException {
         Key key = new Key(ledgerId, EntryIds.entryOf(recordId));
         int position = EntryIds.positionOf(recordId);
-        ByteBuf record = fromBlocks(key, position);
-        return Envelope.stored(ledgerId).wrapFlat(recordId, record != null ? record : fromWholeEntry(key, position));
+        ByteBuf record = fromBlocks(files, key, position); return record != null ? record : fromWholeEntry(key, position);
     }
 
-    private @Nullable ByteBuf fromBlocks(Key key, int position) {
+    private @Nullable ByteBuf fromBlocks(OpenFiles files, Key key, int position) {
         EntryBlocks blocks = checked.getIfPresent(key);
         try {
-            return blocks == null ? null : blocks.readRecord(position);
+            return blocks == null ? null : blocks.readRecord(files, position);
         } catch (IOException damagedOrMoved) {
             checked.invalidate(key);
             return null;

@@ -1,5 +1,6 @@
 package io.cleave.server.log;
 
+import io.netty.buffer.ByteBuf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,13 +34,14 @@ class EntryBlocksTest {
 
         for (Map.Entry<Integer, Integer> record : lengthsAt.entrySet()) {
             int from = OFFSET + record.getKey() + Integer.BYTES;
-            assertThat(ByteBufUtil.getBytes(blocks.readRecord(record.getKey())))
+            assertThat(ByteBufUtil.getBytes(read(blocks, record.getKey())))
                     .isEqualTo(Arrays.copyOfRange(file, from, from + record.getValue()));
         }
-        assertThatThrownBy(() -> blocks.readRecord(19_998)).hasMessageContaining("no record");
+        assertThatThrownBy(() -> read(blocks, 19_998)).hasMessageContaining("no record");
 
         file[OFFSET + 10_000]++;
         Files.write(path, file);
-        assertThatThrownBy(() -> blocks.readRecord(4094)).hasMessageContaining("has changed");
-    }
+        assertThatThrownBy(() -> read(blocks, 4094)).hasMessageContaining("has changed"); }
+
+private static ByteBuf read(EntryBlocks blocks, int position) throws IOException { try (OpenFiles files = new OpenFiles()) { return blocks.readRecord(files, position); } }
 }

@@ -1,22 +1,29 @@
 package io.cleave.server.kafka.fetch;
 
 import io.cleave.core.ring.TopicNames;
+import io.cleave.core.topic.Sighting;
+import io.cleave.core.topic.TopicView;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.protocol.Errors;
 
-/** One session's place in one topic. All but {@link #signal} belongs to the session's thread. */
+/** One session's place in one topic. All but {@link #signal} and {@link #show} belongs to the session's thread. */
 final class Cursor {
     private static final long UNREPORTED = -1;
 
     private final Session session;
     private final String topic;
     private final long hash;
+
+    private final AtomicReference<@Nullable Sighting> shown = new AtomicReference<>();
+    private volatile boolean changed = true;
     private volatile boolean signalled;
 
     private long offset;
     private int maxBytes;
     private long reportedEnd = UNREPORTED;
     private boolean reportedMissing;
-    private boolean changed = true;
+    private @Nullable TopicView unread;
     private boolean queued;
     private boolean forgotten;
 
@@ -26,7 +33,9 @@ final class Cursor {
         this.hash = TopicNames.hash(topic);
     }
 
-    String topic() {
+    Session session() { return session; }
+
+String topic() {
         return topic;
     }
 
@@ -42,17 +51,32 @@ final class Cursor {
         return maxBytes;
     }
 
-    /** From the node's thread. A busy topic is queued once, however many appends it has between two looks. */
+    boolean isLive() {
+        return session.isLive();
+    }
+
+    /** From the node's thread: the topic needs a look. */
     void signal() {
+        changed = true;
+        tellSession();
+    }
+
+    /** From the node's thread, for a live session: the topic as it now durably stands. */
+    void show(Sighting sighting) {
+        shown.set(sighting);
+        tellSession();
+    }
+
+    /** A busy topic is queued once, however many appends it has between two polls. */
+    private void tellSession() {
         if (!signalled) {
             signalled = true;
             session.signal(this);
         }
     }
 
-    void markChanged() {
+    void signalTaken() {
         signalled = false;
-        changed = true;
     }
 
     void moveTo(long newOffset, int newMaxBytes) {
@@ -72,13 +96,33 @@ final class Cursor {
         return added;
     }
 
-    /** Returns whether it needs a look. A reader that has caught up, or knows that its topic is missing, doesn't. */
+    /**
+     * Returns whether it is due, for its {@link #unread} records or else for a look. A reader that has caught up, or
+     * knows that its topic is missing, isn't. A topic that is leaving still hands out the last that was shown of it.
+     */
     boolean dequeue() {
-        boolean upToDate = reportedMissing || (reportedEnd != UNREPORTED && offset == reportedEnd);
-        boolean needsLook = !forgotten && (changed || !upToDate);
         queued = false;
-        changed = false;
-        return needsLook;
+        Sighting news = shown.getAndSet(null);
+        TopicView view = news == null ? unread : news.view();
+        boolean looked = reportedMissing || reportedEnd != UNREPORTED;
+        boolean hasRecords = looked && view != null && offset >= 0 && offset < view.end();
+        unread = hasRecords && (news != null || !changed) ? view : null;
+        if (unread != null) {
+            return !forgotten;
+        }
+        boolean upToDate = reportedMissing || (looked && offset == reportedEnd);
+        boolean surprising = news != null && (view == null ? UNREPORTED : view.end()) != reportedEnd;
+        boolean needsLook = changed || surprising || !upToDate;
+        if (needsLook) {
+            changed = false;
+        }
+        return needsLook && !forgotten;
+    }
+
+    /** Durable records that a live reader may have without a look, if there were any when it was dequeued. */
+    @Nullable
+    TopicView unread() {
+        return unread;
     }
 
     /** Whether the client would learn anything from this. */
@@ -93,5 +137,6 @@ final class Cursor {
     void reported(Finding finding) {
         reportedMissing = finding.error() == Errors.UNKNOWN_TOPIC_OR_PARTITION;
         reportedEnd = finding.error() == Errors.NONE ? finding.end() : UNREPORTED;
+        unread = isLive() && finding.hasBacklog() ? finding.view() : null;
     }
 }

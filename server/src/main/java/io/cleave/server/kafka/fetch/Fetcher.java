@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.fetch;
 
+import io.cleave.client.wire.Tags;
 import io.cleave.server.kafka.api.Refusal;
 import io.cleave.server.kafka.wire.Request;
 import io.netty.util.concurrent.EventExecutor;
@@ -126,14 +127,15 @@ public final class Fetcher {
     /** When the node has no room, the client is left to name all of its topics every time. */
     private Session openSession(FetchRequestData asked) {
         if (asked.sessionEpoch() != OPENING_EPOCH || !hasRoomFor(asked.topics().size())) {
-            return new Session(NO_SESSION, api.watches(), thread);
+            return new Session(NO_SESSION, false, api.watches(), thread);
         }
         if (sessions.size() == MAX_SESSIONS) {
             closeSession(sessions.keySet().iterator().next());
         }
         int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
         closeSession(id);
-        Session session = new Session(id, api.watches(), thread);
+        boolean live = asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.LIVE);
+Session session = new Session(id, live, api.watches(), thread);
         sessions.put(id, session);
         return session;
     }

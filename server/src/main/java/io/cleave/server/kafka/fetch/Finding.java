@@ -20,7 +20,8 @@ final class Finding {
 
     private final Cursor cursor;
     private final @Nullable TopicView view;
-    private Errors error;
+    private final boolean endProved;
+private Errors error;
     private MemoryRecords records = MemoryRecords.EMPTY;
 
     /** Finding it costs reads, so only a reader that is behind it is told. */
@@ -29,11 +30,15 @@ final class Finding {
     Finding(Cursor cursor, Sighting sighting) {
         this.cursor = cursor;
         view = sighting.view();
+endProved = true;
         boolean outside = view != null && (cursor.offset() < 0 || cursor.offset() > view.end());
         error = outside ? Errors.OFFSET_OUT_OF_RANGE : Refusal.ofLook(sighting.outcome());
     }
 
-    static PartitionData refusal(int partition, Errors error) {
+    /** Records that no look has gone before. The topic may have more of them by now, on another node. */
+Finding(Cursor cursor, TopicView unread) { this.cursor = cursor; view = unread; endProved = false; error = Errors.NONE; }
+
+static PartitionData refusal(int partition, Errors error) {
         return new PartitionData()
                 .setPartitionIndex(partition)
                 .setErrorCode(error.code())
@@ -53,7 +58,12 @@ final class Finding {
         return view == null ? -1 : view.end();
     }
 
-    boolean hasBacklog() {
+    @Nullable
+TopicView view() { return view; }
+
+long backlog() { return end() - cursor.offset(); }
+
+boolean hasBacklog() {
         return error == Errors.NONE && cursor.offset() < end();
     }
 
@@ -87,11 +97,11 @@ final class Finding {
         if (view == null) {
             return refusal(0, error);
         }
-        boolean tooNewAnError = error == Errors.KAFKA_STORAGE_ERROR && version < 6;
+        long end = endProved ? view.end() : UNKNOWN;
+boolean tooNewAnError = error == Errors.KAFKA_STORAGE_ERROR && version < 6;
         return new PartitionData()
                 .setErrorCode((tooNewAnError ? Errors.NOT_LEADER_OR_FOLLOWER : error).code())
-                .setHighWatermark(view.end())
-                .setLastStableOffset(view.end())
+                .setHighWatermark(end).setLastStableOffset(end)
                 .setLogStartOffset(start)
                 .setRecords(records);
     }

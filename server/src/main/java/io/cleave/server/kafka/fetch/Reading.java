@@ -2,46 +2,50 @@ package io.cleave.server.kafka.fetch;
 
 import io.cleave.core.log.LogReader;
 import io.cleave.core.topic.StoredBatch;
-import io.cleave.server.kafka.api.Batches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import io.cleave.server.kafka.api.Batches;
 
 /**
- * Reads records for a poll's topics until its response is full. Nobody knows how large a topic's next batch is until it
- * has been read, so reads go out in waves that grow only while the batches turn out small.
+ * Reads records for a poll's topics until its response is nearly full. Nobody knows how large a topic's batches are
+ * until they have been read, so reads go out in waves, each planned by the sizes seen so far. A topic's share of a wave
+ * follows its backlog, or a busy topic among many quiet ones would never catch up.
  */
 final class Reading {
     private static final int FIRST_WAVE = 16;
-    private static final int LARGEST_WAVE = 256;
+    private static final int LARGEST_WAVE = 512;
+    private static final int FIRST_GUESS_RECORD_BYTES = 512;
 
     private final LogReader logs;
     private final Executor thread;
     private final List<Finding> backlogs;
+    private final int maxBytes;
     private final Runnable done;
+
     private int next;
     private int bytesLeft;
     private int largestBatchBytes = 1;
-    private boolean empty = true;
+    private long recordsKept;
     private boolean full;
 
     Reading(LogReader logs, Executor thread, List<Finding> backlogs, int maxBytes, Runnable done) {
         this.logs = logs;
         this.thread = thread;
         this.backlogs = backlogs;
+        this.maxBytes = maxBytes;
         this.bytesLeft = maxBytes;
         this.done = done;
     }
 
     void run() {
         while (next < backlogs.size() && !full) {
-            int size = next == 0 ? FIRST_WAVE : Math.max(1, Math.min(LARGEST_WAVE, bytesLeft / largestBatchBytes));
-            List<Finding> wave = backlogs.subList(next, Math.min(backlogs.size(), next + size));
-            next += wave.size();
+            List<Finding> wave = nextWave();
+            long expected = wave.stream().mapToLong(this::expectedBytes).sum();
             List<CompletableFuture<List<StoredBatch>>> reads = new ArrayList<>(wave.size());
             for (Finding finding : wave) {
-                reads.add(finding.read(logs, bytesLeft / wave.size()));
+                reads.add(finding.read(logs, (int) (bytesLeft * expectedBytes(finding) / expected)));
             }
             CompletableFuture<Void> all = CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new));
             if (!all.isDone()) {
@@ -56,6 +60,25 @@ final class Reading {
         done.run();
     }
 
+    /** It leaves a third of the room spare, so that a low guess seldom cuts a topic short of its end. */
+    private List<Finding> nextWave() {
+        int first = next;
+        int most = first == 0 ? FIRST_WAVE : Math.min(LARGEST_WAVE, bytesLeft / largestBatchBytes);
+        long expected = expectedBytes(backlogs.get(next++));
+        for (; next < backlogs.size() && next - first < most; next++) {
+            expected += expectedBytes(backlogs.get(next));
+            if (expected > bytesLeft * 2L / 3) {
+                break;
+            }
+        }
+        return backlogs.subList(first, next);
+    }
+
+    private long expectedBytes(Finding finding) {
+        long recordBytes = recordsKept == 0 ? FIRST_GUESS_RECORD_BYTES : (maxBytes - bytesLeft) / recordsKept;
+        return Math.max(1, Math.min(finding.backlog() * recordBytes, finding.cursor().maxBytes()));
+    }
+
     private void collect(List<Finding> wave, List<CompletableFuture<List<StoredBatch>>> reads) {
         for (int i = 0; i < wave.size(); i++) {
             if (reads.get(i).isCompletedExceptionally()) {
@@ -66,6 +89,7 @@ final class Reading {
                 keepWhatFits(wave.get(i), reads.get(i).join());
             }
         }
+        full |= bytesLeft <= maxBytes / 4;
     }
 
     /** A response's first batch is sent whatever its size, or a reader could be stuck in front of it. */
@@ -75,16 +99,15 @@ final class Reading {
         for (StoredBatch stored : batches) {
             int size = stored.batch().length;
             largestBatchBytes = Math.max(largestBatchBytes, size);
-            if (!empty && bytes + size > bytesLeft) {
+            if (recordsKept > 0 && bytes + size > bytesLeft) {
                 full = true;
                 break;
             }
-            empty = false;
+            recordsKept += stored.records();
             count++;
             bytes += size;
         }
         bytesLeft -= bytes;
-        full |= bytesLeft <= 0;
         finding.give(Batches.join(batches.subList(0, count), bytes));
     }
 }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Session {
     private final int id;
+private final boolean live;
     private final Watches watches;
     private final Executor thread;
     private final Map<String, Cursor> cursors = new HashMap<>();
@@ -29,8 +30,7 @@ final class Session {
     private final Queue<Cursor> signalled = new ConcurrentLinkedQueue<>();
     private final AtomicReference<@Nullable Runnable> sleeper = new AtomicReference<>();
 
-    Session(int id, Watches watches, Executor thread) {
-        this.id = id;
+    Session(int id, boolean live, Watches watches, Executor thread) { this.id = id; this.live = live;
         this.watches = watches;
         this.thread = thread;
         watches.add(this);
@@ -40,7 +40,10 @@ final class Session {
         return id;
     }
 
-    int size() {
+    /** Whether its reader takes records without being told where their topic ends, and so without a look. */
+boolean isLive() { return live; }
+
+int size() {
         return cursors.size();
     }
 
@@ -86,10 +89,10 @@ final class Session {
         }
     }
 
-    /** The topics that have waited longest for a look. */
+    /** The topics that have waited longest for their turn. */
     List<Cursor> takeDue(int limit) {
         for (Cursor cursor = signalled.poll(); cursor != null; cursor = signalled.poll()) {
-            cursor.markChanged();
+            cursor.signalTaken();
             enqueue(cursor);
         }
         List<Cursor> taken = new ArrayList<>();
@@ -123,11 +126,8 @@ final class Session {
         }
     }
 
-    /** From the node's thread. */
-    void signal(Cursor cursor) {
-        signalled.add(cursor);
-        wake();
-    }
+    /** From the node's thread, which must then {@link #wake} it. */
+void signal(Cursor cursor) { signalled.add(cursor); }
 
     /** From the node's thread, which has no time to go through the topics. */
     void left(HashRange range) {
@@ -135,10 +135,7 @@ final class Session {
             thread.execute(() -> {
                 for (Cursor cursor : cursors.values()) {
                     if (range.contains(cursor.hash())) {
-                        cursor.signal();
-                    }
-                }
-            });
+                        cursor.signal(); } } wake(); });
         } catch (RejectedExecutionException e) {
             // The front has stopped, and so has this session's reader.
         }

@@ -1,5 +1,9 @@
 package io.cleave.server.kafka.fetch;
 
+import io.cleave.core.ring.TopicNames;
+import io.cleave.core.topic.Sighting;
+import java.util.HashSet;
+import java.util.Map;
 import io.cleave.core.node.Broker;
 import io.cleave.core.ring.HashRange;
 import java.util.Arrays;
@@ -9,21 +13,34 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Finds the readers of a topic that changed, from the node's thread, without a lock. */
 public final class Watches implements Broker.Watcher {
-    /** The arrays are replaced, never changed. */
+    private static final Cursor[] NOBODY = {};
+
+/** The arrays are replaced, never changed. */
     private final ConcurrentHashMap<Long, Cursor[]> byHash = new ConcurrentHashMap<>();
 
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
     private final AtomicInteger cursors = new AtomicInteger();
 
     @Override
-    public void changed(long hash) {
-        Cursor[] readers = byHash.get(hash);
-        if (readers != null) {
-            for (Cursor cursor : readers) {
-                cursor.signal();
-            }
-        }
-    }
+    public boolean changed(long hash) {
+boolean live = false;
+for (Cursor cursor : byHash.getOrDefault(hash, NOBODY)) {
+if (cursor.isLive()) { live = true; } else { cursor.signal(); cursor.session().wake(); }
+}
+return live;
+}
+
+/** Wakes nobody until all is shown, so that one response carries the whole entry. */
+@Override
+public void durable(Map<String, Sighting> topics) {
+Set<Session> concerned = new HashSet<>();
+topics.forEach((topic, sighting) -> {
+for (Cursor cursor : byHash.getOrDefault(TopicNames.hash(topic), NOBODY)) {
+if (cursor.isLive() && cursor.topic().equals(topic)) { cursor.show(sighting); concerned.add(cursor.session()); }
+}
+});
+concerned.forEach(Session::wake);
+}
 
     @Override
     public void left(HashRange range) {

@@ -18,7 +18,7 @@ class SessionTest {
             new Sighting(Outcome.OK, Topic.created("any").view());
 
     private final Watches watches = new Watches();
-    private final Session session = new Session(1, watches, Runnable::run);
+    private final Session session = new Session(1, false, watches, Runnable::run);
 
     @Test
     void onlyTopicsThatChangedAreDue() {
@@ -84,7 +84,7 @@ class SessionTest {
 
     @Test
     void closingASessionLeavesTheOthersWatching() {
-        Session other = new Session(2, watches, Runnable::run);
+        Session other = new Session(2, false, watches, Runnable::run);
         other.follow("a", 0, 1);
         session.follow("a", 0, 1);
         poll(EMPTY_TOPIC);

@@ -1,0 +1,72 @@
+package io.cleave.server.log;
+
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.cleave.core.protocol.Network;
+import io.cleave.core.protocol.Records;
+import io.cleave.core.ring.Address;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.zip.CRC32C;
+
+/** On a bookie, answers {@link BulkReader}s. What it has no room for it drops, and they turn to another copy. */
+final class RecordServer implements AutoCloseable {
+    /** Small enough not to hold up a hand-over's chunk, which may share the connection. */
+    private static final int FULL_ANSWER_BYTES = 256 << 10;
+
+    private static final int MAX_QUEUED = 256;
+
+    private final RecordCutter cutter;
+    private final Network network;
+    private final ThreadPoolExecutor threads;
+
+    RecordServer(RecordCutter cutter, Network network, Budget budget) {
+        this.cutter = cutter;
+        this.network = network;
+        threads = new ThreadPoolExecutor(
+                budget.threads(),
+                budget.threads(),
+                1,
+                TimeUnit.MINUTES,
+                new ArrayBlockingQueue<>(MAX_QUEUED),
+                new DefaultThreadFactory("bookie-records", true),
+                new ThreadPoolExecutor.DiscardPolicy());
+        threads.allowCoreThreadTimeOut(true);
+    }
+
+    static int checksum(List<byte[]> records) {
+        CRC32C crc = new CRC32C();
+        records.forEach(crc::update);
+        return (int) crc.getValue();
+    }
+
+    void receive(Address from, Records.Wanted wanted) {
+        if (wanted.ledgers().size() == wanted.records().size()) {
+            threads.execute(() -> network.send(from, find(wanted)));
+        }
+    }
+
+    /** Waits, since the bookie's index must not be closed under a read. */
+    @Override
+    public void close() {
+        threads.shutdown();
+        threads.getQueue().clear();
+        Uninterruptibles.awaitTerminationUninterruptibly(threads, Duration.ofSeconds(30));
+    }
+
+    private Records.Found find(Records.Wanted wanted) {
+        List<byte[]> found = new ArrayList<>();
+        try (OpenFiles files = new OpenFiles()) {
+            for (int i = 0, bytes = 0; i < wanted.records().size() && bytes < FULL_ANSWER_BYTES; i++) {
+                byte[] record = cutter.cutOrEmpty(files, wanted.ledgers().get(i), wanted.records().get(i));
+                found.add(record);
+                bytes += record.length;
+            }
+        }
+        return new Records.Found(wanted.id(), found, checksum(found));
+    }
+}

@@ -1,0 +1,119 @@
+package io.cleave.server.kafka.fetch;
+
+import io.cleave.core.log.Logs;
+import io.cleave.core.log.OwnLog;
+import io.cleave.core.node.MemoryLogs;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.TopicNames;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.Sighting;
+import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicView;
+import io.cleave.server.SystemClock;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Which of a live reader's answers may do without a look. */
+class LiveSessionTest {
+    private static final String TOPIC = "a";
+    private static final Sighting MISSING = new Sighting(Outcome.NO_SUCH_TOPIC, null);
+
+    private final Watches watches = new Watches();
+    private final Session session = new Session(1, true, watches, Runnable::run);
+    private final OwnLog log = new OwnLog(1, new MemoryLogs().open(1, new Deaf()), SystemClock.INSTANCE, Duration.ZERO);
+
+    private static final class Deaf implements Logs.Listener {
+        @Override
+        public void durable(long entries) {}
+
+        @Override
+        public void fenced() {}
+    }
+
+    @Test
+    void durableRecordsGoOutWithoutALookAndWithoutAnEnd() {
+        caughtUpAt(2);
+
+        assertThat(watches.changed(TopicNames.hash(TOPIC))).isTrue();
+        assertThat(poll(endingAt(3))).isEqualTo("nothing");
+
+        show(endingAt(3));
+        assertThat(poll(endingAt(4))).isEqualTo("records up to 3, end -1");
+        session.follow(TOPIC, 3, 1);
+        assertThat(poll(endingAt(4))).isEqualTo("nothing");
+    }
+
+    @Test
+    void theFirstAnswerTakesALookButTheRestOfABacklogDoesNot() {
+        session.follow(TOPIC, 0, 1);
+        show(endingAt(8));
+        assertThat(poll(endingAt(9))).isEqualTo("records up to 9, end 9");
+
+        session.follow(TOPIC, 4, 1);
+        assertThat(poll(endingAt(9))).isEqualTo("records up to 9, end -1");
+    }
+
+    @Test
+    void aTopicThatLeavesHandsOutItsLastRecordsOnce() {
+        Sighting gone = new Sighting(Outcome.NOT_OWNER, null);
+        caughtUpAt(2);
+        show(endingAt(5));
+        watches.left(HashRange.ALL);
+
+        assertThat(poll(gone)).isEqualTo("records up to 5, end -1");
+        session.follow(TOPIC, 4, 1);
+        assertThat(poll(gone)).isEqualTo("NOT_LEADER_OR_FOLLOWER");
+    }
+
+    @Test
+    void aDeletionEndsABacklog() {
+        session.follow(TOPIC, 0, 1);
+        poll(endingAt(9));
+        session.follow(TOPIC, 4, 1);
+
+        show(MISSING);
+
+        assertThat(poll(MISSING)).isEqualTo("UNKNOWN_TOPIC_OR_PARTITION");
+    }
+
+    @Test
+    void aTopicThatHasShrunkTakesALook() {
+        caughtUpAt(5);
+
+        show(endingAt(1));
+
+        assertThat(poll(endingAt(1))).isEqualTo("OFFSET_OUT_OF_RANGE");
+    }
+
+    private void caughtUpAt(int end) {
+        session.follow(TOPIC, end, 1);
+        poll(endingAt(end));
+    }
+
+    private void show(Sighting sighting) {
+        watches.durable(Map.of(TOPIC, sighting));
+    }
+
+    private Sighting endingAt(int end) {
+        Topic topic = Topic.created(TOPIC);
+        topic.store(new Append(TOPIC, topic.hash(), Append.NO_PRODUCER, 0, 0, end, 0, ByteBuffer.allocate(1)), log, 0);
+        return new Sighting(Outcome.OK, topic.view());
+    }
+
+    private String poll(Sighting ifLookedAt) {
+        for (Cursor cursor : session.takeDue(1)) {
+            TopicView unread = cursor.unread();
+            Finding finding = unread == null ? new Finding(cursor, ifLookedAt) : new Finding(cursor, unread);
+            cursor.reported(finding);
+            session.enqueue(cursor);
+            return finding.hasBacklog()
+                    ? "records up to " + finding.end() + ", end " + finding.describe((short) 12).highWatermark()
+                    : finding.error().name();
+        }
+        return "nothing";
+    }
+}
