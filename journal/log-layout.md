@@ -19,7 +19,7 @@ the incarnation is over. That has two large effects.
   acknowledgement, a read, a chunk of a copy) is captured at once and *released* when the log has caught up. That one
   call, `OwnLog.afterDurable`, is the first half of the design's rule 4.
 
-The price: a read waits for the log write in progress, a millisecond or two.
+The price: a read waits for the log write in progress, a millisecond or two. [Live readers](readers.md) no longer do.
 
 ## The index
 

@@ -22,7 +22,7 @@ public abstract class Cursor extends Errand {
     static final int MAX_RESPONSE_BYTES = 4 << 20;
     private static final int MAX_TOPIC_BYTES = 1 << 20;
     private static final long UNTOLD = -1;
-private static final byte[] EMPTY = {};
+    private static final byte[] EMPTY = {};
 
     long offset;
 
@@ -57,7 +57,12 @@ private static final byte[] EMPTY = {};
             return retryOrFail(error);
         }
         long end = missing ? 0 : answer.highWatermark();
-        if (end != UNTOLD) { listener.endReported(topic, end, node, askedAtNanos); if (end < offset) { return retryOrFail(Errors.OFFSET_OUT_OF_RANGE); } }
+        if (end != UNTOLD) {
+            listener.endReported(topic, end, node, askedAtNanos);
+            if (end < offset) {
+                return retryOrFail(Errors.OFFSET_OUT_OF_RANGE);
+            }
+        }
         try {
             if (answer.records() instanceof Records records) {
                 records.batches().forEach(this::deliverNew);

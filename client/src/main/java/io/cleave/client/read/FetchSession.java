@@ -1,6 +1,5 @@
 package io.cleave.client.read;
 
-import org.apache.kafka.common.protocol.types.RawTaggedField;
 import io.cleave.client.wire.Tags;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -9,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.ForgottenTopic;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,7 +76,9 @@ final class FetchSession {
                 .setSessionEpoch(epoch)
                 .setTopics((full ? members : untold)
                         .values().stream().map(Cursor::asked).toList());
-        if (full) { request.unknownTaggedFields().add(new RawTaggedField(Tags.LIVE, new byte[0])); } else {
+        if (full) {
+            request.unknownTaggedFields().add(new RawTaggedField(Tags.LIVE, new byte[0]));
+        } else {
             request.setForgottenTopicsData(forgotten.stream()
                     .map(topic -> new ForgottenTopic().setTopic(topic).setPartitions(List.of(0)))
                     .toList());

@@ -24,9 +24,9 @@ public final class Tailer implements Activity {
     private static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(FetchSession.MAX_WAIT_MILLIS + 300);
 
     /** A busy node has news with every log write, and a poll costs about the same whatever it brings. */
-private static final long POLL_GAP_NANOS = TimeUnit.MICROSECONDS.toNanos(Long.getLong("gap", 2000));
+    private static final long POLL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-private static final Transport.Reply IGNORED = new Transport.Reply() {
+    private static final Transport.Reply IGNORED = new Transport.Reply() {
         @Override
         public void answered(ApiMessage response) {}
 
@@ -148,7 +148,7 @@ private static final Transport.Reply IGNORED = new Transport.Reply() {
             }
             session.polling = false;
             session.setbacks = 0;
-session.notBeforeNanos = sentAtNanos + POLL_GAP_NANOS;
+            session.notBeforeNanos = sentAtNanos + POLL_GAP_NANOS;
             session.accepted(response.sessionId());
             for (var topic : response.responses()) {
                 Follower follower = session.awaiting(topic.topic());

@@ -17,10 +17,10 @@ public final class Tags {
     public static final int RING_UPDATE = 10_001;
 
     /**
- * In a Fetch that opens a session, and empty: the reader takes records with a high watermark of -1. Those are sent as
- * soon as they are durable, while saying where a topic ends takes a further log write.
- */
-public static final int LIVE = 10_002;
+     * In a Fetch that opens a session, and empty: the reader takes records with a high watermark of -1. Those are sent as
+     * soon as they are durable, while saying where a topic ends takes a further log write.
+     */
+    public static final int LIVE = 10_002;
 
-private Tags() {}
+    private Tags() {}
 }

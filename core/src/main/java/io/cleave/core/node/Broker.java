@@ -1,6 +1,5 @@
 package io.cleave.core.node;
 
-import java.util.Map;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
@@ -8,6 +7,7 @@ import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Sighting;
 import io.cleave.core.topic.TopicAction;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /**
@@ -40,17 +40,17 @@ public interface Broker {
     /** Tells waiting readers when to look again. Called on the node's thread, for every append: be quick. */
     interface Watcher {
         /**
- * The topic with this hash was appended to, created or deleted. A look made now will show it.
- *
- * @return whether somebody wants to be shown the topic once this change is {@link #durable}
- */
-boolean changed(long hash);
+         * The topic with this hash was appended to, created or deleted. A look made now will show it.
+         *
+         * @return whether somebody wants to be shown the topic once this change is {@link #durable}
+         */
+        boolean changed(long hash);
 
-/**
- * How topics stood, by name, at the end of an entry that is now durable. Their records are safe to hand out. Their
- * ends are not: this node may have been deposed since, and only a look can rule that out.
- */
-void durable(Map<String, Sighting> topics);
+        /**
+         * How topics stood, by name, at the end of an entry that is now durable. Their records are safe to hand out. Their
+         * ends are not: this node may have been deposed since, and only a look can rule that out.
+         */
+        void durable(Map<String, Sighting> topics);
 
         /** This node stopped serving the range. No more changes to it will be shown. */
         void left(HashRange range);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Desk {
     static final Appended REFUSED_APPEND = Appended.without(Outcome.NOT_OWNER);
     static final Sighting REFUSED_LOOK = new Sighting(Outcome.NOT_OWNER, null);
-static final Sighting MISSING = new Sighting(Outcome.NO_SUCH_TOPIC, null);
+    static final Sighting MISSING = new Sighting(Outcome.NO_SUCH_TOPIC, null);
 
     /** Far longer than a hand-over takes, and short enough not to hold up the rest of a connection for a failover. */
     private static final long HOLD_NANOS = Duration.ofMillis(250).toNanos();
@@ -34,7 +34,7 @@ static final Sighting MISSING = new Sighting(Outcome.NO_SUCH_TOPIC, null);
     private final Estate estate;
     private final Surroundings world;
     private final Runnable cutEntry;
-private final News news;
+    private final News news;
     private final Queue<Held> held = new ArrayDeque<>();
     private long nowNanos;
     private long nowMillis;
@@ -43,7 +43,7 @@ private final News news;
         this.estate = estate;
         this.world = world;
         this.cutEntry = cutEntry;
-news = new News(estate.log, world.watcher());
+        news = new News(estate.log, world.watcher());
     }
 
     void append(long ringVersion, List<Append> appends, Consumer<List<Appended>> answer) {
@@ -75,9 +75,7 @@ news = new News(estate.log, world.watcher());
             @Override
             Sighting serve(String name, Holding holding) {
                 Topic topic = existing(hashOf(name));
-                return topic != null && topic.name().equals(name)
-                        ? new Sighting(Outcome.OK, topic.view())
-                        : MISSING;
+                return topic != null && topic.name().equals(name) ? new Sighting(Outcome.OK, topic.view()) : MISSING;
             }
 
             @Override

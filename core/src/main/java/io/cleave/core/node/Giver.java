@@ -48,8 +48,8 @@ final class Giver {
         if (pull.seal()) {
             holding.seal();
             // Live readers get the last records first, so the taker needn't fetch those from our log.
-HashRange range = holding.partition().range();
-estate.log.afterDurable(() -> world.watcher().left(range), () -> {});
+            HashRange range = holding.partition().range();
+            estate.log.afterDurable(() -> world.watcher().left(range), () -> {});
         }
         Handover.Chunk chunk = gather(pull);
         // Only durable metadata may leave: an heir would never hear of the rest, and would reuse its offsets.

@@ -210,10 +210,12 @@ public final class Rehearsal implements Clock, Broker.Watcher {
     }
 
     @Override
-    public boolean changed(long hash) { return hash % 16 == 0; }
+    public boolean changed(long hash) {
+        return hash % 16 == 0;
+    }
 
-@Override
-public void durable(Map<String, Sighting> topics) {}
+    @Override
+    public void durable(Map<String, Sighting> topics) {}
 
     @Override
     public void left(HashRange range) {}

@@ -43,9 +43,11 @@ final class History {
         return List.copyOf(byOffset.keySet());
     }
 
-    boolean covers(String topic) { return byOffset.containsKey(topic); }
+    boolean covers(String topic) {
+        return byOffset.containsKey(topic);
+    }
 
-int acknowledgedCount() {
+    int acknowledgedCount() {
         return acknowledged.cardinality();
     }
 

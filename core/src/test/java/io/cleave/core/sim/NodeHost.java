@@ -1,8 +1,5 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.topic.TopicView;
-import io.cleave.core.topic.Sighting;
-import java.util.Map;
 import io.cleave.core.node.Broker;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.Surroundings;
@@ -12,23 +9,34 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Sighting;
+import io.cleave.core.topic.TopicView;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Drives the shipped {@link Node}, as the server's node role does. */
 final class NodeHost extends FollowingHost {
     private static final long MAX_BATCHING = World.MS;
     /** Takes the newest record of whatever it is shown, so the history will miss any that was shown too soon. */
-private final Broker.Watcher liveReader = new Broker.Watcher() { @Override public boolean changed(long hash) { return hash % 2 == 0; }
+    private final Broker.Watcher liveReader = new Broker.Watcher() {
+        @Override
+        public boolean changed(long hash) {
+            return hash % 2 == 0;
+        }
 
-@Override
-public void durable(Map<String, Sighting> topics) {
-topics.forEach((topic, sighting) -> {
-TopicView view = sighting.view();
-if (view != null && view.end() > 0 && cluster.history.covers(topic)) {
-cluster.history.read(topic, view.read(cluster.logs.instant(), view.end() - 1, 1).join().get(0));
-}
-});
-}
+        @Override
+        public void durable(Map<String, Sighting> topics) {
+            topics.forEach((topic, sighting) -> {
+                TopicView view = sighting.view();
+                if (view != null && view.end() > 0 && cluster.history.covers(topic)) {
+                    cluster.history.read(
+                            topic,
+                            view.read(cluster.logs.instant(), view.end() - 1, 1)
+                                    .join()
+                                    .get(0));
+                }
+            });
+        }
 
         @Override
         public void left(HashRange range) {}

@@ -1,13 +1,12 @@
 package io.cleave.server.kafka;
 
-import io.cleave.core.topic.Sighting;
-import java.util.Map;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.Broker;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Sighting;
 import io.cleave.server.ProcessContext;
 import io.cleave.server.config.Setting;
 import io.cleave.server.kafka.api.CoordinatorApis;
@@ -30,6 +29,7 @@ import io.netty.util.concurrent.DefaultEventExecutorGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -77,10 +77,14 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     }
 
     @Override
-    public boolean changed(long hash) { return watches.changed(hash); }
+    public boolean changed(long hash) {
+        return watches.changed(hash);
+    }
 
-@Override
-public void durable(Map<String, Sighting> topics) { watches.durable(topics); }
+    @Override
+    public void durable(Map<String, Sighting> topics) {
+        watches.durable(topics);
+    }
 
     @Override
     public void left(HashRange range) {

@@ -54,9 +54,11 @@ public final class BookieHost implements AutoCloseable {
         bookie.admit(tableVersion);
     }
 
-    RecordCutter records() { return bookie.records(); }
+    RecordCutter records() {
+        return bookie.records();
+    }
 
-DiskSweeper sweeper(Retention retention, ChainStore chains) {
+    DiskSweeper sweeper(Retention retention, ChainStore chains) {
         return new DiskSweeper(retention, chains, bookie);
     }
 

@@ -1,12 +1,11 @@
 package io.cleave.server.log;
 
-import io.cleave.core.protocol.Network;
-import io.cleave.core.protocol.Records;
-import io.cleave.core.ring.Address;
-import java.util.function.BiConsumer;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.cleave.core.log.Logs;
+import io.cleave.core.protocol.Network;
+import io.cleave.core.protocol.Records;
+import io.cleave.core.ring.Address;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Table;
 import io.cleave.server.SystemClock;
@@ -18,6 +17,7 @@ import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,8 +38,8 @@ public final class BookieLogs implements Logs, AutoCloseable {
     private volatile @Nullable LogWriter newestWriter;
     private volatile @Nullable Repairer repairer;
     private volatile @Nullable Reaper reaper;
-private volatile @Nullable BulkReader bulkReader;
-private volatile @Nullable RecordServer recordServer;
+    private volatile @Nullable BulkReader bulkReader;
+    private volatile @Nullable RecordServer recordServer;
 
     public BookieLogs(Config config, StoreSession store, Supplier<Table> tables) {
         this.config = config;
@@ -94,15 +94,21 @@ private volatile @Nullable RecordServer recordServer;
     }
 
     /** From now on records are read in bulk, and this node's bookie serves others so. Returns where their messages go. */
-public BiConsumer<Address, Records> startBulkReads(BookieHost bookie, Network network) {
-RecordServer server = new RecordServer(bookie.records(), network, budget);
-BulkReader client = new BulkReader(chains, tables, network, reader, reading.loop());
-recordServer = server;
-bulkReader = client;
-return (from, message) -> { if (message instanceof Records.Wanted wanted) { server.receive(from, wanted); } else { client.receive((Records.Found) message); } };
-}
+    public BiConsumer<Address, Records> startBulkReads(BookieHost bookie, Network network) {
+        RecordServer server = new RecordServer(bookie.records(), network, budget);
+        BulkReader client = new BulkReader(chains, tables, network, reader, reading.loop());
+        recordServer = server;
+        bulkReader = client;
+        return (from, message) -> {
+            if (message instanceof Records.Wanted wanted) {
+                server.receive(from, wanted);
+            } else {
+                client.receive((Records.Found) message);
+            }
+        };
+    }
 
-/** Starts this node's share of expiring old ledgers, and the clearing of its own bookie, until {@link #close()}. */
+    /** Starts this node's share of expiring old ledgers, and the clearing of its own bookie, until {@link #close()}. */
     public void startRetention(BookieHost bookie) {
         Retention retention = Retention.of(config);
         Expirer expirer =
@@ -143,8 +149,11 @@ return (from, message) -> { if (message instanceof Records.Wanted wanted) { serv
         if (writer != null) {
             writer.abandon();
         }
-        RecordServer serving = recordServer; if (serving != null) { serving.close(); }
-writing.close();
+        RecordServer serving = recordServer;
+        if (serving != null) {
+            serving.close();
+        }
+        writing.close();
         reading.close();
     }
 
@@ -161,8 +170,10 @@ writing.close();
                         && EntryIds.entryOf(id) >= chains.remembered(logId).firstKept()
                 ? writer.tail().read(id)
                 : null;
-        if (recent != null) { return CompletableFuture.completedFuture(recent); }
-BulkReader bulk = bulkReader;
-return bulk != null && EntryIds.isRecord(id) ? bulk.read(logId, id) : reader.read(logId, id);
+        if (recent != null) {
+            return CompletableFuture.completedFuture(recent);
+        }
+        BulkReader bulk = bulkReader;
+        return bulk != null && EntryIds.isRecord(id) ? bulk.read(logId, id) : reader.read(logId, id);
     }
 }

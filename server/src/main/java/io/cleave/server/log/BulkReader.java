@@ -5,6 +5,7 @@ import io.cleave.core.protocol.Records;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,13 +16,12 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
-import io.netty.channel.EventLoop;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads records by the hundred: those that are wanted from one bookie at about the same time share a request. It handles
@@ -57,10 +57,10 @@ final class BulkReader {
         final Address peer;
         final Deque<Read> queued = new ArrayDeque<>();
         int trips;
-        
+
         long patience = LEAST_PATIENCE_NANOS;
         boolean silent;
-long silentAt;
+        long silentAt;
 
         Line(Address peer) {
             this.peer = peer;
@@ -231,7 +231,7 @@ long silentAt;
                 overdue.put(each.getKey(), new Trip(line, List.of(), trip.sentAt()));
                 line.trips--;
                 line.silent = true;
-line.silentAt = now;
+                line.silentAt = now;
                 arrived.addAll(trip.reads());
                 arrived.addAll(line.queued);
                 line.queued.clear();

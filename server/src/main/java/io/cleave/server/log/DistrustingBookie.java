@@ -57,9 +57,11 @@ final class DistrustingBookie extends BookieImpl {
         admittedAt = Math.min(admittedAt, tableVersion);
     }
 
-    RecordCutter records() { return records; }
+    RecordCutter records() {
+        return records;
+    }
 
-SmoothStorage storage() {
+    SmoothStorage storage() {
         return storage;
     }
 

@@ -36,15 +36,16 @@ final class EntryBlocks {
     }
 
     /** Fails if the file no longer holds the bytes that were checked. */
-    ByteBuf readRecord(OpenFiles files, int position) throws IOException { FileChannel file = files.get(place.file());
-            int within = position % BLOCK_BYTES;
-            ByteBuf blocks = read(file, position, Integer.BYTES);
-            ByteBuf record = Envelope.recordAt(blocks, within);
-            if (record == null) {
-                long bytes = Integer.BYTES + Integer.toUnsignedLong(blocks.getInt(within));
-                record = Envelope.recordAt(read(file, position, bytes), within);
-            }
-            return Objects.requireNonNull(record);
+    ByteBuf readRecord(OpenFiles files, int position) throws IOException {
+        FileChannel file = files.get(place.file());
+        int within = position % BLOCK_BYTES;
+        ByteBuf blocks = read(file, position, Integer.BYTES);
+        ByteBuf record = Envelope.recordAt(blocks, within);
+        if (record == null) {
+            long bytes = Integer.BYTES + Integer.toUnsignedLong(blocks.getInt(within));
+            record = Envelope.recordAt(read(file, position, bytes), within);
+        }
+        return Objects.requireNonNull(record);
     }
 
     /** The whole blocks around a stretch of the payload. */

@@ -29,8 +29,6 @@ final class EntryReader {
     private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    
-
     private record Key(long logId, long id) {}
 
     private record Source(long ledgerId, int node) {}
@@ -119,7 +117,8 @@ final class EntryReader {
         List<Source> doubtful = new ArrayList<>();
         List<Source> slow = new ArrayList<>();
         for (Ledger ledger : chains.remembered(read.key.logId()).holding(entry)) {
-            for (int i = 0; i < ledger.copies().size(); i++) { Copy copy = ledger.copyToRead(entry, i);
+            for (int i = 0; i < ledger.copies().size(); i++) {
+                Copy copy = ledger.copyToRead(entry, i);
                 Source source = new Source(ledger.id(), copy.node());
                 if (!read.awaited.contains(source)) {
                     (slowAt.containsKey(copy.node()) ? slow : entry < copy.whole() ? read.untried : doubtful)

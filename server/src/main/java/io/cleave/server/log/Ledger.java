@@ -20,7 +20,7 @@ record Ledger(long id, long first, long end, List<Copy> copies, long endedByMs) 
     static final int SERIALS = 1 << 15;
 
     private static final int VERSION_SHIFT = 31;
-private static final int ENTRIES_PER_STRIPE = 64;
+    private static final int ENTRIES_PER_STRIPE = 64;
 
     /**
      * Ids grow with the table version that the writer saw, which lets a bookie tell the ledgers that began after it
@@ -81,9 +81,11 @@ private static final int ENTRIES_PER_STRIPE = 64;
     }
 
     /** The first, second or third choice. Neighbouring entries go to the same bookie, whose disk has read ahead. */
-Copy copyToRead(long entry, int choice) { return copies.get((int) ((entry / ENTRIES_PER_STRIPE + choice) % copies.size())); }
+    Copy copyToRead(long entry, int choice) {
+        return copies.get((int) ((entry / ENTRIES_PER_STRIPE + choice) % copies.size()));
+    }
 
-Optional<Copy> copyOn(int node) {
+    Optional<Copy> copyOn(int node) {
         return copies.stream().filter(copy -> copy.node() == node).findFirst();
     }
 

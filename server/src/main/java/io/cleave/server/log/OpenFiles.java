@@ -1,10 +1,10 @@
 package io.cleave.server.log;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.nio.channels.FileChannel;
 
 /** The files that one request reads. Opening one costs more than reading a record, and a deleted one mustn't linger. */
 final class OpenFiles implements AutoCloseable {

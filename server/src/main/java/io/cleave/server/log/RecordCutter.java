@@ -1,9 +1,9 @@
 package io.cleave.server.log;
 
-import io.netty.buffer.ByteBufUtil;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.jspecify.annotations.Nullable;
@@ -35,23 +35,28 @@ final class RecordCutter {
     }
 
     ByteBuf cut(long ledgerId, long recordId) throws IOException, BookieException {
-try (OpenFiles files = new OpenFiles()) { return Envelope.stored(ledgerId).wrapFlat(recordId, cut(files, ledgerId, recordId)); }
-}
+        try (OpenFiles files = new OpenFiles()) {
+            return Envelope.stored(ledgerId).wrapFlat(recordId, cut(files, ledgerId, recordId));
+        }
+    }
 
-/** Whoever wants to know why a record can't be had must ask for it alone. */
-byte[] cutOrEmpty(OpenFiles files, long ledgerId, long recordId) {
-try {
-ByteBuf record = cut(files, ledgerId, recordId);
-byte[] bytes = ByteBufUtil.getBytes(record);
-record.release();
-return bytes;
-} catch (IOException | BookieException | RuntimeException e) { return new byte[0]; }
-}
+    /** Whoever wants to know why a record can't be had must ask for it alone. */
+    byte[] cutOrEmpty(OpenFiles files, long ledgerId, long recordId) {
+        try {
+            ByteBuf record = cut(files, ledgerId, recordId);
+            byte[] bytes = ByteBufUtil.getBytes(record);
+            record.release();
+            return bytes;
+        } catch (IOException | BookieException | RuntimeException e) {
+            return new byte[0];
+        }
+    }
 
-private ByteBuf cut(OpenFiles files, long ledgerId, long recordId) throws IOException, BookieException {
+    private ByteBuf cut(OpenFiles files, long ledgerId, long recordId) throws IOException, BookieException {
         Key key = new Key(ledgerId, EntryIds.entryOf(recordId));
         int position = EntryIds.positionOf(recordId);
-        ByteBuf record = fromBlocks(files, key, position); return record != null ? record : fromWholeEntry(key, position);
+        ByteBuf record = fromBlocks(files, key, position);
+        return record != null ? record : fromWholeEntry(key, position);
     }
 
     private @Nullable ByteBuf fromBlocks(OpenFiles files, Key key, int position) {

@@ -4,13 +4,13 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.Records;
 import io.cleave.core.ring.Address;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.zip.CRC32C;
 
 /** On a bookie, answers {@link BulkReader}s. What it has no room for it drops, and they turn to another copy. */
@@ -62,7 +62,8 @@ final class RecordServer implements AutoCloseable {
         List<byte[]> found = new ArrayList<>();
         try (OpenFiles files = new OpenFiles()) {
             for (int i = 0, bytes = 0; i < wanted.records().size() && bytes < FULL_ANSWER_BYTES; i++) {
-                byte[] record = cutter.cutOrEmpty(files, wanted.ledgers().get(i), wanted.records().get(i));
+                byte[] record = cutter.cutOrEmpty(
+                        files, wanted.ledgers().get(i), wanted.records().get(i));
                 found.add(record);
                 bytes += record.length;
             }

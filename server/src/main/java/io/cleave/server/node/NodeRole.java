@@ -1,6 +1,5 @@
 package io.cleave.server.node;
 
-import io.cleave.core.protocol.Records;
 import io.cleave.core.Invariant;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.NodeSettings;
@@ -9,6 +8,7 @@ import io.cleave.core.node.Surroundings;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
+import io.cleave.core.protocol.Records;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.server.ProcessContext;
@@ -82,7 +82,7 @@ public final class NodeRole implements AutoCloseable {
         process.peers().on(Control.Survey.class, role::deliver);
         process.peers().on(Control.NoTakers.class, role::deliver);
         process.peers().on(Handover.class, role::deliver);
-process.peers().on(Records.class, role.logs.startBulkReads(role.bookie, process.peers()));
+        process.peers().on(Records.class, role.logs.startBulkReads(role.bookie, process.peers()));
         process.tables().onChange(table -> role.thread.post(node -> node.tableChanged(table)));
         role.front.start();
         role.logs.startRepair();

@@ -10,12 +10,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
-import org.junit.jupiter.api.Test;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BulkReadTest {
@@ -60,8 +60,10 @@ class BulkReadTest {
     }
 
     @Test
-    void recordsAreReadInBulk() { log.checkReadable(nodes.get(1), ENTRIES);
-LogCluster.eventually().until(() -> answers.get() > 0); }
+    void recordsAreReadInBulk() {
+        log.checkReadable(nodes.get(1), ENTRIES);
+        LogCluster.eventually().until(() -> answers.get() > 0);
+    }
 
     @Test
     void everyRecordIsReadThoughAnswersAreRepeatedDamagedOrLost() {
@@ -69,7 +71,10 @@ LogCluster.eventually().until(() -> answers.get() > 0); }
         log.checkReadable(nodes.get(1), ENTRIES);
 
         onTheWay = sent -> {
-            sent.get(0).records().stream().filter(record -> record.length > 0).limit(1).forEach(record -> record[0]++);
+            sent.get(0).records().stream()
+                    .filter(record -> record.length > 0)
+                    .limit(1)
+                    .forEach(record -> record[0]++);
             return sent;
         };
         log.checkReadable(nodes.get(1), ENTRIES);

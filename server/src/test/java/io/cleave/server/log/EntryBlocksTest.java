@@ -1,9 +1,9 @@
 package io.cleave.server.log;
 
-import io.netty.buffer.ByteBuf;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -41,7 +41,12 @@ class EntryBlocksTest {
 
         file[OFFSET + 10_000]++;
         Files.write(path, file);
-        assertThatThrownBy(() -> read(blocks, 4094)).hasMessageContaining("has changed"); }
+        assertThatThrownBy(() -> read(blocks, 4094)).hasMessageContaining("has changed");
+    }
 
-private static ByteBuf read(EntryBlocks blocks, int position) throws IOException { try (OpenFiles files = new OpenFiles()) { return blocks.readRecord(files, position); } }
+    private static ByteBuf read(EntryBlocks blocks, int position) throws IOException {
+        try (OpenFiles files = new OpenFiles()) {
+            return blocks.readRecord(files, position);
+        }
+    }
 }

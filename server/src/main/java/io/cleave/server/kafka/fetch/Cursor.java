@@ -3,9 +3,9 @@ package io.cleave.server.kafka.fetch;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.topic.Sighting;
 import io.cleave.core.topic.TopicView;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** One session's place in one topic. All but {@link #signal} and {@link #show} belongs to the session's thread. */
 final class Cursor {
@@ -33,9 +33,11 @@ final class Cursor {
         this.hash = TopicNames.hash(topic);
     }
 
-    Session session() { return session; }
+    Session session() {
+        return session;
+    }
 
-String topic() {
+    String topic() {
         return topic;
     }
 

@@ -135,7 +135,7 @@ public final class Fetcher {
         int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
         closeSession(id);
         boolean live = asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.LIVE);
-Session session = new Session(id, live, api.watches(), thread);
+        Session session = new Session(id, live, api.watches(), thread);
         sessions.put(id, session);
         return session;
     }

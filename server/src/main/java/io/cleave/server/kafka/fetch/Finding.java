@@ -21,7 +21,7 @@ final class Finding {
     private final Cursor cursor;
     private final @Nullable TopicView view;
     private final boolean endProved;
-private Errors error;
+    private Errors error;
     private MemoryRecords records = MemoryRecords.EMPTY;
 
     /** Finding it costs reads, so only a reader that is behind it is told. */
@@ -30,15 +30,20 @@ private Errors error;
     Finding(Cursor cursor, Sighting sighting) {
         this.cursor = cursor;
         view = sighting.view();
-endProved = true;
+        endProved = true;
         boolean outside = view != null && (cursor.offset() < 0 || cursor.offset() > view.end());
         error = outside ? Errors.OFFSET_OUT_OF_RANGE : Refusal.ofLook(sighting.outcome());
     }
 
     /** Records that no look has gone before. The topic may have more of them by now, on another node. */
-Finding(Cursor cursor, TopicView unread) { this.cursor = cursor; view = unread; endProved = false; error = Errors.NONE; }
+    Finding(Cursor cursor, TopicView unread) {
+        this.cursor = cursor;
+        view = unread;
+        endProved = false;
+        error = Errors.NONE;
+    }
 
-static PartitionData refusal(int partition, Errors error) {
+    static PartitionData refusal(int partition, Errors error) {
         return new PartitionData()
                 .setPartitionIndex(partition)
                 .setErrorCode(error.code())
@@ -59,11 +64,15 @@ static PartitionData refusal(int partition, Errors error) {
     }
 
     @Nullable
-TopicView view() { return view; }
+    TopicView view() {
+        return view;
+    }
 
-long backlog() { return end() - cursor.offset(); }
+    long backlog() {
+        return end() - cursor.offset();
+    }
 
-boolean hasBacklog() {
+    boolean hasBacklog() {
         return error == Errors.NONE && cursor.offset() < end();
     }
 
@@ -98,10 +107,11 @@ boolean hasBacklog() {
             return refusal(0, error);
         }
         long end = endProved ? view.end() : UNKNOWN;
-boolean tooNewAnError = error == Errors.KAFKA_STORAGE_ERROR && version < 6;
+        boolean tooNewAnError = error == Errors.KAFKA_STORAGE_ERROR && version < 6;
         return new PartitionData()
                 .setErrorCode((tooNewAnError ? Errors.NOT_LEADER_OR_FOLLOWER : error).code())
-                .setHighWatermark(end).setLastStableOffset(end)
+                .setHighWatermark(end)
+                .setLastStableOffset(end)
                 .setLogStartOffset(start)
                 .setRecords(records);
     }

@@ -1,7 +1,7 @@
 package io.cleave.server.kafka.fetch;
 
-import io.cleave.core.topic.TopicView;
 import io.cleave.core.topic.Sighting;
+import io.cleave.core.topic.TopicView;
 import io.cleave.server.kafka.wire.Request;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
@@ -78,11 +78,13 @@ final class Poll {
         boolean coversEnough = incremental || findings.size() >= session.size();
         List<Cursor> due = worthAnswering && coversEnough ? List.of() : session.takeDue(TOPICS_PER_LOOK);
         long nanosLeft = request.arrivedAtNanos() + waitNanos - System.nanoTime();
-        if (!due.isEmpty()) { attend(due); } else if (!worthAnswering && !outOfTime && nanosLeft > 0) {
+        if (!due.isEmpty()) {
+            attend(due);
+        } else if (!worthAnswering && !outOfTime && nanosLeft > 0) {
             sleep(nanosLeft);
         } else if (!worthAnswering && !looked && session.size() > 0 && (nanosLeft <= 0 || !session.isLive())) {
             // Silence tells a reader that nothing has changed, which a deposed owner mustn't go on saying.
-// A live reader that cut the wait short has topics to add, and learns nothing from this answer.
+            // A live reader that cut the wait short has topics to add, and learns nothing from this answer.
             look(session.anyTopic());
         } else {
             read();
@@ -90,15 +92,24 @@ final class Poll {
     }
 
     private void attend(List<Cursor> due) {
-List<Cursor> unknown = new ArrayList<>();
-for (Cursor cursor : due) {
-TopicView unread = cursor.unread();
-if (unread == null) { unknown.add(cursor); } else { findings.put(cursor, new Finding(cursor, unread)); worthAnswering = true; }
-}
-if (unknown.isEmpty()) { advance(); } else { look(unknown); }
-}
+        List<Cursor> unknown = new ArrayList<>();
+        for (Cursor cursor : due) {
+            TopicView unread = cursor.unread();
+            if (unread == null) {
+                unknown.add(cursor);
+            } else {
+                findings.put(cursor, new Finding(cursor, unread));
+                worthAnswering = true;
+            }
+        }
+        if (unknown.isEmpty()) {
+            advance();
+        } else {
+            look(unknown);
+        }
+    }
 
-private void sleep(long nanos) {
+    private void sleep(long nanos) {
         if (timeout == null) {
             timeout = timer.schedule(this::hurry, nanos, TimeUnit.NANOSECONDS);
         }

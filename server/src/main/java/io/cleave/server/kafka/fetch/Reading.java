@@ -2,11 +2,11 @@ package io.cleave.server.kafka.fetch;
 
 import io.cleave.core.log.LogReader;
 import io.cleave.core.topic.StoredBatch;
+import io.cleave.server.kafka.api.Batches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import io.cleave.server.kafka.api.Batches;
 
 /**
  * Reads records for a poll's topics until its response is nearly full. Nobody knows how large a topic's batches are
@@ -76,7 +76,8 @@ final class Reading {
 
     private long expectedBytes(Finding finding) {
         long recordBytes = recordsKept == 0 ? FIRST_GUESS_RECORD_BYTES : (maxBytes - bytesLeft) / recordsKept;
-        return Math.max(1, Math.min(finding.backlog() * recordBytes, finding.cursor().maxBytes()));
+        return Math.max(
+                1, Math.min(finding.backlog() * recordBytes, finding.cursor().maxBytes()));
     }
 
     private void collect(List<Finding> wave, List<CompletableFuture<List<StoredBatch>>> reads) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Session {
     private final int id;
-private final boolean live;
+    private final boolean live;
     private final Watches watches;
     private final Executor thread;
     private final Map<String, Cursor> cursors = new HashMap<>();
@@ -30,7 +30,9 @@ private final boolean live;
     private final Queue<Cursor> signalled = new ConcurrentLinkedQueue<>();
     private final AtomicReference<@Nullable Runnable> sleeper = new AtomicReference<>();
 
-    Session(int id, boolean live, Watches watches, Executor thread) { this.id = id; this.live = live;
+    Session(int id, boolean live, Watches watches, Executor thread) {
+        this.id = id;
+        this.live = live;
         this.watches = watches;
         this.thread = thread;
         watches.add(this);
@@ -41,9 +43,11 @@ private final boolean live;
     }
 
     /** Whether its reader takes records without being told where their topic ends, and so without a look. */
-boolean isLive() { return live; }
+    boolean isLive() {
+        return live;
+    }
 
-int size() {
+    int size() {
         return cursors.size();
     }
 
@@ -127,7 +131,9 @@ int size() {
     }
 
     /** From the node's thread, which must then {@link #wake} it. */
-void signal(Cursor cursor) { signalled.add(cursor); }
+    void signal(Cursor cursor) {
+        signalled.add(cursor);
+    }
 
     /** From the node's thread, which has no time to go through the topics. */
     void left(HashRange range) {
@@ -135,7 +141,11 @@ void signal(Cursor cursor) { signalled.add(cursor); }
             thread.execute(() -> {
                 for (Cursor cursor : cursors.values()) {
                     if (range.contains(cursor.hash())) {
-                        cursor.signal(); } } wake(); });
+                        cursor.signal();
+                    }
+                }
+                wake();
+            });
         } catch (RejectedExecutionException e) {
             // The front has stopped, and so has this session's reader.
         }

@@ -1,12 +1,12 @@
 package io.cleave.server.kafka.fetch;
 
-import io.cleave.core.ring.TopicNames;
-import io.cleave.core.topic.Sighting;
-import java.util.HashSet;
-import java.util.Map;
 import io.cleave.core.node.Broker;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.TopicNames;
+import io.cleave.core.topic.Sighting;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Watches implements Broker.Watcher {
     private static final Cursor[] NOBODY = {};
 
-/** The arrays are replaced, never changed. */
+    /** The arrays are replaced, never changed. */
     private final ConcurrentHashMap<Long, Cursor[]> byHash = new ConcurrentHashMap<>();
 
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
@@ -23,24 +23,32 @@ public final class Watches implements Broker.Watcher {
 
     @Override
     public boolean changed(long hash) {
-boolean live = false;
-for (Cursor cursor : byHash.getOrDefault(hash, NOBODY)) {
-if (cursor.isLive()) { live = true; } else { cursor.signal(); cursor.session().wake(); }
-}
-return live;
-}
+        boolean live = false;
+        for (Cursor cursor : byHash.getOrDefault(hash, NOBODY)) {
+            if (cursor.isLive()) {
+                live = true;
+            } else {
+                cursor.signal();
+                cursor.session().wake();
+            }
+        }
+        return live;
+    }
 
-/** Wakes nobody until all is shown, so that one response carries the whole entry. */
-@Override
-public void durable(Map<String, Sighting> topics) {
-Set<Session> concerned = new HashSet<>();
-topics.forEach((topic, sighting) -> {
-for (Cursor cursor : byHash.getOrDefault(TopicNames.hash(topic), NOBODY)) {
-if (cursor.isLive() && cursor.topic().equals(topic)) { cursor.show(sighting); concerned.add(cursor.session()); }
-}
-});
-concerned.forEach(Session::wake);
-}
+    /** Wakes nobody until all is shown, so that one response carries the whole entry. */
+    @Override
+    public void durable(Map<String, Sighting> topics) {
+        Set<Session> concerned = new HashSet<>();
+        topics.forEach((topic, sighting) -> {
+            for (Cursor cursor : byHash.getOrDefault(TopicNames.hash(topic), NOBODY)) {
+                if (cursor.isLive() && cursor.topic().equals(topic)) {
+                    cursor.show(sighting);
+                    concerned.add(cursor.session());
+                }
+            }
+        });
+        concerned.forEach(Session::wake);
+    }
 
     @Override
     public void left(HashRange range) {

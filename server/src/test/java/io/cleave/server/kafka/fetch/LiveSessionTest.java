@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.fetch;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.node.MemoryLogs;
@@ -15,7 +17,6 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Which of a live reader's answers may do without a look. */
 class LiveSessionTest {
@@ -111,7 +112,8 @@ class LiveSessionTest {
             cursor.reported(finding);
             session.enqueue(cursor);
             return finding.hasBacklog()
-                    ? "records up to " + finding.end() + ", end " + finding.describe((short) 12).highWatermark()
+                    ? "records up to " + finding.end() + ", end "
+                            + finding.describe((short) 12).highWatermark()
                     : finding.error().name();
         }
         return "nothing";

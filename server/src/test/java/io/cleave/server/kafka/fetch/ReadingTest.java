@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.fetch;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cleave.core.Clock;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.OwnLog;
@@ -10,10 +12,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 class ReadingTest implements Clock, Logs.Listener {
     private static final int BATCH_BYTES = 500;
