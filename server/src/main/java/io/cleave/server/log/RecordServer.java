@@ -1,11 +1,9 @@
 package io.cleave.server.log;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.Records;
 import io.cleave.core.ring.Address;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -55,7 +53,11 @@ final class RecordServer implements AutoCloseable {
     public void close() {
         threads.shutdown();
         threads.getQueue().clear();
-        Uninterruptibles.awaitTerminationUninterruptibly(threads, Duration.ofSeconds(30));
+        try {
+            threads.awaitTermination(30, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     private Records.Found find(Records.Wanted wanted) {
