@@ -42,6 +42,7 @@ public final class Coordinator {
     private final Membership membership;
     private final Founding founding;
     private final LogClosings closings;
+    private final Wills wills;
     private final Failover failover;
     private final SplitProgress progress;
     private final Settlement settlement;
@@ -76,7 +77,8 @@ public final class Coordinator {
         membership = new Membership(liveness);
         founding = new Founding(settings, liveness);
         closings = new LogClosings(time, logs, thread);
-        failover = new Failover(settings, liveness, loads, closings);
+        wills = new Wills(time, liveness, loads, network, logs);
+        failover = new Failover(settings, liveness, loads, closings, wills);
         progress = new SplitProgress(time);
         settlement = new Settlement(settings, time, liveness, progress);
         steps = new SplitSteps(settings, liveness, loads, progress, settlement);
@@ -124,6 +126,7 @@ public final class Coordinator {
         long passedMs = time.tick();
         liveness.tick();
         closings.tick();
+        wills.tick(holdings);
         rebalancer.tick(holdings);
         autopilot.tick(holdings);
         heat.tick(holdings.table());

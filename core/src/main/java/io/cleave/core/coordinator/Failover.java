@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator;
 
+import java.util.Map;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
@@ -16,21 +17,18 @@ import java.util.function.Predicate;
 
 /** Passes an evicted incarnation's partitions to heirs, only ever after its log is closed, and then buries it. */
 final class Failover {
-    /** Every heir replays the whole dead log, so more of them spread the load but multiply the reading. */
-    private static final int HEIRS = 3;
-
-    private static final double DOMINANT_SHARE = 0.8;
-
     private final Settings settings;
     private final Liveness liveness;
     private final Loads loads;
     private final LogClosings closings;
+    private final Wills wills;
 
-    Failover(Settings settings, Liveness liveness, Loads loads, LogClosings closings) {
+    Failover(Settings settings, Liveness liveness, Loads loads, LogClosings closings, Wills wills) {
         this.settings = settings;
         this.liveness = liveness;
         this.loads = loads;
         this.closings = closings;
+        this.wills = wills;
     }
 
     void bequeath(Draft draft, Holdings holdings) {
@@ -81,55 +79,26 @@ final class Failover {
     }
 
     private void bequeath(Incarnation dead, Draft draft, Holdings holdings, Placement placement) {
-        Member self = holdings.memberOf(dead);
-        List<Partition> heaviestFirst = holdings.ownedBy(dead).stream()
-                .sorted(Comparator.comparingDouble(loads::weightOf).reversed())
-                .toList();
-        List<Member> heirs = liveness.isFit(self.incarnation()) && !self.draining()
-                ? List.of(self)
-                : placement.lightestFirst().stream()
-                        .limit(heirsFor(heaviestFirst))
-                        .toList();
         Set<Integer> named = new TreeSet<>();
         int passed = 0;
-        for (; passed < heaviestFirst.size() && !draft.isFull(); passed++) {
-            Partition partition = heaviestFirst.get(passed);
-            Member heir = heirOf(partition, heirs, holdings, placement);
-            placement.give(heir, loads.weightOf(partition));
+        for (Map.Entry<Partition, Member> bequest : wills.of(dead, holdings, placement).entrySet()) {
+            if (draft.isFull()) {
+                break;
+            }
+            Partition partition = bequest.getKey();
+            Member heir = bequest.getValue();
             named.add(heir.id());
+            passed++;
             draft.pass(partition, heir.incarnation());
             Split split = holdings.busyWith(partition.id());
             if (split != null && split.phase() == Phase.INTENT && split.parent() == partition.id()) {
                 draft.put(Splits.withSource(split, heir.incarnation()));
             }
         }
-        if (passed == heaviestFirst.size()) {
+        if (passed == holdings.ownedBy(dead).size()) {
             draft.add(new Change.Bury(dead));
         }
         draft.because(
                 passed == 0 ? "buried " + dead : "%d partitions of %s passed to %s".formatted(passed, dead, named));
-    }
-
-    /**
-     * If one partition is nearly all the load, more heirs would share out little, and slow the reading for its heir.
-     */
-    private int heirsFor(List<Partition> heaviestFirst) {
-        double total = heaviestFirst.stream().mapToDouble(loads::weightOf).sum();
-        return !heaviestFirst.isEmpty() && loads.weightOf(heaviestFirst.get(0)) > DOMINANT_SHARE * total ? 1 : HEIRS;
-    }
-
-    /** Keeps the two ends of a hand-over on different nodes if it can, or the split would relieve nobody. */
-    private static Member heirOf(Partition partition, List<Member> heirs, Holdings holdings, Placement placement) {
-        Split split = holdings.busyWith(partition.id());
-        Predicate<Member> apart = member -> !partition.isGivenBy(member.incarnation())
-                && (split == null
-                        || split.moving().stream()
-                                .noneMatch(child -> child.destination().equals(member.incarnation())));
-        Comparator<Member> byWeight = Comparator.comparingDouble(placement::weightOf);
-        return heirs.stream()
-                .filter(apart)
-                .min(byWeight)
-                .or(() -> placement.lightestFirst().stream().filter(apart).findFirst())
-                .orElseGet(() -> Collections.min(heirs, byWeight));
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator;
 
+import java.util.List;
 import io.cleave.core.protocol.Control.Heartbeat;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
@@ -134,6 +135,15 @@ final class Liveness {
             }
         }
         return overdue;
+    }
+
+    /** Those halfway to an eviction, unless so many are quiet that a grace is likelier. */
+    List<Incarnation> suspects() {
+        List<Incarnation> quiet = watches.values().stream()
+                .filter(this::isQuiet)
+                .map(watch -> watch.incarnation)
+                .toList();
+        return quiet.isEmpty() || grace.isOn() || onSeveralMachines(this::isQuiet) ? List.of() : quiet;
     }
 
     /** Whether it is live, and has sent a heartbeat lately. */

@@ -8,7 +8,7 @@ import io.cleave.core.bytes.MalformedException;
  * The start of every log entry.
  *
  * @param stamp a logical clock that rises along a range's whole lineage, so "changed since" outlives a failover
- * @param replayFrom the entry at which the newest complete checkpoint began, so that finding it needs no store
+ * @param replayFrom an entry since which all metadata has been written again, so that finding it needs no store
  */
 public record EntryHeader(long stamp, long wallMillis, long replayFrom) {
     public static final int BYTES = 1 + 3 * Long.BYTES;

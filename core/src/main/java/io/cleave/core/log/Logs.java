@@ -20,6 +20,12 @@ public interface Logs extends LogReader {
      */
     CompletableFuture<Long> close(long logId);
 
+    /**
+     * A number of entries that are surely durable, found without disturbing the writer. However the log is closed, it
+     * will have these. The number is usually a few short of the truth, and may be far short.
+     */
+    CompletableFuture<Long> knownDurable(long logId);
+
     /** Used by one thread. */
     interface Writer {
         /** Copies the next entry and returns at once. It is retried until it is durable or the log is closed. */

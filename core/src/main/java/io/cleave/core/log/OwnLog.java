@@ -84,11 +84,11 @@ public final class OwnLog {
         return bytesCut + open.size();
     }
 
-    /** An heir goes by the last entry that it finds, so the checkpoint before is needed until this one is durable. */
-    public void checkpointComplete(long beganAtEntry) {
-        replayFrom = beganAtEntry;
+    /** An heir goes by the last entry that it finds, so the earlier start is needed until the open one is durable. */
+    public void replayMayStartAt(long entry) {
+        replayFrom = entry;
         wanted = true;
-        afterDurable(() -> writer.checkpointed(beganAtEntry), () -> {});
+        afterDurable(() -> writer.checkpointed(entry), () -> {});
     }
 
     /** Runs one of the two, once everything added so far is durable or never will be known to be. */

@@ -1,105 +1,119 @@
 package io.cleave.core.node;
 
-import io.cleave.core.bytes.ByteReader;
-import io.cleave.core.log.EntryHeader;
 import io.cleave.core.table.Incarnation;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Closes and replays evicted incarnations' logs, off the node's thread, and once for all the partitions that need one.
+ * Replays other incarnations' logs, once for all the partitions that need one. The replay of a log whose writer is only
+ * suspected runs ahead as far as the log is durable, and is of no use to anybody until it has reached the closed end.
  */
 final class Archives {
-    private static final int ENTRIES_PER_READ = 48;
     private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
+    /** The coordinator repeats its warning several times a second, until the suspect is heard or has an heir. */
+    private static final long KEEP_NANOS = Duration.ofSeconds(3).toNanos();
+
+    private static final int MAX_LOGS_READ_AHEAD = 4;
+
+    private static final class Archive {
+        /** Belongs to the background while it is being read. */
+        Replay replay;
+
+        boolean reading;
+        boolean whole;
+        long wantedAtNanos;
+
+        Archive(Incarnation writer) {
+            replay = new Replay(writer.logId());
+        }
+    }
+
     private final Surroundings world;
-    private final Map<Incarnation, Replay> replayed = new HashMap<>();
-    private final Set<Incarnation> reading = new HashSet<>();
+    private final Replayer replayer;
+    private final Map<Incarnation, Archive> archives = new HashMap<>();
     private long retryAtNanos;
     private String lastFailure = "";
 
     Archives(Surroundings world) {
         this.world = world;
+        replayer = new Replayer(world.logs(), world.background());
         retryAtNanos = world.clock().nanos();
     }
 
     /** Null until the log has been read, which asking sets in motion. The table must have evicted its writer. */
     @Nullable
     Replay replayOf(Incarnation writer) {
-        Replay replay = replayed.get(writer);
-        if (replay == null && world.clock().nanos() >= retryAtNanos && reading.add(writer)) {
-            long startNanos = world.clock().nanos();
-            read(writer.logId())
-                    .whenCompleteAsync(
-                            (result, failure) -> finished(writer, result, failure, startNanos), world.mailbox());
+        Archive archive = wanted(writer);
+        if (!archive.whole && !archive.reading && world.clock().nanos() >= retryAtNanos) {
+            read(writer, archive, true);
         }
-        return replay;
+        return archive.whole ? archive.replay : null;
     }
 
-    void release() {
-        replayed.clear();
+    /** Fences nothing, so the writer may be alive and well. */
+    void readAhead(Incarnation writer) {
+        if (archives.containsKey(writer) || archives.size() < MAX_LOGS_READ_AHEAD) {
+            Archive archive = wanted(writer);
+            if (!archive.whole && !archive.reading) {
+                read(writer, archive, false);
+            }
+        }
     }
 
-    private void finished(Incarnation writer, @Nullable Replay replay, @Nullable Throwable failure, long startNanos) {
-        reading.remove(writer);
-        if (replay != null) {
-            replayed.put(writer, replay);
+    /** A whole replay is kept while any partition is on its way in, since that may yet need it. */
+    void release(boolean taking) {
+        if (!archives.isEmpty()) {
+            long now = world.clock().nanos();
+            archives.values()
+                    .removeIf(archive ->
+                            archive.whole ? !taking : !archive.reading && now - archive.wantedAtNanos > KEEP_NANOS);
+        }
+    }
+
+    private Archive wanted(Incarnation writer) {
+        Archive archive = archives.computeIfAbsent(writer, Archive::new);
+        archive.wantedAtNanos = world.clock().nanos();
+        return archive;
+    }
+
+    private void read(Incarnation writer, Archive archive, boolean toTheEnd) {
+        long startNanos = world.clock().nanos();
+        Replay sofar = archive.replay;
+        long bytesBefore = sofar.bytes();
+        archive.reading = true;
+        (toTheEnd ? world.logs().close(writer.logId()) : world.logs().knownDurable(writer.logId()))
+                .thenCompose(end -> replayer.advance(sofar, end))
+                .whenCompleteAsync(
+                        (replay, failure) -> {
+                            archive.reading = false;
+                            archive.replay = replay != null ? replay : new Replay(writer.logId());
+                            if (replay != null) {
+                                archive.whole = toTheEnd;
+                                report(writer, archive, replay.bytes() - (replay.equals(sofar) ? bytesBefore : 0), startNanos);
+                            } else if (toTheEnd) {
+                                failed(writer, failure);
+                            }
+                        },
+                        world.mailbox());
+    }
+
+    private void report(Incarnation writer, Archive archive, long bytes, long startNanos) {
+        if (archive.whole || bytes > 0) {
             world.events()
-                    .accept("replayed the log of " + writer + " in "
-                            + (world.clock().nanos() - startNanos) / 1_000_000 + " ms");
-            return;
+                    .accept((archive.whole ? "replayed" : "read ahead in") + " the log of " + writer + ": " + bytes
+                            + " bytes in " + (world.clock().nanos() - startNanos) / 1_000_000 + " ms");
         }
+    }
+
+    private void failed(Incarnation writer, @Nullable Throwable failure) {
         retryAtNanos = world.clock().nanos() + RETRY_NANOS;
         String reason = "waiting to read the log of " + writer + ": " + failure;
         if (!reason.equals(lastFailure)) {
             lastFailure = reason;
             world.events().accept(reason);
         }
-    }
-
-    private CompletableFuture<Replay> read(long logId) {
-        Replay replay = new Replay(logId);
-        return world.logs().close(logId).thenCompose(end -> {
-            if (end == 0) {
-                return CompletableFuture.completedFuture(replay);
-            }
-            return world.logs().readEntry(logId, end - 1).thenCompose(last -> {
-                long from = EntryHeader.read(new ByteReader(last)).replayFrom();
-                return applyFrom(replay, logId, from, end, startReading(logId, from, end));
-            });
-        });
-    }
-
-    /** Reads the next entries while these are applied. */
-    private CompletableFuture<Replay> applyFrom(
-            Replay replay, long logId, long from, long end, List<CompletableFuture<byte[]>> entries) {
-        if (entries.isEmpty()) {
-            return CompletableFuture.completedFuture(replay);
-        }
-        long next = from + entries.size();
-        return CompletableFuture.allOf(entries.toArray(CompletableFuture<?>[]::new))
-                .thenComposeAsync(
-                        done -> {
-                            List<CompletableFuture<byte[]>> following = startReading(logId, next, end);
-                            for (int i = 0; i < entries.size(); i++) {
-                                replay.apply(from + i, entries.get(i).join());
-                            }
-                            return applyFrom(replay, logId, next, end, following);
-                        },
-                        world.background());
-    }
-
-    private List<CompletableFuture<byte[]>> startReading(long logId, long from, long end) {
-        return LongStream.range(from, Math.min(end, from + ENTRIES_PER_READ))
-                .mapToObj(entry -> world.logs().readEntry(logId, entry))
-                .toList();
     }
 }

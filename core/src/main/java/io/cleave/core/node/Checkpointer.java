@@ -28,6 +28,7 @@ final class Checkpointer {
     /** What reading one more entry costs an heir, in bytes, however small the entry is. */
     private static final int ENTRY_COST = 2048;
 
+    private static final int MARKS_PER_LEAST_GROWTH = 8;
     private static final int MAX_STEP_BYTES = 128 << 10;
     private static final int OVERDUE_STEP_BYTES = 16 << 10;
     private static final long OVERDUE_STEP_NANOS = Duration.ofMillis(20).toNanos();
@@ -41,6 +42,7 @@ final class Checkpointer {
     private final int leastGrowth;
     private final long maxAgeNanos;
     private final Deque<Sweep> sweeps = new ArrayDeque<>();
+    private final Bookmarks bookmarks;
     private long beganAtEntry;
     private long beganAtSize;
     private long paidUpToSize;
@@ -51,6 +53,7 @@ final class Checkpointer {
         this.log = estate.log;
         this.clock = clock;
         leastGrowth = settings.checkpointBytes();
+        bookmarks = new Bookmarks(leastGrowth / MARKS_PER_LEAST_GROWTH);
         maxAgeNanos = settings.checkpointAge().toNanos();
         dueAtNanos = clock.nanos() + maxAgeNanos;
     }
@@ -62,6 +65,9 @@ final class Checkpointer {
 
     /** Adds this entry's share. Called just before each entry is cut. */
     void step() {
+        if (!estate.stages.isEmpty()) {
+            bookmarks.forget();
+        }
         long now = clock.nanos();
         boolean overdue = now >= dueAtNanos;
         if (sweeps.isEmpty() && (overdue || size() - beganAtSize >= leastGrowth)) {
@@ -74,7 +80,7 @@ final class Checkpointer {
         advance(sweeps.removeFirst(), overdue ? Math.max(share, OVERDUE_STEP_BYTES) : share);
         paidUpToSize = size();
         if (sweeps.isEmpty()) {
-            log.checkpointComplete(beganAtEntry);
+            log.replayMayStartAt(beganAtEntry);
             dueAtNanos = now + maxAgeNanos;
         } else if (overdue) {
             dueAtNanos = now + OVERDUE_STEP_NANOS;
@@ -83,6 +89,7 @@ final class Checkpointer {
 
     /** The stage's earlier records may lie before this checkpoint's start, and its range behind the sweep. */
     void adopted(HashRange range) {
+        bookmarks.forget();
         if (!sweeps.isEmpty()) {
             sweeps.add(new Sweep(null, range));
         }
@@ -92,6 +99,7 @@ final class Checkpointer {
         beganAtEntry = log.entriesCut();
         beganAtSize = size();
         paidUpToSize = beganAtSize;
+        bookmarks.checkpointBegins();
         for (Holding holding : estate.holdings()) {
             if (holding.hasUnsettledAdoption()) {
                 log.begin(RecordKind.ADOPTED_EARLIER)
@@ -113,6 +121,9 @@ final class Checkpointer {
                 ? writeHeld(sweep.left(), bytes)
                 : stage.writeSome(sweep.left().first(), bytes);
         if (through < sweep.left().last()) {
+            if (sweeps.isEmpty() && estate.stages.isEmpty() && sweep.left().last() == Long.MAX_VALUE) {
+                bookmarks.passed(through, log.entriesCut(), size()).ifPresent(log::replayMayStartAt);
+            }
             sweeps.addFirst(
                     new Sweep(stage, new HashRange(through + 1, sweep.left().last())));
         } else if (stage != null) {

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * <ul>
  *   <li>Before cutover it copies from the source, resuming an evicted destination's copy if it can.
  *   <li>Once the table gives it the partition, it takes the newest log in the lineage that holds it. If that is a live
- *       giver's, the copy is finished with a seal. If it is closed, whatever was staged is dropped, and the range is
- *       rebuilt from that log.
+ *       giver's, the copy is finished with a seal, and resumed if an earlier taker left one. If it is closed,
+ *       whatever was staged is dropped, and the range is rebuilt from that log.
  * </ul>
  *
  * Either way it ends with the whole range in our own log, followed by ADOPT.
@@ -82,6 +82,7 @@ final class Intake {
         for (int i = lineage.size() - 1; i >= 0 && !inherited; i--) {
             Tenure tenure = lineage.get(i);
             if (i == 0 && estate.table().isLive(tenure.holder())) {
+                resumeAfter(lineage.subList(1, lineage.size()));
                 return rewrite() ? copy().step(tenure.holder(), true, 0) : nextRewriteNanos();
             }
             Replay replay = archives.replayOf(tenure.holder());
@@ -124,11 +125,22 @@ final class Intake {
         if (replay == null) {
             return world.clock().nanos() - startedAtNanos > RESUME_PATIENCE_NANOS;
         }
+        takeCopyFrom(replay);
+        return true;
+    }
+
+    /** Takers that died after cutover without adopting. Writers wait meanwhile, so the newest copy isn't made again. */
+    private void resumeAfter(List<Tenure> takers) {
+        for (int i = takers.size() - 1; i >= 0 && !estate.stages.containsKey(partition); i--) {
+            takeCopyFrom(Objects.requireNonNull(archives.replayOf(takers.get(i).holder())));
+        }
+    }
+
+    private void takeCopyFrom(Replay replay) {
         replay.takeStage(partition).ifPresent(staged -> {
             restage(staged.topics(), replay);
             resumeFrom = staged.cursor();
         });
-        return true;
     }
 
     private void restage(TopicMap topics, Replay from) {

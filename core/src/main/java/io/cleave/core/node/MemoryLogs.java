@@ -38,6 +38,11 @@ public final class MemoryLogs implements Logs {
     }
 
     @Override
+    public CompletableFuture<Long> knownDurable(long logId) {
+        return close(logId);
+    }
+
+    @Override
     public CompletableFuture<Long> firstKept(long logId) {
         return CompletableFuture.completedFuture(0L);
     }

@@ -115,6 +115,8 @@ public final class Node implements Broker {
             current.survey(from, survey);
         } else if (message instanceof Control.NoTakers answer && current != null) {
             toldOfNoTakers |= answer.leaver().equals(current.estate.self);
+        } else if (message instanceof Control.Suspected warning && current != null) {
+            current.mayInherit(warning.suspect());
         } else if (message instanceof Handover handover && current != null) {
             current.receive(from, handover);
         }

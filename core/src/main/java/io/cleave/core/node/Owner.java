@@ -25,6 +25,7 @@ final class Owner implements Logs.Listener {
     private final NodeSettings settings;
     private final Checkpointer checkpointer;
     private final Giver giver;
+    private final Archives archives;
     private final Taker taker;
     private final Queue<Surveyor> surveyors = new ArrayDeque<>();
     private long loadReportedAtNanos;
@@ -40,7 +41,8 @@ final class Owner implements Logs.Listener {
         checkpointer = new Checkpointer(estate, world.clock(), settings);
         desk = new Desk(estate, world, this::cutEntry);
         giver = new Giver(estate, world);
-        taker = new Taker(estate, world, checkpointer, settings.chunkTopics());
+        archives = new Archives(world);
+        taker = new Taker(estate, world, checkpointer, archives, settings.chunkTopics());
         loadReportedAtNanos = world.clock().nanos();
     }
 
@@ -57,6 +59,10 @@ final class Owner implements Logs.Listener {
         } else {
             taker.receive((Handover.Chunk) message);
         }
+    }
+
+    void mayInherit(Incarnation suspect) {
+        archives.readAhead(suspect);
     }
 
     void survey(Address from, Control.Survey survey) {

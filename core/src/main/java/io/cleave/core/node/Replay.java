@@ -15,7 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
-/** What a closed log's writer had in memory at the end, rebuilt from its last checkpoint on. */
+/** What a log's writer had in memory after the last entry applied, rebuilt from a checkpoint on. */
 final class Replay {
     record Staged(TopicMap topics, Cursor cursor) {}
 
@@ -27,12 +27,29 @@ final class Replay {
     private final Map<Long, Cursor> cursors = new HashMap<>();
     private final Set<Adoption> adoptions = new HashSet<>();
     private long lastStamp;
+    private long next;
+    private long bytesApplied;
 
     Replay(long logId) {
         this.logId = logId;
     }
 
+    long logId() {
+        return logId;
+    }
+
+    /** The entry after the last one applied, or 0. */
+    long next() {
+        return next;
+    }
+
+    long bytes() {
+        return bytesApplied;
+    }
+
     void apply(long entry, byte[] bytes) {
+        next = entry + 1;
+        bytesApplied += bytes.length;
         ByteReader in = new ByteReader(bytes);
         EntryHeader header = EntryHeader.read(in);
         lastStamp = header.stamp();

@@ -30,12 +30,12 @@ final class Taker {
     private final Map<Holding, Control.Adoption> durableAdoptions = new LinkedHashMap<>();
     private Map<Long, Task> tasks = new TreeMap<>();
 
-    Taker(Estate estate, Surroundings world, Checkpointer checkpointer, int chunkTopics) {
+    Taker(Estate estate, Surroundings world, Checkpointer checkpointer, Archives archives, int chunkTopics) {
         this.estate = estate;
         this.world = world;
         this.checkpointer = checkpointer;
         this.chunkTopics = chunkTopics;
-        archives = new Archives(world);
+        this.archives = archives;
     }
 
     void tableChanged() {
@@ -75,8 +75,8 @@ final class Taker {
 
     /** Returns when to be called again. {@code onAdopted} runs as soon as a range can be served. */
     long step(Runnable onAdopted) {
+        archives.release(!tasks.isEmpty());
         if (tasks.isEmpty()) {
-            archives.release();
             return Long.MAX_VALUE;
         }
         long wakeAt = Long.MAX_VALUE;

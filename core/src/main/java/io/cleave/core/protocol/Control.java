@@ -57,6 +57,9 @@ public sealed interface Control extends Message {
      */
     record LookAt(long fence, long version, long nodeTimeoutMs) implements Control {}
 
+    /** Tells a likely heir that {@code suspect} has gone quiet. Reading its log does no harm, so this needs no fence. */
+    record Suspected(Incarnation suspect) implements Control {}
+
     /** Sent with each heartbeat by a node that is being stopped, and wants its partitions handed over first. */
     record Leaving(Incarnation from) implements Control {}
 

@@ -58,6 +58,39 @@ class FailoverTest {
     }
 
     @Test
+    void theHeirIsWarnedBeforeTheEvictionAndInheritsThoughItIsNoLongerTheLightest() {
+        stage.heat.putAll(Map.of(0L, 40_000.0, 1L, 900.0, 2L, 800.0, 5L, 600.0));
+        stage.run(200);
+        silence(0);
+        stage.run(700);
+        assertThat(stage.down()).isEmpty();
+        // Node 3 is as light, but may be about to fall silent with its machine.
+        assertThat(warned()).containsExactly(4);
+
+        stage.heat.put(4L, 2_000.0);
+        stage.run(800);
+        assertThat(stage.partition(0).owner().node()).isEqualTo(4);
+    }
+
+    @Test
+    void warningsEndWhenTheSuspectIsHeard() {
+        silence(0);
+        stage.run(700);
+        stage.nodes.get(0).silent = false;
+        stage.run(200);
+        stage.nodes.forEach(node -> node.warnings = 0);
+        stage.run(2000);
+        assertThat(warned()).isEmpty();
+    }
+
+    @Test
+    void nobodyIsWarnedWhenSeveralMachinesFallSilent() {
+        silence(0, 1);
+        stage.run(5000);
+        assertThat(warned()).isEmpty();
+    }
+
+    @Test
     void severalSilentMachinesEarnABoundedGrace() {
         silence(0, 1);
         stage.run(10_000);
@@ -246,6 +279,13 @@ class FailoverTest {
 
     private List<Long> ids(int node) {
         return stage.ownedBy(node).stream().map(Partition::id).toList();
+    }
+
+    private List<Integer> warned() {
+        return stage.nodes.stream()
+                .filter(node -> node.warnings > 0)
+                .map(node -> node.info.id())
+                .toList();
     }
 
     private void silence(int... nodes) {

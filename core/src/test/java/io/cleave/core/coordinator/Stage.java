@@ -62,6 +62,7 @@ final class Stage implements Clock {
         boolean adopts = true;
         long logStalledMs;
         long toldVersion;
+        int warnings;
 
         Actor(int id) {
             Address address = new Address("node", id);
@@ -296,6 +297,8 @@ final class Stage implements Clock {
         }
         if (message instanceof LookAt lookAt) {
             nodes.get(to.port()).toldVersion = lookAt.version();
+        } else if (message instanceof Control.Suspected) {
+            nodes.get(to.port()).warnings++;
         } else if (message instanceof Survey survey) {
             HashRange range = survey.range();
             double load = heat.getOrDefault(table.partitionOf(range.first()).id(), 0.0);
@@ -312,6 +315,11 @@ final class Stage implements Clock {
     private final class Bookies implements Logs {
         @Override
         public CompletableFuture<Long> firstKept(long logId) {
+            return CompletableFuture.completedFuture(0L);
+        }
+
+        @Override
+        public CompletableFuture<Long> knownDurable(long logId) {
             return CompletableFuture.completedFuture(0L);
         }
 

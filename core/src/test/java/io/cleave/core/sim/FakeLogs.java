@@ -1,5 +1,6 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.log.Expired;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.LogReader;
@@ -31,6 +32,7 @@ final class FakeLogs {
         final List<byte[]> entries = new ArrayList<>();
         int durable;
         long replayFrom;
+        long entriesRead;
         boolean opened;
         boolean closed;
     }
@@ -60,6 +62,11 @@ final class FakeLogs {
         return log(writer.logId()).entries.size();
     }
 
+    /** Whole entries, which only replays ask for. */
+    long entriesRead(Incarnation writer) {
+        return log(writer.logId()).entriesRead;
+    }
+
     boolean isClosed(Incarnation writer) {
         return log(writer.logId()).closed;
     }
@@ -67,6 +74,8 @@ final class FakeLogs {
     /** The logs as one life of a host sees them. */
     Logs at(Host host) {
         Executor life = host.thisLife();
+        // By log: the earliest start that any length told to this life, before the close, could have led it to.
+        Map<Long, Long> earlyStarts = new HashMap<>();
         return new Logs() {
             @Override
             public Writer open(long logId, Listener listener) {
@@ -82,6 +91,19 @@ final class FakeLogs {
             }
 
             @Override
+            public CompletableFuture<Long> knownDurable(long logId) {
+                return remotely(host, life, () -> {
+                    long durable = log(logId).durable;
+                    boolean lagging = !wire.weather().equals(Weather.FAIR) && world.chance(0.3);
+                    long told = world.random.nextLong(lagging ? 0 : Math.max(0, durable - 1), durable + 1);
+                    if (told > 0) {
+                        earlyStarts.merge(logId, replayFromAt(logId, told - 1), Math::min);
+                    }
+                    return told;
+                });
+            }
+
+            @Override
             public CompletableFuture<Long> firstKept(long logId) {
                 return CompletableFuture.completedFuture(0L);
             }
@@ -89,6 +111,11 @@ final class FakeLogs {
             @Override
             public CompletableFuture<byte[]> readEntry(long logId, long entry) {
                 byte[] bytes = durableEntry(logId, entry);
+                log(logId).entriesRead++;
+                if (entry < log(logId).replayFrom && entry >= earlyStarts.getOrDefault(logId, Long.MAX_VALUE)) {
+                    return remotely(host, life, () -> entry)
+                            .thenCompose(gone -> CompletableFuture.failedFuture(new Expired(logId, gone)));
+                }
                 world.require(
                         entry >= log(logId).replayFrom,
                         () -> "entry %d of log %s was replayed, but its writer had let it go"
@@ -134,6 +161,10 @@ final class FakeLogs {
                 entry >= 0 && entry < log.durable,
                 () -> "entry %d of log %s was read, but isn't durable".formatted(entry, Incarnation.ofLog(logId)));
         return log.entries.get((int) entry);
+    }
+
+    private long replayFromAt(long logId, long entry) {
+        return EntryHeader.read(new ByteReader(durableEntry(logId, entry))).replayFrom();
     }
 
     private byte[] record(long logId, long entry, int position) {
@@ -214,8 +245,7 @@ final class FakeLogs {
 
         @Override
         public void checkpointed(long replayFrom) {
-            long promised = EntryHeader.read(new ByteReader(durableEntry(logId, reported - 1)))
-                    .replayFrom();
+            long promised = replayFromAt(logId, reported - 1);
             world.require(replayFrom <= promised, () -> host + " let go of entries that an heir may replay");
             log.replayFrom = replayFrom;
         }

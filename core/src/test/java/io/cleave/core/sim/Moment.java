@@ -15,6 +15,7 @@ enum Moment {
     ADOPTED,
     DONE,
     ABORTED,
+    SUSPECTED,
     EVICTED,
     INHERITED,
     LOG_WRITTEN

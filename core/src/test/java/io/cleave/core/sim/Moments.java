@@ -1,5 +1,6 @@
 package io.cleave.core.sim;
 
+import java.util.stream.Stream;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
@@ -90,6 +91,11 @@ final class Moments {
         } else if (message instanceof Handover.Chunk chunk) {
             boolean last = seals.contains(new Ask(packet.to(), chunk.id()));
             announce(last ? Moment.LAST_CHUNK_SENT : Moment.CHUNK_SENT, ends(packet));
+        } else if (message instanceof Control.Suspected warning) {
+            announce(
+                    Moment.SUSPECTED,
+                    Stream.concat(Stream.of(cluster.hostOf(warning.suspect())), ends(packet).stream())
+                            .toList());
         } else if (message instanceof Control.Heartbeat beat) {
             if (!beat.adoptions().isEmpty()) {
                 announce(Moment.ADOPTED, List.of(cluster.hostOf(beat.from())));

@@ -72,6 +72,11 @@ public final class BookieLogs implements Logs, AutoCloseable {
     }
 
     @Override
+    public CompletableFuture<Long> knownDurable(long logId) {
+        return chains.read(logId).thenComposeAsync(chain -> DurableProbe.of(chain, reading), reading.loop());
+    }
+
+    @Override
     public CompletableFuture<byte[]> readEntry(long logId, long entry) {
         return read(logId, entry);
     }

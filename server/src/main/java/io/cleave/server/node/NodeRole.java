@@ -81,6 +81,7 @@ public final class NodeRole implements AutoCloseable {
         process.peers().on(Control.LookAt.class, role::deliver);
         process.peers().on(Control.Survey.class, role::deliver);
         process.peers().on(Control.NoTakers.class, role::deliver);
+        process.peers().on(Control.Suspected.class, role::deliver);
         process.peers().on(Handover.class, role::deliver);
         process.peers().on(Records.class, role.logs.startBulkReads(role.bookie, process.peers()));
         process.tables().onChange(table -> role.thread.post(node -> node.tableChanged(table)));

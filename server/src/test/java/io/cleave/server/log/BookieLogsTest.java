@@ -77,6 +77,26 @@ class BookieLogsTest {
     }
 
     @Test
+    void askingWhatIsDurableFencesNothingAndNeedsOnlyOneBookie() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            BookieLogs heir = cluster.newLogs();
+            assertThat(heir.knownDurable(cluster.members.member(0).incarnation().logId())
+                            .join())
+                    .isZero();
+            WrittenLog log = cluster.write(0).save(10).save(1);
+            cluster.gate(1).hold();
+            cluster.gate(2).hold();
+            log.append(5, 100);
+
+            eventually().until(() -> heir.knownDurable(log.id).join() == 11);
+            log.checkReadable(heir, 11);
+            cluster.gate(1).release();
+            cluster.gate(2).release();
+            assertThat(heir.close(log.save(1).id).join()).isEqualTo(17);
+        }
+    }
+
+    @Test
     void theWriterLeavesAPausedBookieAndReadersFollow() throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 4)) {
             WrittenLog log = cluster.write(0).save(10);

@@ -1,0 +1,31 @@
+package io.cleave.core.node;
+
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class BookmarksTest {
+    private final Bookmarks bookmarks = new Bookmarks(0);
+
+    @Test
+    void aReplayStartsWhereTheLastCheckpointWasNoFurtherThanThisOneIs() {
+        checkpointFromEntry10();
+        assertThat(bookmarks.passed(99, 20, 0)).isEmpty();
+        assertThat(bookmarks.passed(250, 21, 0)).hasValue(11);
+        assertThat(bookmarks.passed(300, 22, 0)).hasValue(12);
+    }
+
+    @Test
+    void aStageKeepsTheWholeOfTheLastCheckpointNeeded() {
+        checkpointFromEntry10();
+        bookmarks.forget();
+        assertThat(bookmarks.passed(300, 20, 0)).isEmpty();
+    }
+
+    private void checkpointFromEntry10() {
+        for (int step = 0; step < 3; step++) {
+            bookmarks.passed(100 * (step + 1), 10 + step, 0);
+        }
+        bookmarks.checkpointBegins();
+    }
+}

@@ -1,0 +1,68 @@
+package io.cleave.core.sim;
+
+import io.cleave.core.protocol.Handover;
+import io.cleave.core.protocol.Message;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Phase;
+import io.cleave.core.topic.Outcome;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.cleave.core.sim.World.MS;
+import static io.cleave.core.sim.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** The work that a failover is spared, or does ahead of time. The simulator's checks show that no append pays for it. */
+class HeadStartTest {
+    @Test
+    void aSuspectsLogIsReadBeforeItsEvictionAndNotAgain() {
+        Scenario.busy(s -> {
+            String topic = s.cluster.traffic.topics().get(0);
+            Incarnation owner = s.partitionOf(topic).owner();
+            s.world.runFor(SECOND);
+            s.ownerOf(topic).pause();
+            s.runTo(Moment.EVICTED);
+            long readAhead = s.cluster.logs.entriesRead(owner);
+
+            s.await("the heir has adopted", () -> s.table().isBuried(owner) && s.partitionOf(topic).isSettled());
+            assertThat(s.cluster.logs.entriesRead(owner) - readAhead).isLessThan(readAhead);
+        });
+    }
+
+    @Test
+    void whatASuspectAcknowledgesAfterItsLogWasReadIsInherited() {
+        Scenario.idle(s -> {
+            String topic = s.cluster.traffic.topics().get(0);
+            NodeHost suspect = s.ownerOf(topic);
+            Incarnation owner = s.partitionOf(topic).owner();
+            s.wire.drop(packet -> packet.from().equals(suspect.address()));
+            s.runTo(Moment.SUSPECTED);
+            s.await("the log is read", () -> s.cluster.logs.entriesRead(owner) > 0);
+            s.world.runFor(50 * MS);
+
+            assertThat(s.append(suspect, topic)).isEqualTo(Outcome.OK);
+            suspect.crash();
+            s.loseNothing();
+            s.runTo(Moment.INHERITED);
+            s.awaitRest();
+        });
+    }
+
+    @Test
+    void aTakersHeirResumesItsCopyAfterCutover() {
+        Scenario.busy(s -> {
+            s.startSplit(0, false);
+            s.runTo(Moment.CUTOVER);
+            s.destination().crash();
+            List<Message> sent = new ArrayList<>();
+            s.wire.tap(packet -> sent.add(packet.message()));
+            s.awaitPhase(Phase.DONE);
+
+            assertThat(sent)
+                    .filteredOn(Handover.Pull.class::isInstance)
+                    .isNotEmpty()
+                    .allMatch(pull -> ((Handover.Pull) pull).since() > 0);
+        });
+    }
+}
