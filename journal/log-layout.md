@@ -46,8 +46,8 @@ exactly the figure that we care about. So it has no single moment: each entry ca
 of the entry's other contents, and a replay ignores a topic's appends until it has met the topic's metadata. Each
 entry's header says where the last complete checkpoint began, so checkpoints never touch the store.
 
-An heir reads between one and two cycles, and a cycle is four times the metadata. The cost is a third more log bytes on
-a node with many topics.
+A cycle is four times the metadata. An heir read between one and two cycles, until replays learned to
+[start in the middle of one](failover.md). The cost is a third more log bytes on a node with many topics.
 
 One trap, found on paper: a range adopted in mid-checkpoint may have been staged before the checkpoint began and lie
 behind its sweep. It would be in no complete checkpoint. Adoption therefore adds the range to the sweep.

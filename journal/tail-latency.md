@@ -70,7 +70,7 @@ rest to rewrite its metadata and drain the backlog. On half of a heavily loaded 
 heirs were replaying the same 30 MB, two of them for a few cold partitions. A node whose load is nearly all one partition
 now gets one heir, and the inheritance is streamed into the log instead of written a round trip at a time.
 
-Not tried: reading the log while the node is only suspected, and serving before the inheritance is rewritten.
+[failover.md](failover.md) goes on from there.
 
 ## Open: second 27
 

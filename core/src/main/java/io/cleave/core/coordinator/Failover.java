@@ -1,19 +1,17 @@
 package io.cleave.core.coordinator;
 
-import java.util.Map;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 
 /** Passes an evicted incarnation's partitions to heirs, only ever after its log is closed, and then buries it. */
 final class Failover {
@@ -81,7 +79,8 @@ final class Failover {
     private void bequeath(Incarnation dead, Draft draft, Holdings holdings, Placement placement) {
         Set<Integer> named = new TreeSet<>();
         int passed = 0;
-        for (Map.Entry<Partition, Member> bequest : wills.of(dead, holdings, placement).entrySet()) {
+        for (Map.Entry<Partition, Member> bequest :
+                wills.of(dead, holdings, placement).entrySet()) {
             if (draft.isFull()) {
                 break;
             }

@@ -1,11 +1,11 @@
 package io.cleave.core.coordinator;
 
-import java.util.List;
 import io.cleave.core.protocol.Control.Heartbeat;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;

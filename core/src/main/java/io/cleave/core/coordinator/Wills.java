@@ -70,8 +70,9 @@ final class Wills {
             return share(dead, List.of(self), holdings, placement);
         }
         List<Member> fit = placement.lightestFirst();
-        List<Member> ready =
-                fit.stream().filter(warned.getOrDefault(dead, Set.of())::contains).toList();
+        List<Member> ready = fit.stream()
+                .filter(warned.getOrDefault(dead, Set.of())::contains)
+                .toList();
         return share(dead, ready.isEmpty() ? fit : ready, holdings, placement);
     }
 
@@ -85,7 +86,9 @@ final class Wills {
                     .filter(member -> !member.info().machine().equals(machine))
                     .toList();
             warned.put(
-                    suspect, new LinkedHashSet<>(share(suspect, elsewhere, holdings, placement).values()));
+                    suspect,
+                    new LinkedHashSet<>(
+                            share(suspect, elsewhere, holdings, placement).values()));
             // The answer is of no interest. Asking connects us to the bookies that closing the log will need.
             var unused = logs.knownDurable(suspect.logId());
         }

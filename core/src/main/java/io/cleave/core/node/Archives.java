@@ -92,7 +92,11 @@ final class Archives {
                             archive.replay = replay != null ? replay : new Replay(writer.logId());
                             if (replay != null) {
                                 archive.whole = toTheEnd;
-                                report(writer, archive, replay.bytes() - (replay.equals(sofar) ? bytesBefore : 0), startNanos);
+                                report(
+                                        writer,
+                                        archive,
+                                        replay.bytes() - (replay.equals(sofar) ? bytesBefore : 0),
+                                        startNanos);
                             } else if (toTheEnd) {
                                 failed(writer, failure);
                             }

@@ -8,8 +8,9 @@
  *       which ring, which is the first promise.
  *   <li>A hand-over. {@code Giver} answers pulls. {@code Taker} runs an {@code Intake} for each range that is on its
  *       way in, whose {@code Copy} moves a {@code Cursor} along and fills a {@code Stage}.
- *   <li>A failover. The same {@code Intake} gets a {@code Replay} of the closed log from {@code Archives}, and
- *       {@code Checkpointer} keeps that replay short.
+ *   <li>A failover. The same {@code Intake} gets a {@code Replay} of the closed log from {@code Archives}, which
+ *       has had its {@code Replayer} at work since the writer was suspected. {@code Checkpointer} and its
+ *       {@code Bookmarks} keep that replay short.
  *   <li>Beside these, {@code LoadMeter} and {@code Surveyor} measure load for the coordinator, and {@code Rehearsal}
  *       warms the code up on {@code MemoryLogs}.
  * </ol>

@@ -1,8 +1,8 @@
 package io.cleave.core.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class BookmarksTest {
     private final Bookmarks bookmarks = new Bookmarks(0);

@@ -1,8 +1,8 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.log.Expired;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.log.EntryHeader;
+import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.Logs;
 import io.cleave.core.table.Incarnation;

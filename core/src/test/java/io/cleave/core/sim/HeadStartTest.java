@@ -1,5 +1,9 @@
 package io.cleave.core.sim;
 
+import static io.cleave.core.sim.World.MS;
+import static io.cleave.core.sim.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.table.Incarnation;
@@ -8,10 +12,6 @@ import io.cleave.core.topic.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static io.cleave.core.sim.World.MS;
-import static io.cleave.core.sim.World.SECOND;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The work that a failover is spared, or does ahead of time. The simulator's checks show that no append pays for it. */
 class HeadStartTest {
@@ -25,7 +25,9 @@ class HeadStartTest {
             s.runTo(Moment.EVICTED);
             long readAhead = s.cluster.logs.entriesRead(owner);
 
-            s.await("the heir has adopted", () -> s.table().isBuried(owner) && s.partitionOf(topic).isSettled());
+            s.await(
+                    "the heir has adopted",
+                    () -> s.table().isBuried(owner) && s.partitionOf(topic).isSettled());
             assertThat(s.cluster.logs.entriesRead(owner) - readAhead).isLessThan(readAhead);
         });
     }

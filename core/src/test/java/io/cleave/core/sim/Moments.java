@@ -1,6 +1,5 @@
 package io.cleave.core.sim;
 
-import java.util.stream.Stream;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
@@ -17,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Recognises each {@link Moment} from the outside, by what is committed, sent and logged. */
 final class Moments {

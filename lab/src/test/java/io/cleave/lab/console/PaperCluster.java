@@ -131,6 +131,11 @@ final class PaperCluster implements Candidate, Clock, Logs {
     }
 
     @Override
+    public CompletableFuture<Long> knownDurable(long logId) {
+        return CompletableFuture.completedFuture(0L);
+    }
+
+    @Override
     public CompletableFuture<Long> close(long logId) {
         throw new AssertionError("nobody is evicted");
     }
