@@ -10,10 +10,15 @@ import io.cleave.lab.report.Report;
 import io.cleave.lab.run.LabRun;
 import io.cleave.lab.run.Stage;
 import io.cleave.lab.workload.Workload;
+import io.cleave.server.config.Config;
+import io.cleave.server.config.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -44,15 +49,19 @@ final class RunCommand extends PlainCommand {
     @Option(names = "--secure", description = "With TLS and tokens on every link. The keys go to OUT.run/cluster/keys.")
     boolean secure;
 
+    @Option(names = "--setting", paramLabel = "KEY=VALUE", description = "For every server's configuration.")
+    Map<String, String> settings = new HashMap<>();
+
     @Override
     int run() throws IOException, InterruptedException {
         Workload workload = Workload.read(file);
         Figure.checkLimitsOf(workload);
         Path json = (report != null ? report : Path.of("lab-runs", workload.name() + ".json")).toAbsolutePath();
         if (Stage.needsSandbox(workload) && !Sandbox.isInside()) {
-            return Sandbox.run(
-                    Cleave.class,
+            List<String> again = new ArrayList<>(
                     List.of("lab", "run", file.toString(), "--secure=" + secure, "--report", json.toString()));
+            settings.forEach((key, value) -> again.add("--setting=" + key + "=" + value));
+            return Sandbox.run(Cleave.class, again);
         }
         Path folder = json.resolveSibling(json.getFileName().toString().replaceFirst("\\.json$", "") + ".run");
         Folders.delete(folder.resolve("cluster"));
@@ -68,6 +77,9 @@ final class RunCommand extends PlainCommand {
         LabRun run;
         RunRecord record;
         ClusterSpec spec = ClusterSpec.of(workload.cluster());
+        for (Map.Entry<Setting, String> setting : new Config(settings).given().entrySet()) {
+            spec = spec.with(setting.getKey(), setting.getValue());
+        }
         try (Stage stage = Stage.start(
                 workload, secure ? spec.securedBy(folder.resolve("cluster/keys")) : spec, folder.resolve("cluster"))) {
             run = new LabRun(workload, stage, System.out::println, folder.resolve("history"));

@@ -26,6 +26,7 @@ public final class Soak {
     private static final Duration STEP = Duration.ofSeconds(5);
     private static final int SAMPLES = 60;
     private static final double MIB = 1 << 20;
+    private static final String LEDGERS = "bookie/ledgers/current";
 
     private final LocalCluster cluster;
     private final Duration length;
@@ -46,8 +47,8 @@ public final class Soak {
         try (CleaveClient client = cluster.doors().connect(ClientOptions.DEFAULTS);
                 StoreSession store = new StoreSession(cluster.storeConfig());
                 SoakTraffic traffic = new SoakTraffic(client, rate, retention)) {
-            out.println(
-                    "seconds,appends,splits_and_merges,oldest_record_s,reader_lag,violations,nodes_disk_mib,node_heap_mib,node_rss_mib,"
+            out.println("seconds,appends,splits_and_merges,oldest_record_s,reader_lag,violations,"
+                            + "nodes_disk_mib,entries_mib,journals_mib,indexes_mib,node_heap_mib,node_rss_mib,"
                             + "coordinator_heap_mib,store_heap_mib,store_disk_mib,store_nodes,chains");
             int partitions = cluster.admin().partitions().size();
             long startNanos = System.nanoTime();
@@ -113,21 +114,25 @@ public final class Soak {
 
     private void sample(Duration elapsed, SoakTraffic traffic, StoreSession store) throws InterruptedException {
         List<ServerProcess> steady = cluster.nodes().subList(0, cluster.nodes().size() - 1);
+        double indexes = nodesMib(LEDGERS + "/locations") + nodesMib(LEDGERS + "/ledgers");
         out.printf(
                 Locale.ROOT,
-                "%d,%d,%d,%.0f,%d,%d,%.0f,%.1f,%.0f,%.1f,%.1f,%.1f,%d,%d%n",
+                "%d,%d,%d,%.0f,%d,%d,%.0f,%.0f,%.0f,%.1f,%.2f,%.0f,%.2f,%.2f,%.1f,%d,%d%n",
                 elapsed.toSeconds(),
                 traffic.acknowledged(),
                 splitsAndMerges,
                 traffic.probe(),
                 traffic.readerLag(),
                 traffic.violations(),
-                cluster.nodes().stream().mapToDouble(Soak::diskMib).sum(),
+                nodesMib(""),
+                nodesMib(LEDGERS) - indexes,
+                nodesMib("bookie/journal"),
+                indexes,
                 mean(steady, ServerProcess::liveHeapMib),
                 mean(steady, ServerProcess::rssMib),
                 mean(cluster.coordinators(), ServerProcess::liveHeapMib),
                 mean(cluster.storeMembers(), ServerProcess::liveHeapMib),
-                mean(cluster.storeMembers(), Soak::diskMib),
+                mean(cluster.storeMembers(), member -> diskMib(member, "")),
                 countUnder(store, ""),
                 countUnder(store, "/logs"));
     }
@@ -144,8 +149,12 @@ public final class Soak {
         }
     }
 
-    private static double diskMib(ServerProcess process) {
-        return bytesUnder(process.folder().data().toFile()) / MIB;
+    private double nodesMib(String folder) {
+        return cluster.nodes().stream().mapToDouble(node -> diskMib(node, folder)).sum();
+    }
+
+    private static double diskMib(ServerProcess process, String folder) {
+        return bytesUnder(process.folder().data().resolve(folder).toFile()) / MIB;
     }
 
     /** Files come and go under it, which the old API takes in its stride. */

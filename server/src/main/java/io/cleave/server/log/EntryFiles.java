@@ -71,6 +71,7 @@ final class EntryFiles {
                 throw new IOException("can't delete " + path(file));
             }
             ledgersByFile.remove(file);
+            LOG.info("deleting {}, whose {} MiB have expired", path(file).getFileName(), open.size() >> 20);
             for (long size = open.size(); size > 0; size -= STEP_BYTES) {
                 open.truncate(Math.max(0, size - STEP_BYTES));
                 Thread.sleep(STEP_MILLIS);
