@@ -135,7 +135,10 @@ final class Checkpointer {
         ByteWriter out = log.begin(RecordKind.TOPICS);
         long limit = out.size() + bytes;
         List<Topic> spentTombstones = new ArrayList<>();
+        long wallMillis = clock.wallMillis();
+        long nowNanos = clock.nanos();
         long through = estate.topics.scan(range, 0, (topic, stamp) -> {
+            topic.forgetIdleProducers(wallMillis, nowNanos);
             topic.writeTo(out, stamp);
             if (topic.isDeleted() && !estate.mayBeCopying(topic.hash())) {
                 spentTombstones.add(topic);

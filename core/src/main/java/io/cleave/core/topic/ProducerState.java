@@ -2,6 +2,7 @@ package io.cleave.core.topic;
 
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
+import java.time.Duration;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -13,10 +14,17 @@ final class ProducerState {
     /** Sequence numbers wrap from the largest int to 0. */
     private static final int SEQUENCE_MASK = Integer.MAX_VALUE;
 
+    private static final long MEMORY_SECONDS = Duration.ofDays(1).toSeconds();
+    private static final long WATCH_NANOS = Duration.ofHours(1).toNanos();
+    private static final long UNWATCHED = Long.MIN_VALUE;
+
     final long id;
     final int epoch;
     private long written;
     private long lastWriteSeconds;
+
+    /** Since when this owner has seen it look idle. Each owner watches afresh, so it is never written anywhere. */
+    private long watchedSinceNanos = UNWATCHED;
 
     /**
      * Pairs of (records written before, offset), one for each stretch that no other producer interrupted. A topic's
@@ -48,6 +56,21 @@ final class ProducerState {
 
     long lastWriteSeconds() {
         return lastWriteSeconds;
+    }
+
+    /**
+     * Whether its last write is a day off by the wall clock, and it has then stayed silent for an hour by the monotonic
+     * one. Without that hour, an heir with a wrong clock would forget it just as its retries arrive.
+     */
+    boolean hasExpired(long wallSeconds, long nowNanos) {
+        if (Math.abs(wallSeconds - lastWriteSeconds) <= MEMORY_SECONDS) {
+            watchedSinceNanos = UNWATCHED;
+            return false;
+        }
+        if (watchedSinceNanos == UNWATCHED) {
+            watchedSinceNanos = nowNanos;
+        }
+        return nowNanos - watchedSinceNanos >= WATCH_NANOS;
     }
 
     /** Null if the batch is this producer's next; otherwise the answer that it gets instead of being stored. */
@@ -82,5 +105,6 @@ final class ProducerState {
         }
         written += records;
         lastWriteSeconds = seconds;
+        watchedSinceNanos = UNWATCHED;
     }
 }

@@ -7,14 +7,17 @@ import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.Position;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.ring.TopicNames;
-import java.time.Duration;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A topic's metadata: all that moves in a split. The records stay in the logs that they were written to. */
 public final class Topic {
     private static final ProducerState[] NO_PRODUCERS = {};
-    private static final long PRODUCER_MEMORY_SECONDS = Duration.ofDays(1).toSeconds();
+    private static final int DELETED = 1;
+    private static final int HAS_FORGOTTEN = 2;
+
+    /** How far a client's clock may be ahead of a node's. */
+    private static final long SKEW_SECONDS = 60;
 
     /** Keeps one topic's metadata well inside a log entry. */
     private static final int MAX_PRODUCERS = 10_000;
@@ -28,6 +31,9 @@ public final class Topic {
     private ProducerState[] producers = NO_PRODUCERS;
     private long end;
     private long maxTimestamp = -1;
+
+    /** When the last write of any forgotten producer was, or -1 if there is none. */
+    private long forgottenThroughSeconds = -1;
 
     // Measured afresh by each owner, so never written anywhere.
     private double recentRecords;
@@ -51,7 +57,11 @@ public final class Topic {
 
     static Topic read(ByteReader in) {
         String name = in.string();
-        Topic topic = new Topic(name, TopicNames.hash(name), in.int8() != 0, new IndexEdge(in));
+        int flags = in.int8();
+        Topic topic = new Topic(name, TopicNames.hash(name), (flags & DELETED) != 0, new IndexEdge(in));
+        if ((flags & HAS_FORGOTTEN) != 0) {
+            topic.forgottenThroughSeconds = in.varint();
+        }
         topic.end = in.varint();
         topic.maxTimestamp = in.signedVarint();
         topic.producers = new ProducerState[in.count()];
@@ -63,7 +73,11 @@ public final class Topic {
 
     /** Writes what {@link TopicMap#putAll} reads. */
     public void writeTo(ByteWriter out, long stamp) {
-        index.writeTo(out.varint(stamp).string(name).int8(deleted ? 1 : 0));
+        int flags = (deleted ? DELETED : 0) | (hasForgotten() ? HAS_FORGOTTEN : 0);
+        index.writeTo(out.varint(stamp).string(name).int8(flags));
+        if (hasForgotten()) {
+            out.varint(forgottenThroughSeconds);
+        }
         out.varint(end).signedVarint(maxTimestamp).varint(producers.length);
         for (ProducerState producer : producers) {
             producer.writeTo(out);
@@ -92,6 +106,9 @@ public final class Topic {
             return null;
         }
         int known = indexOfProducer(append.producer());
+        if (known < 0 && mayBeFromForgottenProducer(append)) {
+            return Appended.without(Outcome.UNKNOWN_PRODUCER);
+        }
         if (known < 0 || producers[known].epoch < append.producerEpoch()) {
             // Otherwise a refused first batch could be overtaken by the one behind it.
             return append.sequence() == 0 ? null : Appended.without(Outcome.OUT_OF_SEQUENCE);
@@ -126,14 +143,28 @@ public final class Topic {
         end += record.records();
         maxTimestamp = record.maxTimestamp();
         if (record.producer() != Append.NO_PRODUCER) {
-            long seconds = wallMillis / 1000;
-            producerOf(record, seconds).wrote(record.offset(), record.records(), seconds);
+            producerOf(record).wrote(record.offset(), record.records(), wallMillis / 1000);
         }
     }
 
     public void applyIndexNode(Position position) {
         Invariant.check(index.hasFullNode(), "an index node was written before it was full");
         index.fold(position);
+    }
+
+    /** Call it just before the topic is written whole, so that a replay forgets the same producers. */
+    public void forgetIdleProducers(long wallMillis, long nowNanos) {
+        int kept = 0;
+        for (ProducerState producer : producers) {
+            if (producer.hasExpired(wallMillis / 1000, nowNanos)) {
+                forget(producer);
+            } else {
+                producers[kept++] = producer;
+            }
+        }
+        if (kept < producers.length) {
+            producers = kept == 0 ? NO_PRODUCERS : Arrays.copyOf(producers, kept);
+        }
     }
 
     public void countLoad(int records, long nowNanos) {
@@ -151,6 +182,26 @@ public final class Topic {
                 / LOAD_MEMORY_SECONDS;
     }
 
+    private boolean hasForgotten() {
+        return forgottenThroughSeconds >= 0;
+    }
+
+    private void forget(ProducerState producer) {
+        forgottenThroughSeconds = Math.max(forgottenThroughSeconds, producer.lastWriteSeconds());
+    }
+
+    /**
+     * Only its age tells a retried first batch from a newcomer's. A newcomer with old timestamps is refused too, and
+     * gets in by raising its epoch, as clients do after this refusal.
+     */
+    private boolean mayBeFromForgottenProducer(Append append) {
+        if (!hasForgotten()) {
+            return false;
+        }
+        boolean old = append.maxTimestamp() / 1000 <= forgottenThroughSeconds + SKEW_SECONDS;
+        return append.sequence() != 0 || (old && append.producerEpoch() == 0);
+    }
+
     private int indexOfProducer(long id) {
         for (int i = 0; i < producers.length; i++) {
             if (producers[i].id == id) {
@@ -160,28 +211,26 @@ public final class Topic {
         return -1;
     }
 
-    private ProducerState producerOf(AppendRecord record, long seconds) {
+    private ProducerState producerOf(AppendRecord record) {
         int slot = indexOfProducer(record.producer());
         if (slot >= 0 && producers[slot].epoch == record.producerEpoch()) {
             return producers[slot];
         }
-        slot = slot >= 0 ? slot : slotForNewProducer(seconds);
+        slot = slot >= 0 ? slot : slotForNewProducer();
         producers[slot] = new ProducerState(record.producer(), record.producerEpoch());
         return producers[slot];
     }
 
-    /** A new producer replaces one that has been idle for a day, so producers that come and go don't pile up. */
-    private int slotForNewProducer(long seconds) {
+    private int slotForNewProducer() {
+        if (producers.length < MAX_PRODUCERS) {
+            producers = Arrays.copyOf(producers, producers.length + 1);
+            return producers.length - 1;
+        }
         int idlest = 0;
         for (int i = 1; i < producers.length; i++) {
             idlest = producers[i].lastWriteSeconds() < producers[idlest].lastWriteSeconds() ? i : idlest;
         }
-        boolean expired =
-                producers.length > 0 && seconds - producers[idlest].lastWriteSeconds() > PRODUCER_MEMORY_SECONDS;
-        if (expired || producers.length == MAX_PRODUCERS) {
-            return idlest;
-        }
-        producers = Arrays.copyOf(producers, producers.length + 1);
-        return producers.length - 1;
+        forget(producers[idlest]);
+        return idlest;
     }
 }

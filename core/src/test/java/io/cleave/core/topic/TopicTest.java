@@ -68,6 +68,8 @@ class TopicTest {
     private final ListLog disk = new ListLog();
     private final OwnLog log = new OwnLog(7, disk, disk, Duration.ZERO);
     private Topic topic = Topic.created("orders");
+    private long wallMillis = 1_800_000_000_000L;
+    private long nanos;
 
     @Test
     void anyOffsetOfALongHistoryIsAFewReadsAwayAndMetadataStaysSmall() {
@@ -138,6 +140,71 @@ class TopicTest {
                 .isEqualTo(new Appended(Outcome.OK, Integer.MAX_VALUE - 1));
     }
 
+    @Test
+    void producersThatHaveGoneLeaveNothingBehind() {
+        for (long producer = 1; producer < 1000; producer++) {
+            append(producer, 0, 0, 1, wallMillis);
+        }
+        for (int hour = 1; hour <= 26; hour++) {
+            assertThat(size()).isGreaterThan(1000 * Long.BYTES);
+            checkpointAfter(Duration.ofHours(1));
+            assertThat(append(1, 0, hour, 1, wallMillis).outcome()).isEqualTo(Outcome.OK);
+        }
+        assertThat(size()).isLessThan(400);
+    }
+
+    @Test
+    void aForgottenProducersRetriesAreRefusedEvenByAnHeirAndItGoesOnWithANewEpoch() {
+        long written = wallMillis;
+        append(1, 0, 0, 1, written);
+        append(1, 0, 1, 1, written);
+        checkpointAfter(Duration.ofHours(25));
+        checkpointAfter(Duration.ofHours(1));
+        handOver();
+
+        for (int sequence = 0; sequence <= 2; sequence++) {
+            assertThat(append(1, 0, sequence, 1, written).outcome()).isEqualTo(Outcome.UNKNOWN_PRODUCER);
+        }
+        assertThat(append(1, 1, 0, 1, written)).isEqualTo(new Appended(Outcome.OK, 2));
+        assertThat(append(2, 0, 0, 1, wallMillis)).isEqualTo(new Appended(Outcome.OK, 3));
+    }
+
+    @Test
+    void aWrongClockForgetsNobodyWhoHasWrittenInTheLastHour() {
+        append(1, 0, 0, 1, wallMillis);
+        for (long years : new long[] {20, -40}) {
+            handOver();
+            wallMillis += Duration.ofDays(365 * years).toMillis();
+            checkpointAfter(Duration.ZERO);
+            checkpointAfter(Duration.ofMinutes(59));
+            assertThat(append(1, 0, 0, 1, 0)).isEqualTo(new Appended(Outcome.OK, 0));
+        }
+    }
+
+    @Test
+    void aCrowdPushesOutTheIdlestProducerWhoseRetryIsThenRefused() {
+        long written = wallMillis;
+        append(0, 0, 0, 1, written);
+        wallMillis += Duration.ofMinutes(2).toMillis();
+        for (long producer = 1; producer <= 10_000; producer++) {
+            append(producer, 0, 0, 1, wallMillis);
+        }
+        assertThat(append(0, 0, 0, 1, written).outcome()).isEqualTo(Outcome.UNKNOWN_PRODUCER);
+        assertThat(append(1, 0, 0, 1, wallMillis)).isEqualTo(new Appended(Outcome.OK, 1));
+    }
+
+    private void checkpointAfter(Duration time) {
+        wallMillis += time.toMillis();
+        nanos += time.toNanos();
+        topic.forgetIdleProducers(wallMillis, nanos);
+    }
+
+    private int size() {
+        ByteWriter out = new ByteWriter(0);
+        topic.writeTo(out, 1);
+        return out.size();
+    }
+
     private Appended append(long producer, int epoch, int sequence, int records, long timestamp) {
         ByteBuffer batch = new ByteWriter(8).int64(timestamp).view();
         Append append = new Append(topic.name(), topic.hash(), producer, epoch, sequence, records, timestamp, batch);
@@ -145,7 +212,7 @@ class TopicTest {
         if (instead != null) {
             return instead;
         }
-        long offset = topic.store(append, log, 0);
+        long offset = topic.store(append, log, wallMillis);
         log.cut();
         return new Appended(Outcome.OK, offset);
     }

@@ -10,6 +10,7 @@ import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.server.admin.api.SplitOrder;
 import io.cleave.server.admin.api.SplitView;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,12 +24,18 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /** A small cluster, and Kafka's own Java clients for it with their default settings. */
 record Stock(LocalCluster cluster) implements AutoCloseable {
     static final Duration PATIENCE = Duration.ofSeconds(60);
+    static final int CROWD = 10_000;
+    private static final int AT_ONCE = 100;
 
     static Stock start(Path folder) {
         return new Stock(LocalCluster.start(
@@ -87,6 +94,24 @@ record Stock(LocalCluster cluster) implements AutoCloseable {
                 .filter(name -> range.contains(TopicNames.hash(name)))
                 .limit(count)
                 .toList();
+    }
+
+    /** Writes one record each from as many producers as a topic remembers, so that it forgets all earlier ones. */
+    void crowd(String topic) throws IOException {
+        try (RawClient client = RawClient.toOwner(this, topic)) {
+            for (int round = 0; round < CROWD / AT_ONCE; round++) {
+                for (int i = 0; i < AT_ONCE; i++) {
+                    MemoryRecords records = MemoryRecords.withIdempotentRecords(
+                            Compression.NONE, round * AT_ONCE + i, (short) 1, 0, new SimpleRecord(new byte[] {'-'}));
+                    client.send(RawClient.frame(RawClient.produceRequest(topic, records)));
+                }
+                for (int i = 0; i < AT_ONCE; i++) {
+                    assertThat(RawClient.onlyAnswer(client.receive(new ProduceResponseData()))
+                                    .errorCode())
+                            .isZero();
+                }
+            }
+        }
     }
 
     int ownerOf(String topic) {

@@ -164,7 +164,11 @@ class WireIT {
             asker.send(RawClient.frame(new MetadataRequestData().setTopics(null)));
 
             assertThat(bystander.produce(append("busy"))).isEqualTo(Errors.NONE);
-            assertThat(asker.receive(new MetadataResponseData()).topics()).hasSize(10_000);
+            assertThat(asker.receive(new MetadataResponseData()).topics())
+                    .hasSize(10_001)
+                    .filteredOn(topic -> topic.partitions().isEmpty())
+                    .singleElement()
+                    .matches(topic -> topic.name().contains("incomplete"));
         }
     }
 

@@ -101,7 +101,7 @@ public final class MetadataApi {
             Errors error = errors.apply(topic);
             MetadataResponseTopic described =
                     Unkeyed.described(response.topics().size()).setName(topic).setErrorCode(error.code());
-            if (error == Errors.NONE) {
+            if (error == Errors.NONE && !topic.equals(TopicDirectory.AND_MORE)) {
                 described.partitions().add(onlyPartition(table, topic));
             }
             response.topics().add(described);

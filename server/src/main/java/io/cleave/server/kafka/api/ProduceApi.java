@@ -34,6 +34,7 @@ public final class ProduceApi {
     private final Supplier<Table> tables;
     private final RingUpdates ringUpdates;
     private final Executor inflaters;
+    private final Strangers strangers = new Strangers();
 
     /** @param inflaters where compressed batches are checked, since that can take long enough to delay others */
     public ProduceApi(int self, Broker broker, Supplier<Table> tables, RingUpdates ringUpdates, Executor inflaters) {
@@ -120,7 +121,9 @@ public final class ProduceApi {
         private void answer(List<Appended> results) {
             for (int i = 0; i < results.size(); i++) {
                 Appended result = results.get(i);
-                Refusal refusal = Refusal.of(result.outcome());
+                Refusal refusal = result.outcome() == Outcome.UNKNOWN_PRODUCER
+                        ? strangers.refuse(checker.accepted().get(i))
+                        : Refusal.of(result.outcome());
                 if (refusal == null) {
                     awaited.get(i).setBaseOffset(result.offset());
                 } else {

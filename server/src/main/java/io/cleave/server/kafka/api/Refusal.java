@@ -21,6 +21,8 @@ public record Refusal(Errors error, String message) {
             new Refusal(Errors.DUPLICATE_SEQUENCE_NUMBER, "the batch was stored earlier");
     private static final Refusal STALE_PRODUCER =
             new Refusal(Errors.INVALID_PRODUCER_EPOCH, "the producer has since written with a newer epoch");
+    private static final Refusal UNKNOWN_PRODUCER =
+            new Refusal(Errors.UNKNOWN_PRODUCER_ID, "the topic doesn't remember this producer; raise its epoch");
     private static final Refusal ILLEGAL_NAME = new Refusal(Errors.INVALID_TOPIC_EXCEPTION, TopicNames.RULE);
     private static final Refusal NO_SUCH_PARTITION =
             new Refusal(Errors.UNKNOWN_TOPIC_OR_PARTITION, "every topic has one Kafka partition, number 0");
@@ -37,6 +39,7 @@ public record Refusal(Errors error, String message) {
             case OUT_OF_SEQUENCE -> OUT_OF_SEQUENCE;
             case OLD_DUPLICATE -> OLD_DUPLICATE;
             case STALE_PRODUCER -> STALE_PRODUCER;
+            case UNKNOWN_PRODUCER -> UNKNOWN_PRODUCER;
         };
     }
 

@@ -32,6 +32,9 @@ public final class TopicDirectory {
     /** A client that lists a cluster of millions of topics gets this many. */
     private static final int MAX_LISTED = 10_000;
 
+    /** Stands in a list for the topics left out. The protocol has no field for that, and no topic has such a name. */
+    static final String AND_MORE = "(too many topics: this list is incomplete)";
+
     /** Keeps each turn on an owner's thread short. */
     private static final int TOPICS_PER_QUESTION = 1024;
 
@@ -102,12 +105,18 @@ public final class TopicDirectory {
         return all(live.stream()
                 .map(node -> ask(node, id -> new Directory.ListTopics(id, share), deadlineNanos, answer -> {
                     if (answer instanceof Directory.Listed listed) {
-                        listed.topics().stream()
-                                .limit(MAX_LISTED - topics.size())
-                                .forEach(topics::add);
+                        add(listed.topics(), share, topics);
                     }
                 }))
                 .toList());
+    }
+
+    private static void add(List<String> listed, int share, Set<String> topics) {
+        int room = Math.max(0, MAX_LISTED - topics.size());
+        listed.stream().limit(room).forEach(topics::add);
+        if (listed.size() > room || listed.size() >= share) {
+            topics.add(AND_MORE);
+        }
     }
 
     private CompletableFuture<Void> askOwners(
