@@ -21,7 +21,7 @@ final class BookieFolder implements AutoCloseable {
     /** Deleting a file stalls every fsync on the disk for a time that grows with its size. */
     private static final int JOURNAL_FILE_MB = 8;
 
-    /** Left to itself, RocksDB starts 40 threads and reserves hundreds of megabytes. */
+    /** Left to itself, RocksDB starts 40 threads, reserves hundreds of megabytes, and its manifest grows to 1 GB. */
     private static final String INDEX_OPTIONS = """
             [Version]
              rocksdb_version=9.9.3
@@ -32,6 +32,7 @@ final class BookieFolder implements AutoCloseable {
              max_file_opening_threads=1
              allow_fallocate=false
              keep_log_file_num=2
+             max_manifest_file_size=1048576
              stats_dump_period_sec=0
              stats_persist_period_sec=0
              info_log_level=WARN_LEVEL
