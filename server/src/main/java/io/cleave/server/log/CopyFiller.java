@@ -57,6 +57,12 @@ final class CopyFiller {
         return receipted ? Optional.of(new Copy(target.id(), whole, tableVersion, true)) : Optional.empty();
     }
 
+    /** Whether the node answers, and no longer has what the chain says that it had. */
+    boolean hasVanished(Ledger ledger, Member node) throws InterruptedException, ExecutionException, TimeoutException {
+        long had = ledger.copyOn(node.id()).map(Copy::whole).orElse(ledger.first());
+        return startingPoint(ledger, node).orElse(had) < had;
+    }
+
     /** After a restart, one read shows whether the disk is the same, so most restarts cost next to nothing. */
     private OptionalLong startingPoint(Ledger ledger, Member target)
             throws InterruptedException, ExecutionException, TimeoutException {

@@ -15,6 +15,9 @@ import java.util.Set;
  * three others are sound, however hopeless its node looks: it may yet turn out to be the last.
  */
 final class RepairPlan {
+    /** Each node paces only itself, so what arrives at one disk grows with their number. */
+    private static final int MOST_NODES_FILLING_ONE_DISK = 8;
+
     sealed interface Step {
         int node();
 
@@ -84,6 +87,20 @@ final class RepairPlan {
                 .filter(node -> keepers.stream().noneMatch(keeper -> keeper.id() == node))
                 .findFirst()
                 .map(Step.Forget::new);
+    }
+
+    /**
+     * Where to make a copy again that a node's disk has lost. In a large cluster, nearly every node finds such a loss at
+     * the same moment, so they spread their copies as if the machine had gone.
+     */
+    int homeForVanishedCopy(Ledger ledger, int node, Random random) {
+        if (table.members().size() <= MOST_NODES_FILLING_ONE_DISK) {
+            return node;
+        }
+        return next(ledger.without(node), random)
+                .filter(Step.Fill.class::isInstance)
+                .map(Step::node)
+                .orElse(node);
     }
 
     private List<Member> worthKeeping(Ledger ledger) {

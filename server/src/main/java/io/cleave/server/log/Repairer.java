@@ -104,7 +104,7 @@ final class Repairer implements AutoCloseable {
                 if (!tables.get().members().equals(table.members())) {
                     return true;
                 }
-                progress |= attempt(job, table);
+                progress |= attempt(job, plan, table);
             }
             if (progress) {
                 return true;
@@ -147,10 +147,13 @@ final class Repairer implements AutoCloseable {
         scannedAt = System.nanoTime();
     }
 
-    private boolean attempt(Job job, Table table) throws InterruptedException {
+    private boolean attempt(Job job, RepairPlan plan, Table table) throws InterruptedException {
         try {
             if (job.step() instanceof RepairPlan.Step.Fill fill) {
-                return fill(job, Objects.requireNonNull(table.member(fill.node())), table.version());
+                int home = filler.hasVanished(job.ledger(), Objects.requireNonNull(table.member(fill.node())))
+                        ? plan.homeForVanishedCopy(job.ledger(), fill.node(), random)
+                        : fill.node();
+                return fill(job, Objects.requireNonNull(table.member(home)), table.version());
             }
             // Only if nobody has changed the copies since, or two repairers could each forget a different one.
             change(

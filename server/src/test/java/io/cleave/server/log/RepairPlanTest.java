@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RepairPlanTest {
@@ -38,6 +39,26 @@ class RepairPlanTest {
 
         members.evict(0);
         assertThat(next(whole.with(new Copy(3, 10, now, true)), 2)).isEmpty();
+    }
+
+    @Test
+    void aLargeClusterDoesNotSendAllThatADiskLostBackToIt() {
+        Members many = Members.on("a", "b", "c", "d", "e", "f", "g", "h", "i");
+        Ledger ledger = Ledger.on(Ledger.id(many.table().version(), 0, 0), List.of(0, 1, 2))
+                .startingAt(0)
+                .endingAt(10, place -> 10);
+        many.rejoin(2);
+        members.rejoin(2);
+        RepairPlan large = new RepairPlan(many.table(), Set.of());
+        Ledger begun = ledger.with(new Copy(5, 4, many.table().version(), true));
+        Random random = new Random(1);
+
+        assertThat(Stream.generate(() -> large.homeForVanishedCopy(ledger, 2, random))
+                        .limit(100))
+                .containsOnly(2, 3, 4, 5, 6, 7, 8);
+        assertThat(large.homeForVanishedCopy(begun, 2, random)).isEqualTo(5);
+        assertThat(new RepairPlan(members.table(), Set.of()).homeForVanishedCopy(whole, 2, random))
+                .isEqualTo(2);
     }
 
     private Optional<Step> next(Ledger ledger, Integer... lost) {

@@ -48,6 +48,19 @@ class RepairTest {
     }
 
     @Test
+    void whatADiskLostIsMadeAgainInALargeClusterToo() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 9)) {
+            WrittenLog log = cluster.write(0).save(100);
+            cluster.repairing(0).close(log.id).join();
+            awaitThreeCopies(cluster, log);
+
+            cluster.restartEmpty(cluster.lastLedger(log).nodes().get(0));
+
+            awaitThreeCopies(cluster, log);
+        }
+    }
+
+    @Test
     void threeMachinesAreLostOneAfterAnotherAndNothingWithThem() throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
             WrittenLog log = cluster.write(0).save(100);
