@@ -49,8 +49,25 @@ All are fixed. The inputs are in `src/test/fuzz/`, one to a line in Base64, and 
 | a slow request | closed after 30 s, or 2 s if others wait | `ConnectionTest`, `WireIT` |
 | an idle connection | closed after 10 minutes | `ConnectionTest` |
 | a forged ring version | NOT_LEADER_OR_FOLLOWER, or closed if negative | `WireIT` |
-| a request for all topics | the first 10,000 (tested with 30,000 topics) | `WireIT` |
+| a request for all topics | 10,000 of them, and a name that says that the list is incomplete | `WireIT`, and below |
 | a request that names 2 million | that connection is closed | `WireIT` |
+
+## Asking for all of two million topics
+
+    workloads/extra/measure workloads/extra/all-topics.yaml --list-at 20 --flood-with-lists-at 60 --series p99_ms
+
+One run on an 8-core virtual machine: four nodes, 2 million topics, 10,000 appends a second. Every answer was 475 KB and
+marked incomplete. No append was refused, and all were read back.
+
+| lists asked of one node, for 20 s | a list took: median, worst | writers' one-second p99 |
+| --- | --- | --- |
+| none | | 8.3 to 9.1 ms |
+| one a second | 18 ms, 68 ms | 8.4 to 8.9 ms, and 11 for the first list |
+| eight connections without a pause, 78 a second | about 95 ms, 393 ms | 24 to 47 ms |
+
+So a flood is felt, though nobody is stopped: there are no quotas. The list used to end without a word, which a tool that
+copies "every topic" would have believed. The protocol has no field for that, so the mark is a name that no topic can
+have. It carries no error code, since clients that load all topics when they connect might fail on one.
 
 ## Not covered
 

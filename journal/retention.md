@@ -60,7 +60,7 @@ node may go on serving expired records until the bookies have deleted them.
 | --- | --- |
 | the table's history | `table.history` commits (50,000), trimmed at every 256th |
 | chains | the ledgers of one retention period; none once a closed log has expired |
-| producers' state | 10,000 for a topic, and a newcomer replaces one that has been idle for a day |
+| producers' state | 10,000 for a topic, and each is [forgotten after an idle day](producers.md) |
 | the store's files | three snapshots and their logs, with a snapshot every 10,000 to 20,000 writes |
 
 ## An hour

@@ -48,8 +48,8 @@ public final class Soak {
                 StoreSession store = new StoreSession(cluster.storeConfig());
                 SoakTraffic traffic = new SoakTraffic(client, rate, retention)) {
             out.println("seconds,appends,splits_and_merges,oldest_record_s,reader_lag,violations,"
-                            + "nodes_disk_mib,entries_mib,journals_mib,indexes_mib,node_heap_mib,node_rss_mib,"
-                            + "coordinator_heap_mib,store_heap_mib,store_disk_mib,store_nodes,chains");
+                    + "nodes_disk_mib,entries_mib,journals_mib,indexes_mib,node_heap_mib,node_rss_mib,"
+                    + "coordinator_heap_mib,store_heap_mib,store_disk_mib,store_nodes,chains");
             int partitions = cluster.admin().partitions().size();
             long startNanos = System.nanoTime();
             traffic.start();
@@ -150,7 +150,9 @@ public final class Soak {
     }
 
     private double nodesMib(String folder) {
-        return cluster.nodes().stream().mapToDouble(node -> diskMib(node, folder)).sum();
+        return cluster.nodes().stream()
+                .mapToDouble(node -> diskMib(node, folder))
+                .sum();
     }
 
     private static double diskMib(ServerProcess process, String folder) {
