@@ -1,5 +1,6 @@
 package io.cleave.client.net;
 
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import io.cleave.client.wire.Transport;
 import io.cleave.core.Invariant;
 import io.cleave.core.ring.Address;
@@ -32,6 +33,14 @@ final class Connection {
     private static final int MAX_FRAME_BYTES = 128 << 20;
     private static final int CONNECT_MILLIS = 900;
     private static final long CONNECT_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    private static final Transport.Reply UNHEEDED = new Transport.Reply() {
+        @Override
+        public void answered(ApiMessage response) {}
+
+        @Override
+        public void lost() {}
+    };
 
     private record Expected(int correlation, ApiKeys api, long patienceNanos, Transport.Reply reply) {}
 
@@ -119,6 +128,14 @@ final class Connection {
     void send(ApiMessage request, long patienceNanos, Transport.Reply reply) {
         Invariant.check(open, "a request was sent to a node that isn't ready");
         write(request, patienceNanos, reply);
+    }
+
+    /** Returns whether the node has ever answered here, and otherwise gives it something to answer. */
+    boolean greet() {
+        if (!everAnswered && expected.isEmpty()) {
+            send(new ApiVersionsRequestData(), CONNECT_PATIENCE_NANOS, UNHEEDED);
+        }
+        return everAnswered;
     }
 
     /** Both requests go at once. TLS holds them back until the node has proved who it is. */

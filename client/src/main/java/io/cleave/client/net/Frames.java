@@ -22,7 +22,7 @@ import org.apache.kafka.common.protocol.types.RawTaggedField;
 /** Requests to bytes and bytes to responses. Every node speaks these versions, so none is negotiated. */
 final class Frames {
     private static final Set<ApiKeys> NAME_THE_RING =
-            EnumSet.of(ApiKeys.METADATA, ApiKeys.PRODUCE, ApiKeys.FETCH, ApiKeys.LIST_OFFSETS, ApiKeys.DELETE_TOPICS);
+            EnumSet.of(ApiKeys.METADATA, ApiKeys.PRODUCE, ApiKeys.FETCH, ApiKeys.LIST_OFFSETS);
 
     private Frames() {}
 

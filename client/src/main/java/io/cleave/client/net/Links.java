@@ -58,7 +58,12 @@ final class Links implements Transport {
     }
 
     @Override
-    public boolean isSilent(int node) {
+    public boolean greet(int node) {
+        engine.watch();
+        return byNode.get(node).greet();
+    }
+
+    @Override public boolean isSilent(int node) {
         Connection connection = byNode.get(node);
         return connection != null
                 && (!connection.isOpen()

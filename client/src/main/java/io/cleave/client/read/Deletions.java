@@ -1,5 +1,7 @@
 package io.cleave.client.read;
 
+import io.cleave.core.ring.TopicNames;
+import io.cleave.client.wire.Transport;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -8,9 +10,11 @@ import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Deletes topics. */
+/** Deletes topics through the controller, as stock clients do. */
 public final class Deletions extends ErrandKind<Question<Boolean>> {
     private static final int TIMEOUT_MILLIS = 30_000;
+
+    private static final long CONTROLLER = TopicNames.hash(TopicNames.CONTROLLER);
 
     private final Consumer<String> gone;
 
@@ -20,7 +24,17 @@ public final class Deletions extends ErrandKind<Question<Boolean>> {
     }
 
     @Override
-    ApiMessage request(List<Question<Boolean>> orders) {
+    long destinationOf(Question<Boolean> order) {
+        return CONTROLLER;
+    }
+
+    /** The controller takes a request to be younger than its connection, which is so only if we wait for an answer. */
+    @Override
+    boolean maySend(Transport transport, int node) {
+        return transport.isReady(node) && transport.greet(node);
+    }
+
+    @Override ApiMessage request(List<Question<Boolean>> orders) {
         return new DeleteTopicsRequestData()
                 .setTimeoutMs(TIMEOUT_MILLIS)
                 .setTopicNames(orders.stream().map(order -> order.topic).toList());

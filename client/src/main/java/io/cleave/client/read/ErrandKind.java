@@ -1,5 +1,6 @@
 package io.cleave.client.read;
 
+import io.cleave.client.wire.Transport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,15 @@ public abstract class ErrandKind<E extends Errand> {
 
     /** Reads a response. What it returns is applied to each errand that is still waiting for it. */
     abstract Function<E, Errand.Next> outcomes(ApiMessage response, int node, long askedAtNanos);
+
+    /** The hash whose owner is asked. */
+    long destinationOf(E errand) {
+        return errand.hash;
+    }
+
+    boolean maySend(Transport transport, int node) {
+        return transport.isReady(node);
+    }
 
     static <T> Map<String, T> byTopic(Iterable<T> answers, Function<T, String> topicOf) {
         Map<String, T> byTopic = new HashMap<>();

@@ -53,7 +53,7 @@ public final class Errands<E extends Errand> implements Activity {
     }
 
     private int ownerOf(E errand) {
-        return transport.ring().routeOf(errand.hash).node();
+        return transport.ring().routeOf(kind.destinationOf(errand)).node();
     }
 
     private void route(E errand) {
@@ -75,7 +75,7 @@ public final class Errands<E extends Errand> implements Activity {
             withdraw((node, errand) -> errand.deadlineNanos <= now).forEach(errand -> fail(errand, "timed out"));
         }
         for (Desk desk : desks.values()) {
-            while (!desk.queue.isEmpty() && desk.trips.size() < MAX_REQUESTS_PER_NODE && transport.isReady(desk.node)) {
+            while (!desk.queue.isEmpty() && desk.trips.size() < MAX_REQUESTS_PER_NODE && kind.maySend(transport, desk.node)) {
                 desk.send(now);
             }
         }

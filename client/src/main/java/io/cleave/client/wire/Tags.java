@@ -3,8 +3,8 @@ package io.cleave.client.wire;
 import io.cleave.core.ring.RingUpdate;
 
 /**
- * Cleave's additions to the Kafka protocol: tagged fields at the top level of Metadata, Produce, Fetch, ListOffsets
- * and DeleteTopics, which stock clients neither send nor get.
+ * Cleave's additions to the Kafka protocol: tagged fields at the top level of Metadata, Produce, Fetch and
+ * ListOffsets, which stock clients neither send nor get.
  */
 public final class Tags {
     /** In a request: the client's ring version, as 8 big-endian bytes. 0 asks for the whole ring. */

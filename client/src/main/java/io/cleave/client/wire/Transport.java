@@ -13,6 +13,9 @@ public interface Transport {
     /** Whether a request can be sent to the node now. If not, connecting begins, and the caller is polled again. */
     boolean isReady(int node);
 
+    /** Whether a ready node has answered on its present connection. If not, it is asked something. */
+    boolean greet(int node);
+
     /**
      * Sends to a node that is ready, naming the current ring. One node's replies come in the order sent.
      *

@@ -31,8 +31,12 @@ public interface Broker {
      */
     void look(long ringVersion, long askedAtNanos, List<String> topics, Consumer<List<Sighting>> answer);
 
-    /** For this node's own topics. The ring keeps an order that was meant for an earlier owner from acting late. */
-    void manage(long ringVersion, TopicAction action, List<String> topics, Consumer<List<Outcome>> answer);
+    /**
+     * For this node's own topics.
+     *
+     * @param mark for marking and deleting: a number that no other attempt at a deletion uses
+     */
+    void manage(TopicAction action, long mark, List<String> topics, Consumer<List<Outcome>> answer);
 
     /** Up to {@code limit} of the topics that this node serves. */
     void list(int limit, Consumer<List<String>> answer);

@@ -85,12 +85,12 @@ final class Desk {
         });
     }
 
-    void manage(long ringVersion, TopicAction action, List<String> names, Consumer<List<Outcome>> answer) {
+    void manage(TopicAction action, long mark, List<String> names, Consumer<List<Outcome>> answer) {
         if (estate.log.stalledNanos() > STALLED_NANOS) {
             answer.accept(Collections.nCopies(names.size(), Outcome.NOT_OWNER));
             return;
         }
-        submit(new Request<>(ringVersion, world.clock().nanos(), names, Outcome.NOT_OWNER, answer) {
+        submit(new Request<>(Broker.NO_RING, world.clock().nanos(), names, Outcome.NOT_OWNER, answer) {
             @Override
             long hashOf(String name) {
                 return TopicNames.hash(name);
@@ -98,7 +98,7 @@ final class Desk {
 
             @Override
             Outcome serve(String name, Holding holding) {
-                return perform(action, name);
+                return perform(action, mark, name);
             }
 
             @Override
@@ -179,7 +179,7 @@ final class Desk {
         return new Appended(Outcome.OK, offset);
     }
 
-    private Outcome perform(TopicAction action, String name) {
+    private Outcome perform(TopicAction action, long mark, String name) {
         Topic topic = existing(TopicNames.hash(name));
         if (topic == null) {
             return action == TopicAction.CREATE ? replaceWith(Topic.created(name)) : Outcome.NO_SUCH_TOPIC;
@@ -190,7 +190,8 @@ final class Desk {
         return switch (action) {
             case CHECK -> Outcome.OK;
             case CREATE -> Outcome.ALREADY_EXISTS;
-            case DELETE -> replaceWith(topic.tombstone());
+            case MARK -> { topic.mark(mark); yield Outcome.OK; }
+case DELETE -> topic.hasMark(mark) ? replaceWith(topic.tombstone()) : Outcome.UNMARKED;
         };
     }
 

@@ -159,12 +159,10 @@ public final class Node implements Broker {
     }
 
     @Override
-    public void manage(long ringVersion, TopicAction action, List<String> topics, Consumer<List<Outcome>> answer) {
-        Desk desk = deskFor(ringVersion);
-        if (desk == null) {
-            answer.accept(Collections.nCopies(topics.size(), Outcome.NOT_OWNER));
+    public void manage(TopicAction action, long mark, List<String> topics, Consumer<List<Outcome>> answer) {
+        Desk desk = deskFor(NO_RING); if (desk == null) { answer.accept(Collections.nCopies(topics.size(), Outcome.NOT_OWNER));
         } else {
-            desk.manage(ringVersion, action, topics, answer);
+            desk.manage(action, mark, topics, answer);
         }
     }
 

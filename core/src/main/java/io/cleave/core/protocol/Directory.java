@@ -6,7 +6,7 @@ import java.util.List;
 
 /** Lets any node answer a stock client's questions about topics that other nodes own. */
 public sealed interface Directory extends Message {
-    record Manage(long id, long ringVersion, TopicAction action, List<String> topics) implements Directory {}
+    record Manage(long id, TopicAction action, long mark, List<String> topics) implements Directory {}
 
     record Managed(long id, List<Outcome> outcomes) implements Directory {}
 

@@ -2,6 +2,9 @@ package io.cleave.core.ring;
 
 /** Which names are legal, and the one function that places a name on the ring. */
 public final class TopicNames {
+    /** The node that owns this name is the controller, which takes all deletions. No such topic need exist. */
+    public static final String CONTROLLER = "controller";
+
     public static final int MAX_LENGTH = 249;
     public static final String RULE = "a topic's name is 1 to 249 printable ASCII characters without spaces";
 

@@ -9,6 +9,8 @@ public enum Outcome {
     UNKNOWN,
     NO_SUCH_TOPIC,
     ALREADY_EXISTS,
+    /** The topic hasn't the mark that a deletion named, so it may be a later one of that name. It stays. */
+    UNMARKED,
     /** Another topic's name has the same 64-bit hash. Nothing was stored. */
     NAME_COLLIDES,
     /** The producer's previous batch isn't stored, so neither is this one. */

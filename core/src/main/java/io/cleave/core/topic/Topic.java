@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A topic's metadata: all that moves in a split. The records stay in the logs that they were written to. */
 public final class Topic {
+    public static final long NO_MARK = 0;
+
     private static final ProducerState[] NO_PRODUCERS = {};
     private static final int DELETED = 1;
     private static final int HAS_FORGOTTEN = 2;
@@ -38,6 +40,9 @@ public final class Topic {
     // Measured afresh by each owner, so never written anywhere.
     private double recentRecords;
     private long recentAsOfNanos;
+
+    /** Names this life of the topic for a deletion. It isn't written either: a new owner is asked to mark it again. */
+    private long mark = NO_MARK;
 
     private Topic(String name, long hash, boolean deleted, IndexEdge index) {
         this.name = name;
@@ -94,6 +99,14 @@ public final class Topic {
 
     public boolean isDeleted() {
         return deleted;
+    }
+
+    public void mark(long newMark) {
+        mark = newMark;
+    }
+
+    public boolean hasMark(long named) {
+        return named != NO_MARK && named == mark;
     }
 
     public TopicView view() {

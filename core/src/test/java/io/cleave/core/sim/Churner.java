@@ -1,5 +1,6 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.topic.Topic;
 import io.cleave.core.node.Broker;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Outcome;
@@ -10,6 +11,7 @@ import java.util.function.Consumer;
 /**
  * Creates and deletes one topic over and over, and checks in between that it stays as it was left. It has one request
  * out at a time, so it always knows what the answer must be, unless its last change is still in doubt.
+ * Meanwhile its earlier deletions keep turning up again, as if they had been delayed, and must do nothing.
  */
 final class Churner {
     private static final long POLL = 200 * World.MS;
@@ -31,6 +33,7 @@ final class Churner {
     private boolean inDoubt;
     private int confirmations;
     private int asked;
+private long spentMark = Topic.NO_MARK;
 
     Churner(Cluster cluster, String topic) {
         this.world = cluster.world;
@@ -62,7 +65,8 @@ final class Churner {
         }
         client.refreshRing();
         NodeHost node = client.route(topic);
-        node.call(broker -> request(broker, outcome -> {
+        node.call(this::deleteLate);
+node.call(broker -> request(node, broker, outcome -> {
             world.trace(() -> node + " answers " + outcome + " to " + step + " " + topic);
             answered(outcome, wasInDoubt);
             pauseThenAsk();
@@ -70,15 +74,23 @@ final class Churner {
         watchForCrash(node, node.life(), asked);
     }
 
-    private void request(Broker broker, Consumer<Outcome> answer) {
-        if (step != Step.APPEND) {
-            broker.manage(
-                    Broker.NO_RING,
-                    TopicAction.valueOf(step.name()),
-                    List.of(topic),
-                    outcomes -> answer.accept(outcomes.get(0)));
-            return;
-        }
+    private void deleteLate(Broker broker) {
+manage(broker, TopicAction.DELETE, spentMark, outcome -> world.require(outcome != Outcome.OK, () -> "a late deletion hit a later " + topic));
+}
+
+private void manage(Broker broker, TopicAction action, long mark, Consumer<Outcome> answer) {
+broker.manage(action, mark, List.of(topic), outcomes -> answer.accept(outcomes.get(0)));
+}
+
+private void request(NodeHost node, Broker broker, Consumer<Outcome> answer) {
+if (step == Step.DELETE) {
+long mark = asked;
+manage(broker, TopicAction.MARK, mark, marked -> {
+if (marked == Outcome.OK) { node.call(later -> manage(later, TopicAction.DELETE, mark, answer)); } else { answer.accept(marked); }
+});
+return;
+}
+if (step != Step.APPEND) { manage(broker, TopicAction.valueOf(step.name()), Topic.NO_MARK, answer); return; }
         // A new producer for each life of the topic, and the same one for each retry.
         Append append = new Batch(0, topic, confirmations, 0, 1, 0).attempt(0);
         broker.append(Broker.NO_RING, List.of(append), answers -> {
@@ -98,7 +110,7 @@ final class Churner {
     }
 
     private void answered(Outcome outcome, boolean wasInDoubt) {
-        if (outcome == Outcome.NOT_OWNER) {
+        if (outcome == Outcome.NOT_OWNER || outcome == Outcome.UNMARKED) {
             inDoubt = wasInDoubt;
         } else if (outcome != Outcome.UNKNOWN) {
             Outcome expected = step == Step.CHECK && !exists ? Outcome.NO_SUCH_TOPIC : Outcome.OK;
@@ -108,7 +120,8 @@ final class Churner {
                     () -> "%s was left %s, but %s gave %s"
                             .formatted(topic, exists ? "there" : "deleted", step, outcome));
             exists = step == Step.CHECK ? exists : step != Step.DELETE;
-            inDoubt = false;
+            spentMark = step == Step.DELETE ? asked : spentMark;
+inDoubt = false;
             confirmations++;
         }
     }

@@ -126,7 +126,7 @@ class HandoverRulesTest {
             s.manage(s.source(), TopicAction.CREATE, topic);
             s.runTo(Moment.CAUGHT_UP);
             s.ask(new Request.Abort(s.split().id(), "operator"));
-            s.manage(s.source(), TopicAction.DELETE, topic);
+            s.delete(s.source(), topic);
             s.world.runFor(2 * SECOND);
 
             Split.Terms terms = new Split.Terms(0, false, -1, "operator", "");
@@ -166,7 +166,7 @@ class HandoverRulesTest {
             s.runTo(Moment.CAUGHT_UP);
             s.wire.drop(packet -> packet.message() instanceof Handover);
             s.world.runFor(10 * MS);
-            s.manage(s.source(), TopicAction.DELETE, deleted);
+            s.delete(s.source(), deleted);
             s.append(s.source(), s.movingTopic());
             for (int i = 0; i < 40; i++) {
                 s.manage(s.source(), TopicAction.CHECK, deleted);

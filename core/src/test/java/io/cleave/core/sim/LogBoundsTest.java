@@ -1,5 +1,6 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.topic.Topic;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,7 +32,7 @@ class LogBoundsTest {
                     .limit(TOPICS)
                     .toList();
             List<Outcome> created = new ArrayList<>();
-            node.call(broker -> broker.manage(Broker.NO_RING, TopicAction.CREATE, topics, created::addAll));
+            node.call(broker -> broker.manage(TopicAction.CREATE, Topic.NO_MARK, topics, created::addAll));
             s.await("the topics are created", () -> created.size() == TOPICS);
 
             node.crash();

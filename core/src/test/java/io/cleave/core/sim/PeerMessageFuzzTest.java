@@ -39,7 +39,7 @@ class PeerMessageFuzzTest {
         Stream<Message> rare = Stream.of(
                 new Gossip.WholeTable(RUN.table().snapshot()),
                 new Gossip.Commits(RUN.commits()),
-                new Directory.Manage(1, 0, TopicAction.CREATE, List.of("t")),
+                new Directory.Manage(1, TopicAction.DELETE, 1, List.of("t")),
                 new Directory.Managed(1, List.of(Outcome.OK)),
                 new Directory.ListTopics(1, 1),
                 new Directory.Listed(1, List.of("t")),

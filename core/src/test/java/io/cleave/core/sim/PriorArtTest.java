@@ -143,8 +143,8 @@ class PriorArtTest {
             s.manage(s.source(), TopicAction.CREATE, topic);
             s.runTo(moment);
 
-            if (s.manage(s.source(), TopicAction.DELETE, topic) == Outcome.NOT_OWNER) {
-                assertThat(s.manage(s.destination(), TopicAction.DELETE, topic)).isEqualTo(Outcome.OK);
+            if (s.delete(s.source(), topic) == Outcome.NOT_OWNER) {
+                assertThat(s.delete(s.destination(), topic)).isEqualTo(Outcome.OK);
             }
 
             s.awaitRest();

@@ -1,5 +1,6 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.topic.Topic;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
@@ -158,8 +159,18 @@ final class Scenario {
     }
 
     Outcome manage(NodeHost node, TopicAction action, String topic) {
-        return awaitAnswer(answer -> node.call(broker ->
-                broker.manage(Broker.NO_RING, action, List.of(topic), outcomes -> answer.accept(outcomes.get(0)))));
+return manage(node, action, Topic.NO_MARK, topic);
+}
+
+Outcome manage(NodeHost node, TopicAction action, long mark, String topic) {
+return awaitAnswer(answer -> node.call(broker ->
+broker.manage(action, mark, List.of(topic), outcomes -> answer.accept(outcomes.get(0)))));
+}
+
+/** Both steps at once, so that the deletion falls at the moment that the script has reached. */
+Outcome delete(NodeHost node, String topic) {
+node.call(broker -> broker.manage(TopicAction.MARK, 1, List.of(topic), outcomes -> {}));
+return manage(node, TopicAction.DELETE, 1, topic);
     }
 
     void loseSealRequests() {

@@ -69,14 +69,19 @@ public final class RawClient implements AutoCloseable {
     }
 
     public static byte[] frame(ApiMessage request) {
+        short version = versionOf(request);
         RequestHeaderData header =
-                new RequestHeaderData().setRequestApiKey(request.apiKey()).setRequestApiVersion(VERSION);
+                new RequestHeaderData().setRequestApiKey(request.apiKey()).setRequestApiVersion(version);
         ByteBuffer body = RequestUtils.serialize(
-                header, ApiKeys.forId(request.apiKey()).requestHeaderVersion(VERSION), request, VERSION);
+                header, ApiKeys.forId(request.apiKey()).requestHeaderVersion(version), request, version);
         return ByteBuffer.allocate(Integer.BYTES + body.remaining())
                 .putInt(body.remaining())
                 .put(body)
                 .array();
+    }
+
+    private static short versionOf(ApiMessage message) {
+        return message.apiKey() == ApiKeys.DELETE_TOPICS.id ? 5 : VERSION;
     }
 
     public Errors produce(ProduceRequestData request) throws IOException {
@@ -104,8 +109,8 @@ public final class RawClient implements AutoCloseable {
 
     public <M extends ApiMessage> M receive(M response) throws IOException {
         ByteBufferAccessor frame = new ByteBufferAccessor(receiveFrame());
-        new ResponseHeaderData(frame, ApiKeys.forId(response.apiKey()).responseHeaderVersion(VERSION));
-        response.read(frame, VERSION);
+        new ResponseHeaderData(frame, ApiKeys.forId(response.apiKey()).responseHeaderVersion(versionOf(response)));
+        response.read(frame, versionOf(response));
         return response;
     }
 

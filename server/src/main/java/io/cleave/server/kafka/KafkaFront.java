@@ -1,5 +1,7 @@
 package io.cleave.server.kafka;
 
+import io.cleave.server.kafka.api.Controller;
+import io.cleave.server.kafka.api.Caller;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.Broker;
 import io.cleave.core.protocol.Directory;
@@ -43,6 +45,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final EventExecutorGroup inflaters;
     private final Watches watches = new Watches();
     private final TopicDirectory directory;
+private final Controller controller;
     private final ProduceApi produce;
     private final FetchApi fetch;
     private final ListOffsetsApi listOffsets;
@@ -60,12 +63,14 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         inflaters = new DefaultEventExecutorGroup(limits.threads(), new DefaultThreadFactory("kafka-inflate", true));
         RingUpdates ringUpdates = new RingUpdates(tables);
         Budgets budgets = Budgets.of(limits);
-        directory = new TopicDirectory(broker, context.peers(), tables, queryThreads.next());
+        EventExecutor directoryThread = queryThreads.next();
+directory = new TopicDirectory(broker, context.peers(), tables, directoryThread);
+controller = new Controller(self.id(), broker, directory, tables, directoryThread);
         produce = new ProduceApi(self.id(), broker, tables, ringUpdates, inflaters);
         fetch = new FetchApi(broker, logs, watches, ringUpdates, budgets.responses(), limits);
         listOffsets = new ListOffsetsApi(broker, logs, ringUpdates);
         metadata = new MetadataApi(self, tables, context.tables()::refresh, directory, ringUpdates);
-        topicAdmin = new TopicAdminApi(directory);
+        topicAdmin = new TopicAdminApi(directory, controller);
         port = new KafkaPort(limits, budgets, context.config().keys(), Dispatcher::new);
         context.peers().on(Directory.class, directory::receive);
     }
@@ -101,7 +106,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final class Dispatcher implements Conversation {
         private final EventExecutor thread = queryThreads.next();
         private final Fetcher fetcher = new Fetcher(fetch, thread);
-        private boolean justFetched;
+        private final Caller caller = controller.newCaller();
+private boolean justFetched;
 
         @Override
         public void handle(Request request) {
@@ -116,7 +122,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 case LIST_OFFSETS -> request.on(thread, () -> listOffsets.handle(request, thread));
                 case METADATA -> request.on(thread, () -> metadata.handle(request, thread));
                 case CREATE_TOPICS -> request.on(thread, () -> topicAdmin.create(request, thread));
-                case DELETE_TOPICS -> request.on(thread, () -> topicAdmin.delete(request, thread));
+                case DELETE_TOPICS -> request.on(thread, () -> topicAdmin.delete(request, caller, thread));
                 case INIT_PRODUCER_ID -> request.on(thread, () -> CoordinatorApis.initProducerId(request));
                 case FIND_COORDINATOR -> request.on(thread, () -> CoordinatorApis.findCoordinator(request));
             }

@@ -71,8 +71,8 @@ final class NodeThread implements Broker, AutoCloseable {
     }
 
     @Override
-    public void manage(long ringVersion, TopicAction action, List<String> topics, Consumer<List<Outcome>> answer) {
-        post(node -> node.manage(ringVersion, action, topics, answer));
+    public void manage(TopicAction action, long mark, List<String> topics, Consumer<List<Outcome>> answer) {
+        post(node -> node.manage(action, mark, topics, answer));
     }
 
     @Override

@@ -1,5 +1,8 @@
 package io.cleave.server.kafka.api;
 
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Partition;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.node.Broker;
 import io.cleave.core.ring.Route;
 import io.cleave.core.ring.TopicNames;
@@ -65,8 +68,7 @@ public final class MetadataApi {
         TopicAction action = asked.allowAutoTopicCreation() ? TopicAction.CREATE : TopicAction.CHECK;
         directory
                 .manage(
-                        Broker.NO_RING,
-                        action,
+                        action, Topic.NO_MARK,
                         topics.stream().filter(TopicNames::isLegal).toList(),
                         PATIENCE)
                 .thenAccept(outcomes -> request.on(
@@ -89,7 +91,7 @@ public final class MetadataApi {
         Table table = tables.get();
         MetadataResponseData response = new MetadataResponseData()
                 .setClusterId(table.clusterId().isEmpty() ? null : table.clusterId())
-                .setControllerId(self.id())
+                .setControllerId(controllerId(table))
                 .setBrokers(new MetadataResponseBrokerCollection(table.members().size() + 2));
         response.brokers().add(describe(self));
         for (Member member : table.members()) {
@@ -111,6 +113,12 @@ public final class MetadataApi {
             refreshTable.run();
         }
         request.answer(response);
+    }
+
+    /** While there is no controller this node stands in, so that topics can still be created. */
+    private int controllerId(Table table) {
+        Incarnation controller = Controller.seatIn(table).map(Partition::owner).orElse(Incarnation.NONE);
+        return table.isLive(controller) ? controller.node() : self.id();
     }
 
     private static MetadataResponseBroker describe(NodeInfo node) {

@@ -31,7 +31,7 @@ public record Refusal(Errors error, String message) {
     static @Nullable Refusal of(Outcome outcome) {
         return switch (outcome) {
             case OK -> null;
-            case NOT_OWNER -> NOT_OWNER;
+            case NOT_OWNER, UNMARKED -> NOT_OWNER;
             case UNKNOWN -> UNKNOWN;
             case NO_SUCH_TOPIC -> NO_SUCH_TOPIC;
             case ALREADY_EXISTS -> ALREADY_EXISTS;

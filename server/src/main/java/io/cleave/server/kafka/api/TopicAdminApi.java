@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.api;
 
+import io.cleave.core.topic.Topic;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
@@ -20,7 +21,7 @@ import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicRe
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** Creates and deletes topics. Any node takes the request, and asks the owners. */
+/** Creates and deletes topics by asking their owners. Any node creates, but only the {@link Controller} deletes. */
 public final class TopicAdminApi {
     private static final short COPIES = 3;
     private static final int LEAST_PATIENCE_MS = 2_000;
@@ -28,9 +29,14 @@ public final class TopicAdminApi {
     private static final Refusal NO_OWNER =
             new Refusal(Errors.LEADER_NOT_AVAILABLE, "no node serves the topic just now; nothing was changed");
 
-    private final TopicDirectory directory;
+    private static final Refusal IN_DOUBT = new Refusal(Errors.NOT_CONTROLLER,
+ "this could be an old request, since the controller has changed or the name was deleted over another connection; ask again");
 
-    public TopicAdminApi(TopicDirectory directory) {
+    private final TopicDirectory directory;
+    private final Controller controller;
+
+    public TopicAdminApi(TopicDirectory directory, Controller controller) {
+        this.controller = controller;
         this.directory = directory;
     }
 
@@ -43,17 +49,23 @@ public final class TopicAdminApi {
                 .toList();
         TopicAction action = asked.validateOnly() ? TopicAction.CHECK : TopicAction.CREATE;
         directory
-                .manage(request.ring(), action, acceptable, patience(asked.timeoutMs()))
+                .manage(action, Topic.NO_MARK, acceptable, patience(asked.timeoutMs()))
                 .thenAccept(outcomes -> request.on(thread, () -> request.answer(created(asked, outcomes))));
     }
 
-    public void delete(Request request, Executor thread) {
+    public void delete(Request request, Caller caller, Executor thread) {
         DeleteTopicsRequestData asked = request.parse(new DeleteTopicsRequestData());
         Set<String> topics = new LinkedHashSet<>(asked.topicNames());
         List<String> legal = topics.stream().filter(TopicNames::isLegal).toList();
-        directory
-                .manage(request.ring(), TopicAction.DELETE, legal, patience(asked.timeoutMs()))
-                .thenAccept(outcomes -> request.on(thread, () -> request.answer(deleted(topics, outcomes))));
+        controller.delete(caller, legal, patience(asked.timeoutMs()))
+.thenAccept(result -> request.on(thread, () -> {
+    if (result.doubted().isEmpty()) {
+        request.answer(deleted(topics, result));
+    } else {
+        // Only a new connection shows that the next request was sent after this answer.
+        request.answerAndClose(deleted(topics, result));
+    }
+}));
     }
 
     private static CreateTopicsResponseData created(CreateTopicsRequest asked, Map<String, Outcome> outcomes) {
@@ -76,11 +88,12 @@ public final class TopicAdminApi {
         return response;
     }
 
-    private static DeleteTopicsResponseData deleted(Set<String> topics, Map<String, Outcome> outcomes) {
+    private static DeleteTopicsResponseData deleted(Set<String> topics, Controller.Result deletion) {
         DeleteTopicsResponseData response = new DeleteTopicsResponseData();
         for (String topic : topics) {
-            Outcome outcome = outcomes.get(topic);
-            Refusal refusal = outcome == null ? Refusal.ofName(topic, 0) : refusalOf(outcome);
+            Outcome outcome = deletion.outcomes().get(topic);
+Refusal refusal = outcome == null ? Refusal.ofName(topic, 0) : refusalOf(outcome);
+if (deletion.doubted().contains(topic)) { refusal = IN_DOUBT; }
             DeletableTopicResult result =
                     Unkeyed.deleted(response.responses().size()).setName(topic);
             if (refusal != null) {

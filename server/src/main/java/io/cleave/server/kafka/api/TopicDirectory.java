@@ -40,7 +40,7 @@ public final class TopicDirectory {
 
     private static final Duration RETRY_AFTER = Duration.ofMillis(50);
 
-    private record Order(long ringVersion, TopicAction action) {}
+    private record Order(TopicAction action, long mark) {}
 
     private final Broker broker;
     private final Network network;
@@ -63,8 +63,7 @@ public final class TopicDirectory {
         if (message instanceof Directory.Manage manage
                 && manage.topics().stream().allMatch(TopicNames::isLegal)) {
             broker.manage(
-                    manage.ringVersion(),
-                    manage.action(),
+                    manage.action(), manage.mark(),
                     manage.topics(),
                     outcomes -> network.send(from, new Directory.Managed(manage.id(), outcomes)));
         } else if (message instanceof Directory.ListTopics list) {
@@ -79,13 +78,12 @@ public final class TopicDirectory {
     }
 
     /** An outcome for each legal name: UNKNOWN if its owner didn't answer in time, NOT_OWNER if none was found. */
-    CompletableFuture<Map<String, Outcome>> manage(
-            long ringVersion, TopicAction action, Collection<String> topics, Duration patience) {
+    CompletableFuture<Map<String, Outcome>> manage(TopicAction action, long mark, Collection<String> topics, Duration patience) {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
         Map<String, Outcome> outcomes = new HashMap<>();
         return CompletableFuture.completedFuture(topics)
                 .thenComposeAsync(
-                        all -> askOwners(new Order(ringVersion, action), all, outcomes, deadlineNanos), thread)
+                        all -> askOwners(new Order(action, mark), all, outcomes, deadlineNanos), thread)
                 .thenApply(done -> outcomes);
     }
 
@@ -145,7 +143,7 @@ public final class TopicDirectory {
         topics.forEach(topic -> outcomes.put(topic, Outcome.UNKNOWN));
         return ask(
                 owner,
-                id -> new Directory.Manage(id, order.ringVersion(), order.action(), topics),
+                id -> new Directory.Manage(id, order.action(), order.mark(), topics),
                 deadlineNanos,
                 answer -> {
                     if (answer instanceof Directory.Managed managed
@@ -163,9 +161,9 @@ public final class TopicDirectory {
         List<String> refused = topics.stream()
                 .filter(topic -> outcomes.get(topic) == Outcome.NOT_OWNER)
                 .toList();
-        // A client that holds the ring asks again by itself, and may have had its way elsewhere long ago.
+        
         if (refused.isEmpty()
-                || order.ringVersion() != Broker.NO_RING
+                
                 || deadlineNanos - System.nanoTime() < 2 * RETRY_AFTER.toNanos()) {
             return all(List.of());
         }

@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.wire;
 
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelFuture;
 import io.cleave.core.bytes.MalformedException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -43,6 +45,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         private final int cost;
         private long admittedAtNanos;
         private boolean query;
+        boolean last;
         private @Nullable ByteBuf response;
 
         private Slot(Budget budget, int cost) {
@@ -249,7 +252,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
             queries -= next.query ? 1 : 0;
             int bytes = next.response.readableBytes();
             if (bytes > 0) {
-                channel.write(next.response).addListener(done -> sent(bytes));
+                ChannelFuture written = channel.write(next.response).addListener(done -> sent(bytes));
+if (next.last) { written.addListener(ChannelFutureListener.CLOSE); }
             }
         }
         channel.flush();

@@ -71,15 +71,14 @@ public final class KafkaPort implements AutoCloseable {
             LOG.warn("Refusing {}: {} clients are connected already", channel.remoteAddress(), limits.connections());
             channel.close();
         } else if (keys.isEmpty()) {
-            channel.pipeline().addLast(connection(channel));
+            channel.pipeline().addLast(new Connection(channel, limits, budgets, conversations.get()));
         } else {
-            channel.pipeline()
-                    .addLast(keys.get().handler(Keys.Side.SERVING_CLIENTS, channel.alloc()))
-                    .addLast(new Doorman(keys.get(), () -> connection(channel)));
+            // A conversation must begin before the client gets any answer, even the doorman's.
+Conversation conversation = conversations.get();
+channel.pipeline().addLast(keys.get().handler(Keys.Side.SERVING_CLIENTS, channel.alloc()))
+                    .addLast(new Doorman(keys.get(), () -> new Connection(channel, limits, budgets, conversation)));
         }
     }
 
-    private Connection connection(Channel channel) {
-        return new Connection(channel, limits, budgets, conversations.get());
-    }
+    
 }

@@ -101,6 +101,11 @@ public final class Request {
         connection.finish(slot, encode(response, version));
     }
 
+    public void answerAndClose(ApiMessage response) {
+        slot.last = true;
+        answer(response);
+    }
+
     /** A client that opens with too new a version is told so in the one layout that every client can read. */
     public void answerWithVersions() {
         if (api.speaks(version)) {

@@ -1,5 +1,8 @@
 package io.cleave.server.kafka.wire;
 
+import io.cleave.core.topic.Topic;
+import io.cleave.server.kafka.api.Controller;
+import io.cleave.server.kafka.api.Caller;
 import io.cleave.core.Clock;
 import io.cleave.core.node.MemoryLogs;
 import io.cleave.core.node.Node;
@@ -51,7 +54,9 @@ final class LoneNode implements Conversation, Clock {
     private final RingUpdates ringUpdates = new RingUpdates(() -> TABLE);
     private final Node node;
     private final TopicDirectory directory;
-    private final Fetcher fetcher;
+    private final Controller controller;
+private final Caller caller;
+private final Fetcher fetcher;
     private long skippedNanos;
 
     LoneNode() {
@@ -63,7 +68,9 @@ final class LoneNode implements Conversation, Clock {
         directory = new TopicDirectory(node, this::loopBack, () -> TABLE, thread);
         fetcher =
                 new Fetcher(new FetchApi(node, logs, watches, ringUpdates, budgets.responses(), Limits.SMALL), thread);
-        node.manage(0, TopicAction.CREATE, List.of("t"), outcomes -> {});
+        controller = new Controller(0, node, directory, () -> TABLE, thread);
+caller = controller.newCaller();
+node.manage(TopicAction.CREATE, Topic.NO_MARK, List.of("t"), outcomes -> {});
         channel.pipeline().addLast(new Connection(channel, Limits.SMALL, budgets, this));
     }
 
@@ -87,8 +94,8 @@ final class LoneNode implements Conversation, Clock {
             case LIST_OFFSETS -> new ListOffsetsApi(node, logs, ringUpdates).handle(request, thread);
             case METADATA ->
                 new MetadataApi(INFO, () -> TABLE, () -> {}, directory, ringUpdates).handle(request, thread);
-            case CREATE_TOPICS -> new TopicAdminApi(directory).create(request, thread);
-            case DELETE_TOPICS -> new TopicAdminApi(directory).delete(request, thread);
+            case CREATE_TOPICS -> new TopicAdminApi(directory, controller).create(request, thread);
+            case DELETE_TOPICS -> new TopicAdminApi(directory, controller).delete(request, caller, thread);
             case INIT_PRODUCER_ID -> CoordinatorApis.initProducerId(request);
             case FIND_COORDINATOR -> CoordinatorApis.findCoordinator(request);
         }

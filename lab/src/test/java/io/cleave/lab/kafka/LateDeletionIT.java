@@ -1,0 +1,138 @@
+package io.cleave.lab.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.cleave.client.CleaveClient;
+import io.cleave.core.ring.Address;
+import io.cleave.core.ring.TopicNames;
+import io.cleave.lab.cluster.ClusterSpec;
+import io.cleave.lab.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DeleteTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A stock client's deletion arrives after its retry was confirmed, and after the name was written to again. */
+@Timeout(180)
+class LateDeletionIT {
+    private static Stock stock;
+    private static CleaveClient client;
+
+    @BeforeAll
+    static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+        stock = new Stock(LocalCluster.start(
+                folder, ClusterSpec.ofNodes(4).withMachines(4).withStoreMembers(1)));
+        client = CleaveClient.connect(stock.cluster().bootstrapServers());
+    }
+
+    @AfterAll
+    static void stop() {
+        client.close();
+        stock.close();
+    }
+
+    @Test
+    void oneThatWaitedInAFrozenNodesSocketSparesTheNewTopic() throws Exception {
+        List<String> topic = List.of("frozen");
+        int frozen = stock.ownerOf(TopicNames.CONTROLLER);
+        try (Admin admin = adminAt(frozen)) {
+            admin.createTopics(List.of(new NewTopic("frozen", 1, (short) 3))).all().get();
+            stock.cluster().node(frozen).pause();
+            var unanswered = admin.deleteTopics(topic, new DeleteTopicsOptions().timeoutMs(1000));
+            assertThatThrownBy(unanswered.all()::get).hasCauseInstanceOf(TimeoutException.class);
+        }
+        await().atMost(Stock.PATIENCE)
+                .until(() -> stock.ownerOf(TopicNames.CONTROLLER) != frozen && stock.ownerOf("frozen") != frozen);
+        try (Admin admin = adminAt(stock.ownerOf(TopicNames.CONTROLLER))) {
+            admin.deleteTopics(topic).all().get();
+        }
+        assertThat(client.append("frozen", new byte[1]).join()).isZero();
+
+        stock.cluster().node(frozen).resume();
+        stock.cluster().awaitServing();
+
+        await().during(Duration.ofSeconds(3))
+                .atMost(Duration.ofSeconds(20))
+                .until(() -> client.endOffset("frozen").join() == 1);
+    }
+
+    /** To a node, a request that is sent late looks just like one that the network held back. */
+    @Test
+    void oneThatTheNetworkHeldBackSparesTheNewTopic() throws Exception {
+        client.append("delayed", new byte[1]).join();
+        try (RawClient slow = toController();
+                Admin admin = stock.admin()) {
+            admin.deleteTopics(List.of("delayed")).all().get();
+            assertThat(client.append("delayed", new byte[1]).join()).isZero();
+
+            assertThat(delete(slow, "delayed")).isEqualTo(Errors.NOT_CONTROLLER);
+
+            assertThat(slow.isClosedByNode()).isTrue();
+            assertThat(client.endOffset("delayed").join()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void soDoesOneWhoseRetryFoundNoTopicAndCameFromAnotherKindOfClient() throws Exception {
+        try (RawClient slow = toController()) {
+            assertThat(client.delete("absent").join()).isFalse();
+            client.append("absent", new byte[1]).join();
+
+            assertThat(delete(slow, "absent")).isEqualTo(Errors.NOT_CONTROLLER);
+
+            assertThat(client.endOffset("absent").join()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void clientsThatTakeTurnsToDeleteOneNameNeverNoticeTheRefusals() throws Exception {
+        try (Admin admin = stock.admin()) {
+            for (int turn = 0; turn < 3; turn++) {
+                assertThat(client.append("shared", new byte[1]).join()).isZero();
+                admin.deleteTopics(List.of("shared")).all().get();
+                assertThat(client.append("shared", new byte[1]).join()).isZero();
+                assertThat(client.delete("shared").join()).isTrue();
+            }
+        }
+    }
+
+    private static Admin adminAt(int node) {
+        return Admin.create(Map.of("bootstrap.servers", addressOf(node).toString()));
+    }
+
+    private static RawClient toController() throws IOException {
+        RawClient raw = new RawClient(addressOf(stock.ownerOf(TopicNames.CONTROLLER)));
+        raw.call(new MetadataRequestData(), new MetadataResponseData());
+        return raw;
+    }
+
+    private static Address addressOf(int node) {
+        return stock.cluster().kafkaAddresses().get(node);
+    }
+
+    private static Errors delete(RawClient raw, String topic) throws IOException {
+        var request = new DeleteTopicsRequestData().setTopicNames(List.of(topic));
+        return Errors.forCode(raw.call(request, new DeleteTopicsResponseData())
+                .responses()
+                .find(topic)
+                .errorCode());
+    }
+}

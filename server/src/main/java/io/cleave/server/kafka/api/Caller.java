@@ -1,0 +1,18 @@
+package io.cleave.server.kafka.api;
+
+
+
+/** One connection, and what the {@link Controller} knew before the client had any answer on it. */
+public final class Caller {
+    /** Whether this node was the controller then, with no earlier one still at work. */
+    final boolean metTheController;
+
+    final long ringVersion;
+    final long deletionsBefore;
+
+    Caller(boolean metTheController, long ringVersion, long deletionsBefore) {
+        this.metTheController = metTheController;
+        this.ringVersion = ringVersion;
+        this.deletionsBefore = deletionsBefore;
+    }
+}
