@@ -37,7 +37,8 @@ tests for those. Ownership (4) is judged only between two looks at the table tha
 
 Five nodes on five machines, three store members and two coordinators each have a namespace. Three of our clients write
 (one busy, one that gives up after 0.7 s, one whose ring is usually stale), as do two stock Java producers and kcat. Others
-delete topics and begin them again. Our tail, a stock consumer, kcat and a reader of whole topics follow. An operator
+delete topics and begin them again: ours, and stock admin clients that give up after 0.5 s and are replaced by new ones.
+Our tail, a stock consumer, kcat and a reader of whole topics follow. An operator
 asks for a split, move or merge every 0.4 s, and aborts one in four. Meanwhile `Saboteur` deals episodes from a shuffled deck:
 
 - the giver, the taker, the lease holder or two of them are killed, paused or cut off, in mid-copy or just after cutover;
@@ -57,14 +58,9 @@ again to the heir, was told that the topic was gone, and wrote to the name again
 request, found that it no longer served the topic, and passed the order on to the heir. Reading the code suggested it;
 writers that reuse a name were then added, and lost two records in one run of 90 s. By hand it took an owner under load.
 
-Our client's deletions now name its ring, as appends do, and are refused if the topic has changed owner since. The client
-also resets a connection that it gives up on, or the kernel would go on sending its requests after a cut had healed.
-`FrozenOwnerIT.aDeletionLeftWithAFrozenOwner…` holds it.
-
-**This is not mended for stock clients**, whose request names no ring: the documents promised too much there, and now say
-so. Nor is it proof against a request that is overtaken by its own retry at an owner that stays the owner. That needs the
-client to drop the connection first, which takes 16 s of silence or an error. Closing both holes needs an id for each life
-of a topic, which a deletion would name.
+The first fix made our client's deletions name its ring, which did nothing for stock clients, nor for a request overtaken at
+an owner that stays the owner. [A later one](deleting-topics.md) replaced it, and covers those too.
+`FrozenOwnerIT.aDeletionLeftWithAFrozenOwner…` and `LateDeletionIT` hold it.
 
 **2. An append after the client's own deletion could fail as `UNKNOWN`.** It went out with the old topic's sequence number,
 to be refused and renumbered. If a node died with that refusal, the client could no longer tell whether the append had gone

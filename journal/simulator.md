@@ -17,7 +17,8 @@ take many steps, the traffic, the operator's requests and the faults.
   a step of the protocol (`Moment`), and some runs strike at the same step again and again.
 - **Checked at every step.** No two batches share an offset, and none has two. Nothing refused is stored. No node
   acknowledges what the committed ring forbade, or on an older ring than the client's. No topic's end is reported below
-  a known append. A deleted topic stays deleted. Versions and fences only rise, and there is one seeding. No route
+  a known append. A deleted topic stays deleted, and a late deletion does nothing.
+  Versions and fences only rise, and there is one seeding. No route
   changes before the owner's log is closed, except by a cutover. Only durable entries are read.
 - **Then everything is healed.** Within 30 simulated seconds every split and failover must end, and within 30 more every
   append must be acknowledged. Everything must read back in order, and in half the runs again after a full restart.
