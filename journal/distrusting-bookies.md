@@ -41,7 +41,12 @@ An entry with a bad checksum counts as "unknown". A read error that might pass c
 ## The price
 
 - After a full restart, a log waits for all three of its bookies. If a machine never comes back, the operator starts its
-  nodes elsewhere with empty disks. That is the one bad disk, so nothing acknowledged is lost.
+  nodes elsewhere with empty disks. That is the one bad disk, so nothing acknowledged is lost
+  (`DisksIT.aFullRestartWaitsForALostNode…`). The wait can't be designed away. Say that two restarted bookies lack an entry
+  and the third is silent. Either the entry was never acknowledged, or it was saved on the silent one and on one that has
+  been rolled back. The two look the same, and in the second only one disk is bad, so the entry must be kept. Only an
+  operator knows that the silent disk will never answer. We don't read that into a drain, which is also used on a node that
+  is merely down, and can be undone.
 - Two bad disks in one open ledger can lose its newest entries, and nothing can tell.
 - A machine rolled back together with its memory, so that the process never restarts, is not covered.
 

@@ -8,7 +8,7 @@ way to stop a node, and hand-written tests only try what their author thought of
 ## What was fuzzed
 
 With Jazzer 0.30, guided by coverage of Cleave and of Kafka's classes, starting from real messages, inputs of up to
-4 KB. `.ci/fuzz ClientFrame 5m` runs one target. Each is a class named `*FuzzTest`.
+4 KB. `.ci/fuzz ClientFrame 5m` runs one target. Each is a `FuzzTarget` named `*FuzzTest`.
 
 | target | what must hold | inputs |
 | --- | --- | --- |

@@ -4,6 +4,7 @@ import io.cleave.client.append.Appender;
 import io.cleave.client.append.PendingAppend;
 import io.cleave.client.net.Engine;
 import io.cleave.client.net.Login;
+import io.cleave.client.net.SystemClock;
 import io.cleave.client.read.BulkReads;
 import io.cleave.client.read.Creations;
 import io.cleave.client.read.Cursor;
@@ -66,16 +67,17 @@ public final class CleaveClient implements AutoCloseable {
         engine = new Engine(threads.next(), nodes, listener, login);
         appender = engine.start(transport -> new Appender(
                 transport,
-                Engine.CLOCK,
+                SystemClock.INSTANCE,
                 new SecureRandom(),
                 options.withListener(listener),
                 append -> buffer.release(append.size())));
-        reads = engine.start(
-                transport -> new BulkReads(new Errands<>(transport, Engine.CLOCK, new Fetches(listener), timeout)));
-        ends = engine.start(transport -> new Errands<>(transport, Engine.CLOCK, new EndOffsets(listener), timeout));
-        creations = engine.start(transport -> new Errands<>(transport, Engine.CLOCK, new Creations(), timeout));
+        reads = engine.start(transport ->
+                new BulkReads(new Errands<>(transport, SystemClock.INSTANCE, new Fetches(listener), timeout)));
+        ends = engine.start(
+                transport -> new Errands<>(transport, SystemClock.INSTANCE, new EndOffsets(listener), timeout));
+        creations = engine.start(transport -> new Errands<>(transport, SystemClock.INSTANCE, new Creations(), timeout));
         deletions = engine.start(
-                transport -> new Errands<>(transport, Engine.CLOCK, new Deletions(appender::deleted), timeout));
+                transport -> new Errands<>(transport, SystemClock.INSTANCE, new Deletions(appender::deleted), timeout));
         engine.stepSoon();
     }
 
@@ -166,7 +168,8 @@ public final class CleaveClient implements AutoCloseable {
 
     /** A tail that follows no topic yet. */
     public Tail tail(RecordHandler handler) {
-        return new LiveTail(engine, engine.start(transport -> new Tailer(transport, Engine.CLOCK, listener, handler)));
+        return new LiveTail(
+                engine, engine.start(transport -> new Tailer(transport, SystemClock.INSTANCE, listener, handler)));
     }
 
     /** Completes with false if the topic was there already, perhaps through an attempt whose answer was lost. */

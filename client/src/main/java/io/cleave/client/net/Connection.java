@@ -1,6 +1,5 @@
 package io.cleave.client.net;
 
-import org.apache.kafka.common.message.ApiVersionsRequestData;
 import io.cleave.client.wire.Transport;
 import io.cleave.core.Invariant;
 import io.cleave.core.ring.Address;
@@ -18,6 +17,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -33,14 +33,6 @@ final class Connection {
     private static final int MAX_FRAME_BYTES = 128 << 20;
     private static final int CONNECT_MILLIS = 900;
     private static final long CONNECT_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-
-    private static final Transport.Reply UNHEEDED = new Transport.Reply() {
-        @Override
-        public void answered(ApiMessage response) {}
-
-        @Override
-        public void lost() {}
-    };
 
     private record Expected(int correlation, ApiKeys api, long patienceNanos, Transport.Reply reply) {}
 
@@ -133,7 +125,7 @@ final class Connection {
     /** Returns whether the node has ever answered here, and otherwise gives it something to answer. */
     boolean greet() {
         if (!everAnswered && expected.isEmpty()) {
-            send(new ApiVersionsRequestData(), CONNECT_PATIENCE_NANOS, UNHEEDED);
+            send(new ApiVersionsRequestData(), CONNECT_PATIENCE_NANOS, Transport.Reply.IGNORED);
         }
         return everAnswered;
     }

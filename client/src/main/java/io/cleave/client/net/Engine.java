@@ -3,7 +3,6 @@ package io.cleave.client.net;
 import io.cleave.client.ClientListener;
 import io.cleave.client.wire.Activity;
 import io.cleave.client.wire.Transport;
-import io.cleave.core.Clock;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.Ring;
 import io.cleave.core.ring.RingUpdate;
@@ -25,18 +24,6 @@ import org.jspecify.annotations.Nullable;
  * every event.
  */
 public final class Engine {
-    public static final Clock CLOCK = new Clock() {
-        @Override
-        public long nanos() {
-            return System.nanoTime();
-        }
-
-        @Override
-        public long wallMillis() {
-            return System.currentTimeMillis();
-        }
-    };
-
     private static final long WATCH_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
     /** So that a flood of appends can't keep the thread from its sockets. */

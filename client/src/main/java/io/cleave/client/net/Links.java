@@ -63,7 +63,8 @@ final class Links implements Transport {
         return byNode.get(node).greet();
     }
 
-    @Override public boolean isSilent(int node) {
+    @Override
+    public boolean isSilent(int node) {
         Connection connection = byNode.get(node);
         return connection != null
                 && (!connection.isOpen()

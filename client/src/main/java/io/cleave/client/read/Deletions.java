@@ -1,7 +1,7 @@
 package io.cleave.client.read;
 
-import io.cleave.core.ring.TopicNames;
 import io.cleave.client.wire.Transport;
+import io.cleave.core.ring.TopicNames;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -34,7 +34,8 @@ public final class Deletions extends ErrandKind<Question<Boolean>> {
         return transport.isReady(node) && transport.greet(node);
     }
 
-    @Override ApiMessage request(List<Question<Boolean>> orders) {
+    @Override
+    ApiMessage request(List<Question<Boolean>> orders) {
         return new DeleteTopicsRequestData()
                 .setTimeoutMs(TIMEOUT_MILLIS)
                 .setTopicNames(orders.stream().map(order -> order.topic).toList());

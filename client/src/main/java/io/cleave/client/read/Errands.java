@@ -75,7 +75,9 @@ public final class Errands<E extends Errand> implements Activity {
             withdraw((node, errand) -> errand.deadlineNanos <= now).forEach(errand -> fail(errand, "timed out"));
         }
         for (Desk desk : desks.values()) {
-            while (!desk.queue.isEmpty() && desk.trips.size() < MAX_REQUESTS_PER_NODE && kind.maySend(transport, desk.node)) {
+            while (!desk.queue.isEmpty()
+                    && desk.trips.size() < MAX_REQUESTS_PER_NODE
+                    && kind.maySend(transport, desk.node)) {
                 desk.send(now);
             }
         }

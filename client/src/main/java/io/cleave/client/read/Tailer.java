@@ -26,14 +26,6 @@ public final class Tailer implements Activity {
     /** A busy node has news with every log write, and a poll costs about the same whatever it brings. */
     private static final long POLL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-    private static final Transport.Reply IGNORED = new Transport.Reply() {
-        @Override
-        public void answered(ApiMessage response) {}
-
-        @Override
-        public void lost() {}
-    };
-
     private final Transport transport;
     private final Clock clock;
     private final ClientListener listener;
@@ -113,7 +105,7 @@ public final class Tailer implements Activity {
     private void hurryForNewcomers(FetchSession session) {
         if (session.hasUntold() && !session.hurried && transport.isReady(session.node)) {
             session.hurried = true;
-            transport.send(session.node, new ApiVersionsRequestData(), PATIENCE_NANOS, IGNORED);
+            transport.send(session.node, new ApiVersionsRequestData(), PATIENCE_NANOS, Transport.Reply.IGNORED);
         }
     }
 

@@ -34,6 +34,14 @@ public interface Transport {
 
     /** Exactly one method is called, before any ring that came with the answer is applied. */
     interface Reply {
+        Reply IGNORED = new Reply() {
+            @Override
+            public void answered(ApiMessage response) {}
+
+            @Override
+            public void lost() {}
+        };
+
         void answered(ApiMessage response);
 
         /** The request may have taken effect, and may yet. */

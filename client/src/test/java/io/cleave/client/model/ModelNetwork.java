@@ -60,10 +60,14 @@ public final class ModelNetwork {
         }
 
         @Override
-        public boolean isReady(int node) { return true; }
+        public boolean isReady(int node) {
+            return true;
+        }
 
-@Override
-public boolean greet(int node) { return true; }
+        @Override
+        public boolean greet(int node) {
+            return true;
+        }
 
         @Override
         public void send(int node, ApiMessage request, long patienceNanos, Reply reply) {

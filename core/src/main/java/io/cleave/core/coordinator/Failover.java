@@ -56,7 +56,10 @@ final class Failover {
                                 holdings.ownedBy(dead).size(),
                                 closings.isClosed(dead)
                                         ? obstacle(dead, holdings).orElse("their heirs to be recorded")
-                                        : ("its log to be closed " + closings.obstacle(dead)).strip()))
+                                        : "its log to be closed"
+                                                + closings.obstacle(dead)
+                                                        .map(why -> ": " + why)
+                                                        .orElse("")))
                 .toList();
     }
 

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -71,10 +72,11 @@ final class LogClosings {
         return closing == null ? 0 : time.since(closing.evictedAt);
     }
 
-    /** Why the last attempt failed, or empty. */
-    String obstacle(Incarnation evicted) {
-        Closing closing = closings.get(evicted);
-        return closing == null ? "" : closing.obstacle;
+    /** Why the last attempt failed. */
+    Optional<String> obstacle(Incarnation evicted) {
+        return Optional.ofNullable(closings.get(evicted))
+                .map(closing -> closing.obstacle)
+                .filter(why -> !why.isEmpty());
     }
 
     private void attempt(Incarnation evicted, Closing closing) {

@@ -190,8 +190,11 @@ final class Desk {
         return switch (action) {
             case CHECK -> Outcome.OK;
             case CREATE -> Outcome.ALREADY_EXISTS;
-            case MARK -> { topic.mark(mark); yield Outcome.OK; }
-case DELETE -> topic.hasMark(mark) ? replaceWith(topic.tombstone()) : Outcome.UNMARKED;
+            case MARK -> {
+                topic.mark(mark);
+                yield Outcome.OK;
+            }
+            case DELETE -> topic.hasMark(mark) ? replaceWith(topic.tombstone()) : Outcome.UNMARKED;
         };
     }
 

@@ -160,7 +160,9 @@ public final class Node implements Broker {
 
     @Override
     public void manage(TopicAction action, long mark, List<String> topics, Consumer<List<Outcome>> answer) {
-        Desk desk = deskFor(NO_RING); if (desk == null) { answer.accept(Collections.nCopies(topics.size(), Outcome.NOT_OWNER));
+        Desk desk = deskFor(NO_RING);
+        if (desk == null) {
+            answer.accept(Collections.nCopies(topics.size(), Outcome.NOT_OWNER));
         } else {
             desk.manage(action, mark, topics, answer);
         }

@@ -2,7 +2,7 @@ package io.cleave.core.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.cleave.core.FuzzTarget;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
@@ -15,44 +15,24 @@ import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicMap;
 import io.cleave.core.topic.TopicView;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /** Whatever bytes an heir or a reader finds in a log, it either makes sense of them or says that they are wrong. */
-class LogEntryFuzzTest {
+class LogEntryFuzzTest extends FuzzTarget {
     private static final long LOG = 7;
 
-    static Stream<byte[]> seeds() {
+    @Override
+    protected Stream<byte[]> seeds() {
         return Stream.of(entryWith(1), entryWith(20));
     }
 
-    @MethodSource("seeds")
-    @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
-    @FuzzTest
-    void fuzz(byte[] input) {
-        check(input);
-    }
-
-    @Test
-    void theSeedsAndAllThatWasEverFoundPass() throws IOException {
-        seeds().forEach(this::check);
-        Files.readAllLines(Path.of("src/test/fuzz/LogEntry.txt")).stream()
-                .map(Base64.getDecoder()::decode)
-                .forEach(this::check);
-    }
-
-    private void check(byte[] entry) {
+    @Override
+    protected void check(byte[] entry) {
         try {
             Replay replay = new Replay(LOG);
             replay.apply(0, entry);

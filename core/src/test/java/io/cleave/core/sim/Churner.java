@@ -1,9 +1,9 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.topic.Topic;
 import io.cleave.core.node.Broker;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicAction;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,7 +33,7 @@ final class Churner {
     private boolean inDoubt;
     private int confirmations;
     private int asked;
-private long spentMark = Topic.NO_MARK;
+    private long spentMark = Topic.NO_MARK;
 
     Churner(Cluster cluster, String topic) {
         this.world = cluster.world;
@@ -66,7 +66,7 @@ private long spentMark = Topic.NO_MARK;
         client.refreshRing();
         NodeHost node = client.route(topic);
         node.call(this::deleteLate);
-node.call(broker -> request(node, broker, outcome -> {
+        node.call(broker -> request(node, broker, outcome -> {
             world.trace(() -> node + " answers " + outcome + " to " + step + " " + topic);
             answered(outcome, wasInDoubt);
             pauseThenAsk();
@@ -75,22 +75,33 @@ node.call(broker -> request(node, broker, outcome -> {
     }
 
     private void deleteLate(Broker broker) {
-manage(broker, TopicAction.DELETE, spentMark, outcome -> world.require(outcome != Outcome.OK, () -> "a late deletion hit a later " + topic));
-}
+        manage(
+                broker,
+                TopicAction.DELETE,
+                spentMark,
+                outcome -> world.require(outcome != Outcome.OK, () -> "a late deletion hit a later " + topic));
+    }
 
-private void manage(Broker broker, TopicAction action, long mark, Consumer<Outcome> answer) {
-broker.manage(action, mark, List.of(topic), outcomes -> answer.accept(outcomes.get(0)));
-}
+    private void manage(Broker broker, TopicAction action, long mark, Consumer<Outcome> answer) {
+        broker.manage(action, mark, List.of(topic), outcomes -> answer.accept(outcomes.get(0)));
+    }
 
-private void request(NodeHost node, Broker broker, Consumer<Outcome> answer) {
-if (step == Step.DELETE) {
-long mark = asked;
-manage(broker, TopicAction.MARK, mark, marked -> {
-if (marked == Outcome.OK) { node.call(later -> manage(later, TopicAction.DELETE, mark, answer)); } else { answer.accept(marked); }
-});
-return;
-}
-if (step != Step.APPEND) { manage(broker, TopicAction.valueOf(step.name()), Topic.NO_MARK, answer); return; }
+    private void request(NodeHost node, Broker broker, Consumer<Outcome> answer) {
+        if (step == Step.DELETE) {
+            long mark = asked;
+            manage(broker, TopicAction.MARK, mark, marked -> {
+                if (marked == Outcome.OK) {
+                    node.call(later -> manage(later, TopicAction.DELETE, mark, answer));
+                } else {
+                    answer.accept(marked);
+                }
+            });
+            return;
+        }
+        if (step != Step.APPEND) {
+            manage(broker, TopicAction.valueOf(step.name()), Topic.NO_MARK, answer);
+            return;
+        }
         // A new producer for each life of the topic, and the same one for each retry.
         Append append = new Batch(0, topic, confirmations, 0, 1, 0).attempt(0);
         broker.append(Broker.NO_RING, List.of(append), answers -> {
@@ -121,7 +132,7 @@ if (step != Step.APPEND) { manage(broker, TopicAction.valueOf(step.name()), Topi
                             .formatted(topic, exists ? "there" : "deleted", step, outcome));
             exists = step == Step.CHECK ? exists : step != Step.DELETE;
             spentMark = step == Step.DELETE ? asked : spentMark;
-inDoubt = false;
+            inDoubt = false;
             confirmations++;
         }
     }

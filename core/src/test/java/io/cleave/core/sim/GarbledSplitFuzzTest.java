@@ -2,21 +2,15 @@ package io.cleave.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.cleave.core.FuzzTarget;
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Base64;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Changes bytes in the messages of a running split, so that they keep the ids that get them heard. A peer that lies can
@@ -24,26 +18,12 @@ import org.junit.jupiter.params.provider.MethodSource;
  *
  * <p>The input is a list of edits of three bytes each: which message, where in it, and the new value.
  */
-class GarbledSplitFuzzTest {
+class GarbledSplitFuzzTest extends FuzzTarget {
     private static final int EDIT_BYTES = 3;
 
-    static Stream<byte[]> seeds() {
+    @Override
+    protected Stream<byte[]> seeds() {
         return Stream.of(new byte[0], new byte[] {3, 20, 1, 9, 30, -1});
-    }
-
-    @MethodSource("seeds")
-    @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
-    @FuzzTest
-    void fuzz(byte[] input) {
-        check(input);
-    }
-
-    @Test
-    void theSeedsAndAllThatWasEverFoundPass() throws IOException {
-        seeds().forEach(this::check);
-        Files.readAllLines(Path.of("src/test/fuzz/GarbledSplit.txt")).stream()
-                .map(Base64.getDecoder()::decode)
-                .forEach(this::check);
     }
 
     /**
@@ -71,7 +51,8 @@ class GarbledSplitFuzzTest {
         assertThat(chunks[0]).isGreaterThan(2);
     }
 
-    private void check(byte[] edits) {
+    @Override
+    protected void check(byte[] edits) {
         Cluster cluster = Specimens.smallCluster();
         Specimens.startSplit(cluster);
         int[] sent = {0};

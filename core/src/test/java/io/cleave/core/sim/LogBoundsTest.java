@@ -1,12 +1,11 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.topic.Topic;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.node.Broker;
 import io.cleave.core.node.NodeSettings;
 import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicAction;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package io.cleave.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.cleave.core.FuzzTarget;
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.gossip.Follower;
@@ -14,28 +14,22 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Any bytes from a peer are a message or are refused, and no gossip does more harm than to break a rule of the table.
  */
-class PeerMessageFuzzTest {
+class PeerMessageFuzzTest extends FuzzTarget {
     private static final Specimens RUN = new Specimens();
     private static final Address PEER = new Address("peer", 1);
 
-    static Stream<byte[]> seeds() {
+    @Override
+    protected Stream<byte[]> seeds() {
         Stream<Message> rare = Stream.of(
                 new Gossip.WholeTable(RUN.table().snapshot()),
                 new Gossip.Commits(RUN.commits()),
@@ -51,22 +45,8 @@ class PeerMessageFuzzTest {
                 .stream();
     }
 
-    @MethodSource("seeds")
-    @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
-    @FuzzTest
-    void fuzz(byte[] input) {
-        check(input);
-    }
-
-    @Test
-    void theSeedsAndAllThatWasEverFoundPass() throws IOException {
-        seeds().forEach(this::check);
-        Files.readAllLines(Path.of("src/test/fuzz/PeerMessage.txt")).stream()
-                .map(Base64.getDecoder()::decode)
-                .forEach(this::check);
-    }
-
-    private void check(byte[] bytes) {
+    @Override
+    protected void check(byte[] bytes) {
         Message message;
         try {
             message = Codec.decode(Message.class, bytes);

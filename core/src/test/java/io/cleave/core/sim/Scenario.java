@@ -1,6 +1,5 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.topic.Topic;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
@@ -20,6 +19,7 @@ import io.cleave.core.table.Table;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Sighting;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicAction;
 import java.util.ArrayList;
 import java.util.List;
@@ -159,18 +159,18 @@ final class Scenario {
     }
 
     Outcome manage(NodeHost node, TopicAction action, String topic) {
-return manage(node, action, Topic.NO_MARK, topic);
-}
+        return manage(node, action, Topic.NO_MARK, topic);
+    }
 
-Outcome manage(NodeHost node, TopicAction action, long mark, String topic) {
-return awaitAnswer(answer -> node.call(broker ->
-broker.manage(action, mark, List.of(topic), outcomes -> answer.accept(outcomes.get(0)))));
-}
+    Outcome manage(NodeHost node, TopicAction action, long mark, String topic) {
+        return awaitAnswer(answer -> node.call(
+                broker -> broker.manage(action, mark, List.of(topic), outcomes -> answer.accept(outcomes.get(0)))));
+    }
 
-/** Both steps at once, so that the deletion falls at the moment that the script has reached. */
-Outcome delete(NodeHost node, String topic) {
-node.call(broker -> broker.manage(TopicAction.MARK, 1, List.of(topic), outcomes -> {}));
-return manage(node, TopicAction.DELETE, 1, topic);
+    /** Both steps at once, so that the deletion falls at the moment that the script has reached. */
+    Outcome delete(NodeHost node, String topic) {
+        node.call(broker -> broker.manage(TopicAction.MARK, 1, List.of(topic), outcomes -> {}));
+        return manage(node, TopicAction.DELETE, 1, topic);
     }
 
     void loseSealRequests() {

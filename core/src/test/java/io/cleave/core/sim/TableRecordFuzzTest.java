@@ -2,7 +2,7 @@ package io.cleave.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.cleave.core.FuzzTarget;
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ring.Ring;
@@ -12,21 +12,15 @@ import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Snapshot;
 import io.cleave.core.table.Table;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /** Commits, snapshots and ring updates, whether from the store or a peer: each is taken whole, or refused in words. */
-class TableRecordFuzzTest {
+class TableRecordFuzzTest extends FuzzTarget {
     private static final Specimens RUN = new Specimens();
 
-    static Stream<byte[]> seeds() {
+    @Override
+    protected Stream<byte[]> seeds() {
         Commit seeding = new Commit(1, 1, 1, 1, 1, "", "", List.of(new Change.Seed("cluster", 4)));
         return Stream.concat(
                 Stream.concat(Stream.of(seeding), RUN.commits().stream())
@@ -37,22 +31,8 @@ class TableRecordFuzzTest {
                         Codec.encode(RingUpdate.class, RUN.table().ring().updateSince(2))));
     }
 
-    @MethodSource("seeds")
-    @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
-    @FuzzTest
-    void fuzz(byte[] input) {
-        check(input);
-    }
-
-    @Test
-    void theSeedsAndAllThatWasEverFoundPass() throws IOException {
-        seeds().forEach(this::check);
-        Files.readAllLines(Path.of("src/test/fuzz/TableRecord.txt")).stream()
-                .map(Base64.getDecoder()::decode)
-                .forEach(this::check);
-    }
-
-    private void check(byte[] bytes) {
+    @Override
+    protected void check(byte[] bytes) {
         orRefused(() -> {
             Commit commit = Codec.decode(Commit.class, bytes);
             long before = commit.version() - 1;

@@ -1,5 +1,6 @@
 package io.cleave.lab.fault;
 
+import io.cleave.lab.workload.Event;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.ServerProcess;
 import io.cleave.lab.net.Party;
@@ -42,10 +43,9 @@ public final class Faults {
     }
 
     /** Copies the disks that some action may later roll back. One at a time, since each process stops for its copy. */
-    public void saveDisks(List<Action> actions) {
+    public void saveDisks(List<Event> events) {
         Set<Role> roles = EnumSet.noneOf(Role.class);
-        for (Action action : actions) {
-            if (action instanceof Action.Kill kill && kill.disk() == Action.Disk.OLD) {
+        for (Event event : events) { if (event.action() instanceof Action.Kill kill && kill.disk() == Action.Disk.OLD) {
                 roles.addAll(
                         switch (kill.target()) {
                             case STORE, STORE_LEADER, STORE_FOLLOWER -> List.of(Role.STORE);

@@ -30,7 +30,9 @@ import org.jspecify.annotations.Nullable;
 public final class Switchboard implements Hosts {
     static final int MTU = 9000;
 
-    private static final String PREFIX = "10.77.";
+    /** From the range that is set aside for benchmarks, so that it can't be mistaken for a real network. */
+    private static final String PREFIX = "198.18.";
+
     private static final String HUB = PREFIX + "255.254";
     private static final int KAFKA_PORT = 9092;
     /**

@@ -69,7 +69,7 @@ public final class LabRun {
             load.start(clockStart);
             LabClock.sleepUntil(clockStart - DISK_COPY_LEAD);
             stage.faults()
-                    .saveDisks(workload.events().stream().map(Event::action).toList());
+                    .saveDisks(workload.events());
             LabClock.sleepUntil(clockStart);
             director.play();
             director.finish();

@@ -121,7 +121,7 @@ public final class PartRun {
             failEarly(sending, clockStart - LabRun.DISK_COPY_LEAD);
             if (LabClock.now() < clockStart) {
                 stage.faults()
-                        .saveDisks(workload.events().stream().map(Event::action).toList());
+                        .saveDisks(workload.events());
             }
             LabClock.sleepUntil(clockStart);
             director.play();

@@ -1,14 +1,5 @@
 package io.cleave.lab.audit;
 
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.clients.admin.DeleteTopicsOptions;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.Admin;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.Objects;
 import io.cleave.lab.audit.Evidence.End;
 import io.cleave.lab.audit.Evidence.Fate;
 import io.cleave.lab.audit.Evidence.Got;
@@ -29,23 +20,32 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DeleteTopicsOptions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** Kafka's own Java clients and kcat, with the settings that a secure cluster hands out and long timeouts. */
 final class StockClients {
     private static final int WARM = 60;
-private static final int DELETERS = 4;
-private static final int DELETION_PATIENCE_MS = 500;
+    private static final int DELETERS = 4;
+    private static final int DELETION_PATIENCE_MS = 500;
     private static final int PATIENCE_MS = 240_000;
 
     private final LocalCluster cluster;
@@ -63,8 +63,11 @@ private static final int DELETION_PATIENCE_MS = 500;
     void startWriters(Crew crew) throws IOException {
         produce(crew, "none");
         produce(crew, Crew.any(List.of("gzip", "snappy", "lz4", "zstd"), new SplittableRandom(seed)));
-        for (int i = 0; i < DELETERS; i++) { delete(crew, "admin" + i); }
-if (Programs.find("kcat").isPresent()) { Pen pen = new Pen("kcat", evidence, seed);
+        for (int i = 0; i < DELETERS; i++) {
+            delete(crew, "admin" + i);
+        }
+        if (Programs.find("kcat").isPresent()) {
+            Pen pen = new Pen("kcat", evidence, seed);
             crew.repeat("kcat-writer", 100, () -> produceWithKcat(pen));
         }
     }
@@ -89,53 +92,69 @@ if (Programs.find("kcat").isPresent()) { Pen pen = new Pen("kcat", evidence, see
     }
 
     private void produce(Crew crew, String codec) throws IOException {
-KafkaProducer<byte[], byte[]> producer = producer(codec);
-Pen pen = new Pen("kafka-" + codec, evidence, seed);
-crew.repeat("producer-" + codec, 3, () -> { var unused = send(producer, pen.next(WARM)); });
-}
+        KafkaProducer<byte[], byte[]> producer = producer(codec);
+        Pen pen = new Pen("kafka-" + codec, evidence, seed);
+        crew.repeat("producer-" + codec, 3, () -> {
+            var unused = send(producer, pen.next(WARM));
+        });
+    }
 
-private KafkaProducer<byte[], byte[]> producer(String codec) throws IOException {
+    private KafkaProducer<byte[], byte[]> producer(String codec) throws IOException {
         Properties settings = settings();
         settings.putAll(
                 Map.of("compression.type", codec, "delivery.timeout.ms", PATIENCE_MS, "max.block.ms", PATIENCE_MS));
         return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
-}
+    }
 
-private Future<?> send(KafkaProducer<byte[], byte[]> producer, Pen.Letter letter) {
-return producer.send(new ProducerRecord<>(letter.sent().topic(), letter.bytes()), (stored, failure) -> {
-if (failure == null) { evidence.answer(letter.sent(), Fate.ACKNOWLEDGED, stored.offset()); } else {
-evidence.answer(letter.sent(), Fate.UNKNOWN, Evidence.NO_OFFSET);
-evidence.complaints.add("stock append failed: " + failure); } }); }
+    private Future<?> send(KafkaProducer<byte[], byte[]> producer, Pen.Letter letter) {
+        return producer.send(new ProducerRecord<>(letter.sent().topic(), letter.bytes()), (stored, failure) -> {
+            if (failure == null) {
+                evidence.answer(letter.sent(), Fate.ACKNOWLEDGED, stored.offset());
+            } else {
+                evidence.answer(letter.sent(), Fate.UNKNOWN, Evidence.NO_OFFSET);
+                evidence.complaints.add("stock append failed: " + failure);
+            }
+        });
+    }
 
-/** Each deletion is given up early and asked again by a new client, and then the name is written to. */
-private void delete(Crew crew, String name) throws IOException {
-KafkaProducer<byte[], byte[]> producer = producer("none");
-Pen pen = new Pen(name, evidence, seed);
-AtomicInteger turns = new AtomicInteger();
-AtomicReference<Admin> admin = new AtomicReference<>(Admin.create(settings()));
-crew.repeat(name, 50, () -> {
-String topic = name + "-" + turns.get();
-if (isDeleted(Objects.requireNonNull(admin.get()), topic)) {
-// A name that is due later gets a first life, with nothing in it. Others are deleted without one.
-int turn = turns.incrementAndGet();
-if (turn % 2 == 0) { Objects.requireNonNull(admin.get()).createTopics(List.of(new NewTopic(name + "-" + (turn + 10), 1, (short) 3))); }
-var unused = send(producer, pen.to(topic));
-} else {
-admin.getAndSet(Admin.create(settings())).close(Duration.ZERO);
-}
-}, () -> Objects.requireNonNull(admin.get()).close(Duration.ZERO));
-}
+    /** Each deletion is given up early and asked again by a new client, and then the name is written to. */
+    private void delete(Crew crew, String name) throws IOException {
+        KafkaProducer<byte[], byte[]> producer = producer("none");
+        Pen pen = new Pen(name, evidence, seed);
+        AtomicInteger turns = new AtomicInteger();
+        AtomicReference<Admin> admin = new AtomicReference<>(Admin.create(settings()));
+        crew.repeat(
+                name,
+                50,
+                () -> {
+                    String topic = name + "-" + turns.get();
+                    if (isDeleted(Objects.requireNonNull(admin.get()), topic)) {
+                        // A name that is due later gets a first life, with nothing in it. Others are deleted without
+                        // one.
+                        int turn = turns.incrementAndGet();
+                        if (turn % 2 == 0) {
+                            Objects.requireNonNull(admin.get())
+                                    .createTopics(List.of(new NewTopic(name + "-" + (turn + 10), 1, (short) 3)));
+                        }
+                        var unused = send(producer, pen.to(topic));
+                    } else {
+                        admin.getAndSet(Admin.create(settings())).close(Duration.ZERO);
+                    }
+                },
+                () -> Objects.requireNonNull(admin.get()).close(Duration.ZERO));
+    }
 
+    private static boolean isDeleted(Admin admin, String topic) throws InterruptedException {
+        try {
 
-private static boolean isDeleted(Admin admin, String topic) throws InterruptedException {
-try {
-
-admin.deleteTopics(List.of(topic), new DeleteTopicsOptions().timeoutMs(DELETION_PATIENCE_MS)).all().get();
-return true;
-} catch (ExecutionException e) {
-return e.getCause() instanceof UnknownTopicOrPartitionException;
-}
-}
+            admin.deleteTopics(List.of(topic), new DeleteTopicsOptions().timeoutMs(DELETION_PATIENCE_MS))
+                    .all()
+                    .get();
+            return true;
+        } catch (ExecutionException e) {
+            return e.getCause() instanceof UnknownTopicOrPartitionException;
+        }
+    }
 
     private void consume(KafkaConsumer<byte[], byte[]> consumer) {
         try {

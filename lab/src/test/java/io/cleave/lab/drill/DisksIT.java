@@ -16,6 +16,7 @@ import io.cleave.lab.cluster.ServerProcess;
 import io.cleave.lab.net.Party;
 import io.cleave.lab.os.Folders;
 import io.cleave.lab.os.Programs;
+import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.config.Setting;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -24,11 +25,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -65,6 +68,29 @@ class DisksIT {
         endCut.run();
         endLag.run();
         assertThat(end.get()).isOne();
+        load.finishAndCheck();
+    }
+
+    /** The others can't show that their disks weren't rolled back, so only an operator can say that its disk is lost. */
+    @Test
+    void aFullRestartWaitsForALostNodeUntilItIsStartedEmpty(Drill drill) throws Exception {
+        LocalCluster cluster = drill.start(THREE);
+        Scribe load = drill.load();
+        ServerProcess lost = cluster.node(0);
+
+        cluster.processes().forEach(ServerProcess::pause);
+        cluster.processes().forEach(ServerProcess::kill);
+        drill.allBut(lost).processes().forEach(ServerProcess::start);
+        Awaitility.await("the coordinator says what it waits for, and the way out")
+                .atMost(Duration.ofSeconds(90))
+                .ignoreException(AdminException.class)
+                .until(() -> cluster.admin().status().problems().stream()
+                        .anyMatch(problem -> problem.contains("waiting for the bookie of node 0 to say")
+                                && problem.contains("the same node.id and an empty disk")));
+
+        lost.emptyDisk();
+        lost.start();
+        cluster.awaitServing();
         load.finishAndCheck();
     }
 

@@ -1,5 +1,8 @@
 package io.cleave.lab.kafka;
 
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -32,6 +35,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A stock client's deletion arrives after its retry was confirmed, and after the name was written to again. */
 @Timeout(180)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LateDeletionIT {
     private static Stock stock;
     private static CleaveClient client;
@@ -49,19 +53,23 @@ class LateDeletionIT {
         stock.close();
     }
 
-    @Test
-    void oneThatWaitedInAFrozenNodesSocketSparesTheNewTopic() throws Exception {
+    /** Last, since partitions go on moving after it. */
+@Test
+@Order(Integer.MAX_VALUE)
+void oneThatWaitedInAFrozenNodesSocketSparesTheNewTopic() throws Exception {
         List<String> topic = List.of("frozen");
-        int frozen = stock.ownerOf(TopicNames.CONTROLLER);
+        int frozen = awaitController();
         try (Admin admin = adminAt(frozen)) {
-            admin.createTopics(List.of(new NewTopic("frozen", 1, (short) 3))).all().get();
+            admin.createTopics(List.of(new NewTopic("frozen", 1, (short) 3)))
+                    .all()
+                    .get();
             stock.cluster().node(frozen).pause();
             var unanswered = admin.deleteTopics(topic, new DeleteTopicsOptions().timeoutMs(1000));
             assertThatThrownBy(unanswered.all()::get).hasCauseInstanceOf(TimeoutException.class);
         }
         await().atMost(Stock.PATIENCE)
                 .until(() -> stock.ownerOf(TopicNames.CONTROLLER) != frozen && stock.ownerOf("frozen") != frozen);
-        try (Admin admin = adminAt(stock.ownerOf(TopicNames.CONTROLLER))) {
+        try (Admin admin = adminAt(awaitController())) {
             admin.deleteTopics(topic).all().get();
         }
         assertThat(client.append("frozen", new byte[1]).join()).isZero();
@@ -103,7 +111,19 @@ class LateDeletionIT {
     }
 
     @Test
-    void clientsThatTakeTurnsToDeleteOneNameNeverNoticeTheRefusals() throws Exception {
+void soDoesOneWhoseRetryWentToTheNextController() throws Exception {
+client.append("moved", new byte[1]).join();
+try (RawClient slow = toController()) {
+stock.move(TopicNames.CONTROLLER);
+assertThat(client.delete("moved").join()).isTrue();
+assertThat(client.append("moved", new byte[1]).join()).isZero();
+
+assertThat(delete(slow, "moved")).isEqualTo(Errors.NOT_CONTROLLER);
+
+assertThat(client.endOffset("moved").join()).isEqualTo(1);
+} }
+
+@Test void clientsThatTakeTurnsToDeleteOneNameNeverNoticeTheRefusals() throws Exception {
         try (Admin admin = stock.admin()) {
             for (int turn = 0; turn < 3; turn++) {
                 assertThat(client.append("shared", new byte[1]).join()).isZero();
@@ -118,8 +138,16 @@ class LateDeletionIT {
         return Admin.create(Map.of("bootstrap.servers", addressOf(node).toString()));
     }
 
-    private static RawClient toController() throws IOException {
-        RawClient raw = new RawClient(addressOf(stock.ownerOf(TopicNames.CONTROLLER)));
+    /** Returns once the controller itself knows that it is. */
+private static int awaitController() {
+int node = stock.ownerOf(TopicNames.CONTROLLER);
+await().atMost(Stock.PATIENCE).until(() -> { try (RawClient raw = new RawClient(addressOf(node))) {
+return raw.call(new MetadataRequestData(), new MetadataResponseData()).controllerId() == node; } });
+return node;
+}
+
+private static RawClient toController() throws IOException {
+        RawClient raw = new RawClient(addressOf(awaitController()));
         raw.call(new MetadataRequestData(), new MetadataResponseData());
         return raw;
     }

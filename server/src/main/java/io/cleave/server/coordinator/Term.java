@@ -1,5 +1,6 @@
 package io.cleave.server.coordinator;
 
+import io.cleave.client.net.SystemClock;
 import io.cleave.core.coordinator.Coordinator;
 import io.cleave.core.coordinator.Decision;
 import io.cleave.core.coordinator.Settings;
@@ -9,7 +10,6 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Table;
 import io.cleave.server.ProcessContext;
-import io.cleave.server.SystemClock;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.log.BookieLogs;

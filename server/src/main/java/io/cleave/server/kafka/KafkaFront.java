@@ -1,7 +1,5 @@
 package io.cleave.server.kafka;
 
-import io.cleave.server.kafka.api.Controller;
-import io.cleave.server.kafka.api.Caller;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.Broker;
 import io.cleave.core.protocol.Directory;
@@ -11,6 +9,8 @@ import io.cleave.core.table.Table;
 import io.cleave.core.topic.Sighting;
 import io.cleave.server.ProcessContext;
 import io.cleave.server.config.Setting;
+import io.cleave.server.kafka.api.Caller;
+import io.cleave.server.kafka.api.Controller;
 import io.cleave.server.kafka.api.CoordinatorApis;
 import io.cleave.server.kafka.api.ListOffsetsApi;
 import io.cleave.server.kafka.api.MetadataApi;
@@ -45,7 +45,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final EventExecutorGroup inflaters;
     private final Watches watches = new Watches();
     private final TopicDirectory directory;
-private final Controller controller;
+    private final Controller controller;
     private final ProduceApi produce;
     private final FetchApi fetch;
     private final ListOffsetsApi listOffsets;
@@ -64,8 +64,8 @@ private final Controller controller;
         RingUpdates ringUpdates = new RingUpdates(tables);
         Budgets budgets = Budgets.of(limits);
         EventExecutor directoryThread = queryThreads.next();
-directory = new TopicDirectory(broker, context.peers(), tables, directoryThread);
-controller = new Controller(self.id(), broker, directory, tables, directoryThread);
+        directory = new TopicDirectory(broker, context.peers(), tables, directoryThread);
+        controller = new Controller(self.id(), broker, directory, tables, directoryThread);
         produce = new ProduceApi(self.id(), broker, tables, ringUpdates, inflaters);
         fetch = new FetchApi(broker, logs, watches, ringUpdates, budgets.responses(), limits);
         listOffsets = new ListOffsetsApi(broker, logs, ringUpdates);
@@ -107,7 +107,7 @@ controller = new Controller(self.id(), broker, directory, tables, directoryThrea
         private final EventExecutor thread = queryThreads.next();
         private final Fetcher fetcher = new Fetcher(fetch, thread);
         private final Caller caller = controller.newCaller();
-private boolean justFetched;
+        private boolean justFetched;
 
         @Override
         public void handle(Request request) {

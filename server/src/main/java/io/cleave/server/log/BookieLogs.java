@@ -2,13 +2,13 @@ package io.cleave.server.log;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.cleave.client.net.SystemClock;
 import io.cleave.core.log.Logs;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.Records;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Table;
-import io.cleave.server.SystemClock;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.store.StoreSession;

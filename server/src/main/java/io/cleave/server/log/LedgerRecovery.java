@@ -123,8 +123,10 @@ final class LedgerRecovery {
                 .filter(answer -> missing.test(answer.getValue()))
                 .map(answer -> "node " + answer.getKey())
                 .collect(Collectors.joining(" or "));
-        ended.completeExceptionally(new IOException(
-                "waiting for the bookie of %s %s (ledger %d, on nodes %s); if a disk is gone for good, start its node with an empty one"
-                        .formatted(awaited, purpose, ledger.id(), nodes)));
+        ended.completeExceptionally(
+                new IOException(
+                        "waiting for the bookie of %s %s (ledger %d, on nodes %s). "
+                                        .formatted(awaited, purpose, ledger.id(), nodes)
+                                + "Start that node, or if its disk is gone for good, one with the same node.id and an empty disk, on any machine. Draining it doesn't help"));
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.server.node;
 
+import io.cleave.client.net.SystemClock;
 import io.cleave.core.Invariant;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.NodeSettings;
@@ -12,7 +13,6 @@ import io.cleave.core.protocol.Records;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.server.ProcessContext;
-import io.cleave.server.SystemClock;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.kafka.KafkaFront;

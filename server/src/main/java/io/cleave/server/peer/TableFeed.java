@@ -1,12 +1,12 @@
 package io.cleave.server.peer;
 
+import io.cleave.client.net.SystemClock;
 import io.cleave.core.gossip.Follower;
 import io.cleave.core.protocol.Gossip;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Table;
 import io.cleave.server.Sparingly;
-import io.cleave.server.SystemClock;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.ConfigException;
 import io.cleave.server.config.Setting;

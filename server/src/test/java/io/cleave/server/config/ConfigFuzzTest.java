@@ -2,26 +2,21 @@ package io.cleave.server.config;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.cleave.core.FuzzTarget;
 import io.cleave.server.log.Retention;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.Properties;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /** Every mistake in a configuration file is told as one, whichever setting is asked for first. */
-class ConfigFuzzTest {
-    static Stream<byte[]> seeds() {
+class ConfigFuzzTest extends FuzzTarget {
+    @Override
+    protected Stream<byte[]> seeds() {
         String defaults = Arrays.stream(Setting.values())
                 .filter(setting -> setting.fallback() != null)
                 .map(setting -> setting.key() + "=" + setting.fallback())
@@ -32,22 +27,8 @@ class ConfigFuzzTest {
                 .map(text -> text.getBytes(StandardCharsets.UTF_8));
     }
 
-    @MethodSource("seeds")
-    @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
-    @FuzzTest
-    void fuzz(byte[] input) {
-        check(input);
-    }
-
-    @Test
-    void theSeedsAndAllThatWasEverFoundPass() throws IOException {
-        seeds().forEach(this::check);
-        Files.readAllLines(Path.of("src/test/fuzz/Config.txt")).stream()
-                .map(Base64.getDecoder()::decode)
-                .forEach(this::check);
-    }
-
-    private void check(byte[] file) {
+    @Override
+    protected void check(byte[] file) {
         Properties properties = new Properties();
         try {
             properties.load(new StringReader(new String(file, StandardCharsets.UTF_8)));

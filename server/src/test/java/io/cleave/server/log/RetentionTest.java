@@ -4,12 +4,12 @@ import static io.cleave.server.log.LogCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.client.net.SystemClock;
 import io.cleave.core.Clock;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Table;
-import io.cleave.server.SystemClock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

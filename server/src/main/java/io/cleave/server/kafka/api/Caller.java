@@ -1,7 +1,5 @@
 package io.cleave.server.kafka.api;
 
-
-
 /** One connection, and what the {@link Controller} knew before the client had any answer on it. */
 public final class Caller {
     /** Whether this node was the controller then, with no earlier one still at work. */

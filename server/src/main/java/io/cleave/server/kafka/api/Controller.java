@@ -16,8 +16,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 
 /**
  * Deletes topics by name, so that a request which comes late can't hit a topic begun after its retry was confirmed.
@@ -119,7 +119,9 @@ public final class Controller {
         }
 
         private void check(boolean proved, Map<String, Outcome> found, long mark, Duration patience) {
-            List<String> marked = left.stream().filter(topic -> found.get(topic) == Outcome.OK).toList();
+            List<String> marked = left.stream()
+                    .filter(topic -> found.get(topic) == Outcome.OK)
+                    .toList();
             if (!proved || marked.stream().anyMatch(topic -> recent.mayHaveOvertaken(caller, topic))) {
                 doubt();
                 return;
@@ -132,14 +134,18 @@ public final class Controller {
                     note(topic, outcome);
                 }
             });
-            directory.manage(TopicAction.DELETE, mark, marked, patience).thenAcceptAsync(deleted -> {
-                deleted.forEach(this::note);
-                if (left.isEmpty() || deadlineNanos - System.nanoTime() <= 0) {
-                    result.complete(new Result(outcomes, Set.of()));
-                } else {
-                    mark(patience.multipliedBy(2));
-                }
-            }, thread);
+            directory
+                    .manage(TopicAction.DELETE, mark, marked, patience)
+                    .thenAcceptAsync(
+                            deleted -> {
+                                deleted.forEach(this::note);
+                                if (left.isEmpty() || deadlineNanos - System.nanoTime() <= 0) {
+                                    result.complete(new Result(outcomes, Set.of()));
+                                } else {
+                                    mark(patience.multipliedBy(2));
+                                }
+                            },
+                            thread);
         }
 
         private void note(String topic, Outcome outcome) {

@@ -1,15 +1,14 @@
 package io.cleave.server.kafka.api;
 
-import io.cleave.core.table.Incarnation;
-import io.cleave.core.table.Partition;
-import io.cleave.core.topic.Topic;
-import io.cleave.core.node.Broker;
 import io.cleave.core.ring.Route;
 import io.cleave.core.ring.TopicNames;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
+import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.server.kafka.wire.Request;
 import java.time.Duration;
@@ -68,7 +67,8 @@ public final class MetadataApi {
         TopicAction action = asked.allowAutoTopicCreation() ? TopicAction.CREATE : TopicAction.CHECK;
         directory
                 .manage(
-                        action, Topic.NO_MARK,
+                        action,
+                        Topic.NO_MARK,
                         topics.stream().filter(TopicNames::isLegal).toList(),
                         PATIENCE)
                 .thenAccept(outcomes -> request.on(

@@ -1,8 +1,8 @@
 package io.cleave.server.kafka.api;
 
-import io.cleave.core.topic.Topic;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.server.kafka.api.CreateTopicsRequest.NewTopic;
 import io.cleave.server.kafka.wire.Request;
@@ -29,8 +29,9 @@ public final class TopicAdminApi {
     private static final Refusal NO_OWNER =
             new Refusal(Errors.LEADER_NOT_AVAILABLE, "no node serves the topic just now; nothing was changed");
 
-    private static final Refusal IN_DOUBT = new Refusal(Errors.NOT_CONTROLLER,
- "this could be an old request, since the controller has changed or the name was deleted over another connection; ask again");
+    private static final Refusal IN_DOUBT = new Refusal(
+            Errors.NOT_CONTROLLER,
+            "this could be an old request, since the controller has changed or the name was deleted over another connection; ask again");
 
     private final TopicDirectory directory;
     private final Controller controller;
@@ -57,15 +58,16 @@ public final class TopicAdminApi {
         DeleteTopicsRequestData asked = request.parse(new DeleteTopicsRequestData());
         Set<String> topics = new LinkedHashSet<>(asked.topicNames());
         List<String> legal = topics.stream().filter(TopicNames::isLegal).toList();
-        controller.delete(caller, legal, patience(asked.timeoutMs()))
-.thenAccept(result -> request.on(thread, () -> {
-    if (result.doubted().isEmpty()) {
-        request.answer(deleted(topics, result));
-    } else {
-        // Only a new connection shows that the next request was sent after this answer.
-        request.answerAndClose(deleted(topics, result));
-    }
-}));
+        controller
+                .delete(caller, legal, patience(asked.timeoutMs()))
+                .thenAccept(result -> request.on(thread, () -> {
+                    if (result.doubted().isEmpty()) {
+                        request.answer(deleted(topics, result));
+                    } else {
+                        // Only a new connection shows that the next request was sent after this answer.
+                        request.answerAndClose(deleted(topics, result));
+                    }
+                }));
     }
 
     private static CreateTopicsResponseData created(CreateTopicsRequest asked, Map<String, Outcome> outcomes) {
@@ -92,8 +94,10 @@ public final class TopicAdminApi {
         DeleteTopicsResponseData response = new DeleteTopicsResponseData();
         for (String topic : topics) {
             Outcome outcome = deletion.outcomes().get(topic);
-Refusal refusal = outcome == null ? Refusal.ofName(topic, 0) : refusalOf(outcome);
-if (deletion.doubted().contains(topic)) { refusal = IN_DOUBT; }
+            Refusal refusal = outcome == null ? Refusal.ofName(topic, 0) : refusalOf(outcome);
+            if (deletion.doubted().contains(topic)) {
+                refusal = IN_DOUBT;
+            }
             DeletableTopicResult result =
                     Unkeyed.deleted(response.responses().size()).setName(topic);
             if (refusal != null) {

@@ -63,7 +63,8 @@ public final class TopicDirectory {
         if (message instanceof Directory.Manage manage
                 && manage.topics().stream().allMatch(TopicNames::isLegal)) {
             broker.manage(
-                    manage.action(), manage.mark(),
+                    manage.action(),
+                    manage.mark(),
                     manage.topics(),
                     outcomes -> network.send(from, new Directory.Managed(manage.id(), outcomes)));
         } else if (message instanceof Directory.ListTopics list) {
@@ -78,12 +79,12 @@ public final class TopicDirectory {
     }
 
     /** An outcome for each legal name: UNKNOWN if its owner didn't answer in time, NOT_OWNER if none was found. */
-    CompletableFuture<Map<String, Outcome>> manage(TopicAction action, long mark, Collection<String> topics, Duration patience) {
+    CompletableFuture<Map<String, Outcome>> manage(
+            TopicAction action, long mark, Collection<String> topics, Duration patience) {
         long deadlineNanos = System.nanoTime() + patience.toNanos();
         Map<String, Outcome> outcomes = new HashMap<>();
         return CompletableFuture.completedFuture(topics)
-                .thenComposeAsync(
-                        all -> askOwners(new Order(action, mark), all, outcomes, deadlineNanos), thread)
+                .thenComposeAsync(all -> askOwners(new Order(action, mark), all, outcomes, deadlineNanos), thread)
                 .thenApply(done -> outcomes);
     }
 
@@ -142,10 +143,7 @@ public final class TopicDirectory {
             Member owner, Order order, List<String> topics, Map<String, Outcome> outcomes, long deadlineNanos) {
         topics.forEach(topic -> outcomes.put(topic, Outcome.UNKNOWN));
         return ask(
-                owner,
-                id -> new Directory.Manage(id, order.action(), order.mark(), topics),
-                deadlineNanos,
-                answer -> {
+                owner, id -> new Directory.Manage(id, order.action(), order.mark(), topics), deadlineNanos, answer -> {
                     if (answer instanceof Directory.Managed managed
                             && managed.outcomes().size() == topics.size()) {
                         for (int i = 0; i < topics.size(); i++) {
@@ -161,10 +159,9 @@ public final class TopicDirectory {
         List<String> refused = topics.stream()
                 .filter(topic -> outcomes.get(topic) == Outcome.NOT_OWNER)
                 .toList();
-        
-        if (refused.isEmpty()
-                
-                || deadlineNanos - System.nanoTime() < 2 * RETRY_AFTER.toNanos()) {
+
+        if (refused.isEmpty() || deadlineNanos - System.nanoTime() < 2 * RETRY_AFTER.toNanos()) {
+
             return all(List.of());
         }
         CompletableFuture<Boolean> pause = new CompletableFuture<>();

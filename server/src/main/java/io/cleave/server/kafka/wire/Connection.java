@@ -1,10 +1,10 @@
 package io.cleave.server.kafka.wire;
 
-import io.netty.channel.ChannelFutureListener;
-import io.netty.channel.ChannelFuture;
 import io.cleave.core.bytes.MalformedException;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
@@ -253,7 +253,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
             int bytes = next.response.readableBytes();
             if (bytes > 0) {
                 ChannelFuture written = channel.write(next.response).addListener(done -> sent(bytes));
-if (next.last) { written.addListener(ChannelFutureListener.CLOSE); }
+                if (next.last) {
+                    written.addListener(ChannelFutureListener.CLOSE);
+                }
             }
         }
         channel.flush();

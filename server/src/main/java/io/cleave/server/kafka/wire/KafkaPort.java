@@ -74,11 +74,10 @@ public final class KafkaPort implements AutoCloseable {
             channel.pipeline().addLast(new Connection(channel, limits, budgets, conversations.get()));
         } else {
             // A conversation must begin before the client gets any answer, even the doorman's.
-Conversation conversation = conversations.get();
-channel.pipeline().addLast(keys.get().handler(Keys.Side.SERVING_CLIENTS, channel.alloc()))
+            Conversation conversation = conversations.get();
+            channel.pipeline()
+                    .addLast(keys.get().handler(Keys.Side.SERVING_CLIENTS, channel.alloc()))
                     .addLast(new Doorman(keys.get(), () -> new Connection(channel, limits, budgets, conversation)));
         }
     }
-
-    
 }

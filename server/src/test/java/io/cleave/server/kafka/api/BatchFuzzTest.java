@@ -2,7 +2,7 @@ package io.cleave.server.kafka.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.cleave.core.FuzzTarget;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.topic.StoredBatch;
 import java.nio.ByteBuffer;
@@ -16,13 +16,11 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /** Whatever batch a node accepts, Kafka's own reader can read. The length and checksum are put right first. */
-class BatchFuzzTest {
-    static Stream<byte[]> seeds() {
+class BatchFuzzTest extends FuzzTarget {
+    @Override
+    protected Stream<byte[]> seeds() {
         SimpleRecord record =
                 new SimpleRecord(5, new byte[2], new byte[20], new Header[] {new RecordHeader("h", new byte[1])});
         return Arrays.stream(CompressionType.values())
@@ -31,19 +29,8 @@ class BatchFuzzTest {
                 .map(batch -> new ByteWriter(0).raw(batch).toBytes());
     }
 
-    @MethodSource("seeds")
-    @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
-    @FuzzTest
-    void fuzz(byte[] input) {
-        check(input);
-    }
-
-    @Test
-    void theSeedsPass() {
-        seeds().forEach(this::check);
-    }
-
-    private void check(byte[] bytes) {
+    @Override
+    protected void check(byte[] bytes) {
         byte[] batch = sealed(bytes);
         BatchChecker checker = new BatchChecker(1);
         if (checker.check("t", ByteBuffer.wrap(batch)) == null) {

@@ -1,11 +1,12 @@
 package io.cleave.server.kafka.api;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class RecentDeletionsTest {
     private final RecentDeletions recent = new RecentDeletions(3);
@@ -38,11 +39,14 @@ class RecentDeletionsTest {
         List<Deleted> all = new ArrayList<>();
         Caller[] callers = {connect(), connect(), connect()};
         for (int turn = 0; turn < 5000; turn++) {
-            if (turn % 8 == 0) { callers[random.nextInt(callers.length)] = connect(); }
+            if (turn % 8 == 0) {
+                callers[random.nextInt(callers.length)] = connect();
+            }
             Caller caller = callers[random.nextInt(callers.length)];
             String topic = "topic-" + random.nextInt(6);
             if (all.subList((int) caller.deletionsBefore, all.size()).stream()
-                    .anyMatch(other -> other.topic().equals(topic) && !other.by().equals(caller))) {
+                    .anyMatch(
+                            other -> other.topic().equals(topic) && !other.by().equals(caller))) {
                 assertThat(recent.mayHaveOvertaken(caller, topic)).isTrue();
             }
             recent.add(topic, caller);

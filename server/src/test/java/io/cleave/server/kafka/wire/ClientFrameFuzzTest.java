@@ -2,16 +2,12 @@ package io.cleave.server.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.code_intelligence.jazzer.junit.FuzzTest;
+import io.cleave.core.FuzzTarget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,15 +24,13 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.RequestUtils;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
-import org.junit.jupiter.params.provider.MethodSource;
 
 /** Whatever a client sends, the node lives on, answers or hangs up in time, and gets all of its memory back. */
-class ClientFrameFuzzTest {
+class ClientFrameFuzzTest extends FuzzTarget {
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(61);
 
-    static Stream<byte[]> seeds() {
+    @Override
+    protected Stream<byte[]> seeds() {
         return Arrays.stream(Api.values())
                 .flatMap(api -> IntStream.rangeClosed(0, 12)
                         .filter(version -> api.speaks((short) version))
@@ -50,22 +44,8 @@ class ClientFrameFuzzTest {
                         }));
     }
 
-    @MethodSource("seeds")
-    @EnabledIfEnvironmentVariable(named = "JAZZER_FUZZ", matches = "1")
-    @FuzzTest
-    void fuzz(byte[] input) {
-        check(input);
-    }
-
-    @Test
-    void theSeedsAndAllThatWasEverFoundPass() throws IOException {
-        seeds().forEach(this::check);
-        Files.readAllLines(Path.of("src/test/fuzz/ClientFrame.txt")).stream()
-                .map(Base64.getDecoder()::decode)
-                .forEach(this::check);
-    }
-
-    private void check(byte[] sent) {
+    @Override
+    protected void check(byte[] sent) {
         LoneNode node = new LoneNode();
         node.channel.writeInbound(Unpooled.wrappedBuffer(sent));
         node.pass(Duration.ZERO);

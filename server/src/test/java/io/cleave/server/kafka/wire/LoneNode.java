@@ -1,8 +1,5 @@
 package io.cleave.server.kafka.wire;
 
-import io.cleave.core.topic.Topic;
-import io.cleave.server.kafka.api.Controller;
-import io.cleave.server.kafka.api.Caller;
 import io.cleave.core.Clock;
 import io.cleave.core.node.MemoryLogs;
 import io.cleave.core.node.Node;
@@ -20,7 +17,10 @@ import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicAction;
+import io.cleave.server.kafka.api.Caller;
+import io.cleave.server.kafka.api.Controller;
 import io.cleave.server.kafka.api.CoordinatorApis;
 import io.cleave.server.kafka.api.ListOffsetsApi;
 import io.cleave.server.kafka.api.MetadataApi;
@@ -55,8 +55,8 @@ final class LoneNode implements Conversation, Clock {
     private final Node node;
     private final TopicDirectory directory;
     private final Controller controller;
-private final Caller caller;
-private final Fetcher fetcher;
+    private final Caller caller;
+    private final Fetcher fetcher;
     private long skippedNanos;
 
     LoneNode() {
@@ -69,8 +69,8 @@ private final Fetcher fetcher;
         fetcher =
                 new Fetcher(new FetchApi(node, logs, watches, ringUpdates, budgets.responses(), Limits.SMALL), thread);
         controller = new Controller(0, node, directory, () -> TABLE, thread);
-caller = controller.newCaller();
-node.manage(TopicAction.CREATE, Topic.NO_MARK, List.of("t"), outcomes -> {});
+        caller = controller.newCaller();
+        node.manage(TopicAction.CREATE, Topic.NO_MARK, List.of("t"), outcomes -> {});
         channel.pipeline().addLast(new Connection(channel, Limits.SMALL, budgets, this));
     }
 

@@ -1,4 +1,4 @@
-package io.cleave.server;
+package io.cleave.client.net;
 
 import io.cleave.core.Clock;
 
