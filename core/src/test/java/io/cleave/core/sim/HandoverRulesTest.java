@@ -12,6 +12,7 @@ import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicAction;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,6 +116,25 @@ class HandoverRulesTest {
 
             assertThat(s.append(s.source(), s.movingTopic())).isEqualTo(Outcome.NOT_OWNER);
             assertThat(s.append(s.destination(), s.movingTopic())).isEqualTo(Outcome.OK);
+        });
+    }
+
+    @Test
+    void aDeletionsMarkHoldsForOneLifeOnly() {
+        Scenario.busy(s -> {
+            s.startSplit(0, false);
+            String topic = s.spareTopicIn(s.child().range());
+            s.manage(s.source(), TopicAction.CREATE, topic);
+            s.awaitRest();
+            NodeHost owner = s.ownerOf(topic);
+            assertThat(s.manage(owner, TopicAction.MARK, 7, topic)).isEqualTo(Outcome.OK);
+            assertThat(s.delete(owner, topic)).isEqualTo(Outcome.OK);
+            s.manage(owner, TopicAction.CREATE, topic);
+
+            assertThat(s.manage(owner, TopicAction.DELETE, 7, topic)).isEqualTo(Outcome.UNMARKED);
+            assertThat(s.manage(owner, TopicAction.DELETE, Topic.NO_MARK, topic))
+                    .isEqualTo(Outcome.UNMARKED);
+            assertThat(s.manage(owner, TopicAction.CHECK, topic)).isEqualTo(Outcome.OK);
         });
     }
 

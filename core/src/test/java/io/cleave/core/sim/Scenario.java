@@ -169,8 +169,10 @@ final class Scenario {
 
     /** Both steps at once, so that the deletion falls at the moment that the script has reached. */
     Outcome delete(NodeHost node, String topic) {
-        node.call(broker -> broker.manage(TopicAction.MARK, 1, List.of(topic), outcomes -> {}));
-        return manage(node, TopicAction.DELETE, 1, topic);
+        return awaitAnswer(answer -> node.call(broker -> {
+            broker.manage(TopicAction.MARK, 1, List.of(topic), outcomes -> {});
+            broker.manage(TopicAction.DELETE, 1, List.of(topic), outcomes -> answer.accept(outcomes.get(0)));
+        }));
     }
 
     void loseSealRequests() {

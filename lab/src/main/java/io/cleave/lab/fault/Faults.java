@@ -1,6 +1,5 @@
 package io.cleave.lab.fault;
 
-import io.cleave.lab.workload.Event;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.ServerProcess;
 import io.cleave.lab.net.Party;
@@ -8,6 +7,7 @@ import io.cleave.lab.net.Switchboard;
 import io.cleave.lab.os.Programs;
 import io.cleave.lab.os.Signal;
 import io.cleave.lab.workload.Action;
+import io.cleave.lab.workload.Event;
 import io.cleave.lab.workload.Target;
 import io.cleave.server.config.Role;
 import java.time.Duration;
@@ -45,7 +45,8 @@ public final class Faults {
     /** Copies the disks that some action may later roll back. One at a time, since each process stops for its copy. */
     public void saveDisks(List<Event> events) {
         Set<Role> roles = EnumSet.noneOf(Role.class);
-        for (Event event : events) { if (event.action() instanceof Action.Kill kill && kill.disk() == Action.Disk.OLD) {
+        for (Event event : events) {
+            if (event.action() instanceof Action.Kill kill && kill.disk() == Action.Disk.OLD) {
                 roles.addAll(
                         switch (kill.target()) {
                             case STORE, STORE_LEADER, STORE_FOLLOWER -> List.of(Role.STORE);

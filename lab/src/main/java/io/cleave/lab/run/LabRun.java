@@ -9,7 +9,6 @@ import io.cleave.lab.os.Threads;
 import io.cleave.lab.report.Report;
 import io.cleave.lab.traffic.Load;
 import io.cleave.lab.traffic.Share;
-import io.cleave.lab.workload.Event;
 import io.cleave.lab.workload.Workload;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
@@ -68,8 +67,7 @@ public final class LabRun {
             ticker.scheduleWithFixedDelay(() -> showProgress(operator), 0, 100, TimeUnit.MILLISECONDS);
             load.start(clockStart);
             LabClock.sleepUntil(clockStart - DISK_COPY_LEAD);
-            stage.faults()
-                    .saveDisks(workload.events());
+            stage.faults().saveDisks(workload.events());
             LabClock.sleepUntil(clockStart);
             director.play();
             director.finish();

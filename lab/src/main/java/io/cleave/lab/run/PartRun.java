@@ -14,7 +14,6 @@ import io.cleave.lab.os.LabException;
 import io.cleave.lab.os.Threads;
 import io.cleave.lab.traffic.Load;
 import io.cleave.lab.traffic.Share;
-import io.cleave.lab.workload.Event;
 import io.cleave.lab.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -120,8 +119,7 @@ public final class PartRun {
             Future<Optional<Load>> sending = helpers.submit(() -> sendLoad(stage));
             failEarly(sending, clockStart - LabRun.DISK_COPY_LEAD);
             if (LabClock.now() < clockStart) {
-                stage.faults()
-                        .saveDisks(workload.events());
+                stage.faults().saveDisks(workload.events());
             }
             LabClock.sleepUntil(clockStart);
             director.play();

@@ -1,8 +1,5 @@
 package io.cleave.lab.kafka;
 
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -28,7 +25,10 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,9 +54,9 @@ class LateDeletionIT {
     }
 
     /** Last, since partitions go on moving after it. */
-@Test
-@Order(Integer.MAX_VALUE)
-void oneThatWaitedInAFrozenNodesSocketSparesTheNewTopic() throws Exception {
+    @Test
+    @Order(Integer.MAX_VALUE)
+    void oneThatWaitedInAFrozenNodesSocketSparesTheNewTopic() throws Exception {
         List<String> topic = List.of("frozen");
         int frozen = awaitController();
         try (Admin admin = adminAt(frozen)) {
@@ -111,19 +111,21 @@ void oneThatWaitedInAFrozenNodesSocketSparesTheNewTopic() throws Exception {
     }
 
     @Test
-void soDoesOneWhoseRetryWentToTheNextController() throws Exception {
-client.append("moved", new byte[1]).join();
-try (RawClient slow = toController()) {
-stock.move(TopicNames.CONTROLLER);
-assertThat(client.delete("moved").join()).isTrue();
-assertThat(client.append("moved", new byte[1]).join()).isZero();
+    void soDoesOneWhoseRetryWentToTheNextController() throws Exception {
+        client.append("moved", new byte[1]).join();
+        try (RawClient slow = toController()) {
+            stock.move(TopicNames.CONTROLLER);
+            assertThat(client.delete("moved").join()).isTrue();
+            assertThat(client.append("moved", new byte[1]).join()).isZero();
 
-assertThat(delete(slow, "moved")).isEqualTo(Errors.NOT_CONTROLLER);
+            assertThat(delete(slow, "moved")).isEqualTo(Errors.NOT_CONTROLLER);
 
-assertThat(client.endOffset("moved").join()).isEqualTo(1);
-} }
+            assertThat(client.endOffset("moved").join()).isEqualTo(1);
+        }
+    }
 
-@Test void clientsThatTakeTurnsToDeleteOneNameNeverNoticeTheRefusals() throws Exception {
+    @Test
+    void clientsThatTakeTurnsToDeleteOneNameNeverNoticeTheRefusals() throws Exception {
         try (Admin admin = stock.admin()) {
             for (int turn = 0; turn < 3; turn++) {
                 assertThat(client.append("shared", new byte[1]).join()).isZero();
@@ -139,14 +141,19 @@ assertThat(client.endOffset("moved").join()).isEqualTo(1);
     }
 
     /** Returns once the controller itself knows that it is. */
-private static int awaitController() {
-int node = stock.ownerOf(TopicNames.CONTROLLER);
-await().atMost(Stock.PATIENCE).until(() -> { try (RawClient raw = new RawClient(addressOf(node))) {
-return raw.call(new MetadataRequestData(), new MetadataResponseData()).controllerId() == node; } });
-return node;
-}
+    private static int awaitController() {
+        int node = stock.ownerOf(TopicNames.CONTROLLER);
+        await().atMost(Stock.PATIENCE).until(() -> {
+            try (RawClient raw = new RawClient(addressOf(node))) {
+                return raw.call(new MetadataRequestData(), new MetadataResponseData())
+                                .controllerId()
+                        == node;
+            }
+        });
+        return node;
+    }
 
-private static RawClient toController() throws IOException {
+    private static RawClient toController() throws IOException {
         RawClient raw = new RawClient(addressOf(awaitController()));
         raw.call(new MetadataRequestData(), new MetadataResponseData());
         return raw;
