@@ -2,6 +2,7 @@ package io.cleave.server.kafka.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.client.net.SystemClock;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.node.MemoryLogs;
@@ -12,7 +13,6 @@ import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Sighting;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicView;
-import io.cleave.server.SystemClock;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Map;
