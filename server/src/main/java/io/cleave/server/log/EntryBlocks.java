@@ -18,6 +18,12 @@ final class EntryBlocks {
     private static final int BLOCK_BYTES = 4096;
     private static final int OVERHEAD_BYTES = 200;
 
+    /** A fresh block for each small record would be most of a bookie's garbage. */
+    private static final int SCRATCH_BYTES = 4 * BLOCK_BYTES;
+
+    private static final ThreadLocal<ByteBuffer> SCRATCH =
+            ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(SCRATCH_BYTES));
+
     record Place(Path file, long offset) {}
 
     private final Place place;
@@ -35,7 +41,7 @@ final class EntryBlocks {
         return OVERHEAD_BYTES + Integer.BYTES * checksums.length;
     }
 
-    /** Fails if the file no longer holds the bytes that were checked. */
+    /** Fails if the file no longer holds the bytes that were checked. The thread's next read may overwrite the result. */
     ByteBuf readRecord(OpenFiles files, int position) throws IOException {
         FileChannel file = files.get(place.file());
         int within = position % BLOCK_BYTES;
@@ -55,14 +61,17 @@ final class EntryBlocks {
         }
         int first = from / BLOCK_BYTES;
         int last = (int) (from + bytes - 1) / BLOCK_BYTES;
-        ByteBuffer blocks = ByteBuffer.allocate((last - first) * BLOCK_BYTES + sizeOf(last));
+        int size = (last - first) * BLOCK_BYTES + sizeOf(last);
+        ByteBuffer blocks = size > SCRATCH_BYTES
+                ? ByteBuffer.allocate(size)
+                : SCRATCH.get().clear().limit(size);
         file.read(blocks, place.offset() + (long) first * BLOCK_BYTES);
         for (int block = first; block <= last; block++) {
             if (checksum(blocks.slice((block - first) * BLOCK_BYTES, sizeOf(block))) != checksums[block]) {
                 throw new IOException(place.file() + " has changed since it was checked");
             }
         }
-        return Unpooled.wrappedBuffer(blocks.array());
+        return Unpooled.wrappedBuffer(blocks.rewind());
     }
 
     private int sizeOf(int block) {

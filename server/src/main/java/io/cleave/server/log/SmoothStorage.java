@@ -49,7 +49,7 @@ final class SmoothStorage extends DbLedgerStorage {
         return Objects.requireNonNull(files);
     }
 
-    /** The one place where BookKeeper shows its entry logger. */
+    /** The one place where BookKeeper shows its entry logger, and lets its write caches be replaced. */
     @Override
     protected SingleDirectoryDbLedgerStorage newSingleDirectoryDbLedgerStorage(
             ServerConfiguration settings,
@@ -64,17 +64,25 @@ final class SmoothStorage extends DbLedgerStorage {
             long readAheadBytes)
             throws IOException {
         files = new EntryFiles(folder, logger, List.copyOf(folders.getListeners()));
-        return super.newSingleDirectoryDbLedgerStorage(
+        return new SingleDirectoryDbLedgerStorage(
                 settings,
                 ledgers,
                 folders,
                 indexFolders,
                 logger,
                 stats,
+                allocator,
                 writeCacheBytes,
                 readCacheBytes,
                 readAheadEntries,
-                readAheadBytes);
+                readAheadBytes) {
+            {
+                writeCache.close();
+                writeCache = new GuardedCache(allocator, writeCacheBytes / 2);
+                writeCacheBeingFlushed.close();
+                writeCacheBeingFlushed = new GuardedCache(allocator, writeCacheBytes / 2);
+            }
+        };
     }
 
     /** Where a byte of an entry lies, or empty if the entry has not been flushed yet. */
