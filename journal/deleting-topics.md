@@ -65,3 +65,15 @@ refusal but never a loss. No clock is involved.
 `LateDeletionIT` stages it with real processes: a stock admin client and a frozen node, and requests that come late on an old
 connection. In the simulator, each topic's spent deletions keep arriving again, through splits and failovers. The audit has
 stock admin clients that give up early, and then write to the name.
+
+| on 16 shared cores, with data in memory | before | after |
+| --- | --- | --- |
+| `LateDeletionIT`'s four late deletions | all carried out | none |
+| the audit, seed 21, 100 s of faults, one run each | 5 topics lost an acknowledged append | passed |
+| names that the stock admin clients deleted and wrote again in that run | 2,799 | 1,723 |
+
+The lower count is probably the price above: a fault at the controller or at the owner now holds a deletion up.
+
+With the owner's check of the mark taken out, the simulator fails. librdkafka 2.0.2 was tried by hand. It deleted one name
+three times over one connection and three times over new ones. Its first connection was then refused once, and its next call
+succeeded. Clients other than these three weren't tried.

@@ -46,7 +46,8 @@ An entry with a bad checksum counts as "unknown". A read error that might pass c
   and the third is silent. Either the entry was never acknowledged, or it was saved on the silent one and on one that has
   been rolled back. The two look the same, and in the second only one disk is bad, so the entry must be kept. Only an
   operator knows that the silent disk will never answer. We don't read that into a drain, which is also used on a node that
-  is merely down, and can be undone.
+  is merely down, and can be undone. Tried by hand with one of four machines lost: half of the partitions waited, a drain
+  changed nothing, and an empty stand-in with other ports and another node's `node.machine` brought all records back.
 - Two bad disks in one open ledger can lose its newest entries, and nothing can tell.
 - A machine rolled back together with its memory, so that the process never restarts, is not covered.
 
