@@ -25,6 +25,7 @@ final class Archives {
         boolean reading;
         boolean whole;
         long wantedAtNanos;
+        long retryAtNanos = Long.MIN_VALUE;
 
         Archive(Incarnation writer) {
             replay = new Replay(writer.logId());
@@ -34,23 +35,27 @@ final class Archives {
     private final Surroundings world;
     private final Replayer replayer;
     private final Map<Incarnation, Archive> archives = new HashMap<>();
-    private long retryAtNanos;
     private String lastFailure = "";
 
     Archives(Surroundings world) {
         this.world = world;
         replayer = new Replayer(world.logs(), world.background());
-        retryAtNanos = world.clock().nanos();
     }
 
     /** Null until the log has been read, which asking sets in motion. The table must have evicted its writer. */
     @Nullable
     Replay replayOf(Incarnation writer) {
+        fetch(writer);
         Archive archive = wanted(writer);
-        if (!archive.whole && !archive.reading && world.clock().nanos() >= retryAtNanos) {
-            read(writer, archive, true);
-        }
         return archive.whole ? archive.replay : null;
+    }
+
+    /** Closes the log and reads it to the end, unless that is done or under way. */
+    void fetch(Incarnation evicted) {
+        Archive archive = wanted(evicted);
+        if (!archive.whole && !archive.reading && world.clock().nanos() >= archive.retryAtNanos) {
+            read(evicted, archive, true);
+        }
     }
 
     /** Fences nothing, so the writer may be alive and well. */
@@ -98,7 +103,7 @@ final class Archives {
                                         replay.bytes() - (replay.equals(sofar) ? bytesBefore : 0),
                                         startNanos);
                             } else if (toTheEnd) {
-                                failed(writer, failure);
+                                failed(writer, archive, failure);
                             }
                         },
                         world.mailbox());
@@ -112,8 +117,8 @@ final class Archives {
         }
     }
 
-    private void failed(Incarnation writer, @Nullable Throwable failure) {
-        retryAtNanos = world.clock().nanos() + RETRY_NANOS;
+    private void failed(Incarnation writer, Archive archive, @Nullable Throwable failure) {
+        archive.retryAtNanos = world.clock().nanos() + RETRY_NANOS;
         String reason = "waiting to read the log of " + writer + ": " + failure;
         if (!reason.equals(lastFailure)) {
             lastFailure = reason;

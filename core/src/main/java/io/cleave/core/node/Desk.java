@@ -23,25 +23,21 @@ final class Desk {
     static final Sighting REFUSED_LOOK = new Sighting(Outcome.NOT_OWNER, null);
     static final Sighting MISSING = new Sighting(Outcome.NO_SUCH_TOPIC, null);
 
-    /** Far longer than a hand-over takes, and short enough not to hold up the rest of a connection for a failover. */
-    private static final long HOLD_NANOS = Duration.ofMillis(250).toNanos();
-
     /** Peers that ask about topics give up and ask again, so their questions would pile up behind a stalled log. */
     private static final long STALLED_NANOS = Duration.ofSeconds(1).toNanos();
-
-    private record Held(Request<?, ?> request, long untilNanos) {}
 
     private final Estate estate;
     private final Surroundings world;
     private final Runnable cutEntry;
     private final News news;
-    private final Queue<Held> held = new ArrayDeque<>();
+    private final WaitingRoom waiting;
     private long nowNanos;
     private long nowMillis;
 
-    Desk(Estate estate, Surroundings world, Runnable cutEntry) {
+    Desk(Estate estate, Surroundings world, WaitingRoom waiting, Runnable cutEntry) {
         this.estate = estate;
         this.world = world;
+        this.waiting = waiting;
         this.cutEntry = cutEntry;
         news = new News(estate.log, world.watcher());
     }
@@ -123,36 +119,24 @@ final class Desk {
         return names;
     }
 
-    /** Goes over the held requests in their order of arrival, before any newer one is served. */
-    void retryHeld() {
-        readClocks();
-        for (int left = held.size(); left > 0; left--) {
-            Held each = held.remove();
-            if (!each.request().attempt(estate, true)) {
-                held.add(each);
-            }
-        }
+    /** The table has changed, or a range has been adopted. */
+    void reconsiderHeld() {
+        waiting.reconsider();
     }
 
-    /** Refuses what has waited long enough, and returns when to be called again. */
-    long expireHeld(long now) {
-        while (!held.isEmpty() && held.element().untilNanos() <= now) {
-            held.remove().request().attempt(estate, false);
-        }
-        return held.isEmpty() ? Long.MAX_VALUE : held.element().untilNanos();
+    /** Returns when to be called again. */
+    long serveHeld() {
+        readClocks();
+        return waiting.step(nowNanos);
     }
 
     void abandonHeld() {
-        while (!held.isEmpty()) {
-            held.remove().request().abandon();
-        }
+        waiting.abandon();
     }
 
     private void submit(Request<?, ?> request) {
         readClocks();
-        if (!request.attempt(estate, true)) {
-            held.add(new Held(request, nowNanos + HOLD_NANOS));
-        }
+        waiting.enter(request, nowNanos);
     }
 
     private void readClocks() {

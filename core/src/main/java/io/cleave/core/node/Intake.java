@@ -79,6 +79,11 @@ final class Intake {
     /** A step once the table has given us the partition. Returns when to be called again. */
     long claim(Partition owned) {
         List<Tenure> lineage = owned.lineage();
+        Incarnation giver = lineage.get(0).holder();
+        if (!inherited && !estate.table().isLive(giver)) {
+            // Later logs seldom hold an adoption, so the first isn't left until they have been read.
+            archives.fetch(giver);
+        }
         for (int i = lineage.size() - 1; i >= 0 && !inherited; i--) {
             Tenure tenure = lineage.get(i);
             if (i == 0 && estate.table().isLive(tenure.holder())) {

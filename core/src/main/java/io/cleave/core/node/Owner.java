@@ -39,7 +39,7 @@ final class Owner implements Logs.Listener {
                 self,
                 new OwnLog(self.logId(), world.logs().open(self.logId(), this), world.clock(), settings.linger()));
         checkpointer = new Checkpointer(estate, world.clock(), settings);
-        desk = new Desk(estate, world, this::cutEntry);
+        desk = new Desk(estate, world, new WaitingRoom(estate, 4 * settings.chunkTopics()), this::cutEntry);
         giver = new Giver(estate, world);
         archives = new Archives(world);
         taker = new Taker(estate, world, checkpointer, archives, settings.chunkTopics());
@@ -50,7 +50,7 @@ final class Owner implements Logs.Listener {
         estate.follow(table, world.clock().nanos());
         taker.tableChanged();
         giver.tableChanged();
-        desk.retryHeld();
+        desk.reconsiderHeld();
     }
 
     void receive(Address from, Handover message) {
@@ -84,7 +84,7 @@ final class Owner implements Logs.Listener {
     /** Does what is due, and returns when to be called again. */
     long step() {
         long now = world.clock().nanos();
-        long wakeAt = Math.min(taker.step(desk::retryHeld), desk.expireHeld(now));
+        long wakeAt = Math.min(taker.step(desk::reconsiderHeld), desk.serveHeld());
         if (!surveyors.isEmpty() && surveyors.element().step(4 * settings.chunkTopics(), world.network())) {
             surveyors.remove();
         }

@@ -10,7 +10,8 @@ import java.util.stream.LongStream;
 
 /** Feeds a log's entries to a {@link Replay}, off the node's thread. */
 record Replayer(LogReader logs, Executor background) {
-    private static final int ENTRIES_PER_READ = 48;
+    /** Enough to keep several bookies at work, and to spend few round trips on a quiet log's many small entries. */
+    private static final int ENTRIES_PER_READ = 128;
 
     /**
      * Brings a replay up to {@code end}, before which all entries must be durable. If it has yet to reach the entry

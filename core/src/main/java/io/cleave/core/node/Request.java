@@ -29,6 +29,10 @@ abstract class Request<T, R> {
         results = new ArrayList<>(Collections.nCopies(items.size(), null));
     }
 
+    int size() {
+        return items.size();
+    }
+
     abstract long hashOf(T item);
 
     abstract R serve(T item, Holding holding);

@@ -4,7 +4,8 @@
  * <ol>
  *   <li>The outline. {@code Node} joins the cluster and has an {@code Owner} for each incarnation, whose state is an
  *       {@code Estate}. {@code Broker} is what clients ask of it, and {@code Surroundings} is all that it can reach.
- *   <li>Serving. {@code Desk} takes each {@code Request} to its topics. {@code Holding} says who may serve a range on
+ *   <li>Serving. {@code Desk} takes each {@code Request} to its topics, by way of the {@code WaitingRoom}.
+ *       {@code Holding} says who may serve a range on
  *       which ring, which is the first promise.
  *   <li>A hand-over. {@code Giver} answers pulls. {@code Taker} runs an {@code Intake} for each range that is on its
  *       way in, whose {@code Copy} moves a {@code Cursor} along and fills a {@code Stage}.

@@ -20,6 +20,9 @@ final class NodeThread implements Broker, AutoCloseable {
     /** So that heartbeats and log writes go out on time however much is queued. */
     private static final int MAX_TASKS_PER_TICK = 64;
 
+    /** In a backlog, each task may be a request of a thousand topics. */
+    private static final long MAX_NANOS_PER_TICK = Duration.ofMillis(5).toNanos();
+
     private final long lingerNanos;
     private final Queue<Consumer<Node>> mailbox = new ConcurrentLinkedQueue<>();
     private volatile @Nullable Thread sleeper;
@@ -41,7 +44,8 @@ final class NodeThread implements Broker, AutoCloseable {
 
     private void run(Node node, Runnable afterTick) {
         while (!closed) {
-            for (int i = 0; i < MAX_TASKS_PER_TICK && !mailbox.isEmpty(); i++) {
+            long tickAt = System.nanoTime() + MAX_NANOS_PER_TICK;
+            for (int i = 0; i < MAX_TASKS_PER_TICK && !mailbox.isEmpty() && System.nanoTime() < tickAt; i++) {
                 mailbox.remove().accept(node);
             }
             wakeAtNanos = node.tick();
