@@ -136,7 +136,7 @@ public final class Appender implements Activity {
     }
 
     private void enqueue(Lane lane, boolean urgent) {
-        if (lane.outbox == null && lane.canSend()) {
+        if (lane.outbox == null && lane.canSend() && recoveries.admits(lane)) {
             Outbox outbox = outboxFor(lane);
             if (outbox.isEmpty()) {
                 nonEmpty.add(outbox);
@@ -150,7 +150,7 @@ public final class Appender implements Activity {
 
     /** When a lane changes connection a batch may overtake another. The node refuses it, and it is sent again. */
     private Outbox outboxFor(Lane lane) {
-        boolean aside = recoveries.covers(lane.hash);
+        boolean aside = recoveries.isScouting(lane.hash);
         Int2ObjectMap<Outbox> byNode = aside ? outboxesAside : outboxes;
         Outbox outbox = byNode.get(lane.node);
         if (outbox == null) {
@@ -211,7 +211,6 @@ public final class Appender implements Activity {
             endAttempt(batch, flight, error, error == Errors.NONE && result != null ? result.baseOffset() : -1);
             if (batch.isStored()) {
                 lane.setbacks = 0;
-                recoveries.served(lane.hash);
             } else if (batch.sentAsFirst
                     && flight.ringVersion() == transport.ring().version()
                     && !lane.resting) {
@@ -239,7 +238,13 @@ public final class Appender implements Activity {
     }
 
     private void advance(Lane lane, boolean urgent) {
+        int unsettled = lane.window().size();
         lane.settle();
+        if (lane.window().size() < unsettled || lane.isIdle()) {
+            for (Lane next : recoveries.admitAfter(lane)) {
+                enqueue(next, true);
+            }
+        }
         if (lane.isIdle()) {
             lanes.remove(lane.topic);
             lane.retire();

@@ -11,6 +11,8 @@ import io.cleave.client.ClientOptions;
 import io.cleave.client.append.Writer.Written;
 import io.cleave.client.model.ModelCluster;
 import io.cleave.client.model.ModelNetwork;
+import io.cleave.core.ring.Route;
+import io.cleave.core.ring.TopicNames;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -150,6 +152,28 @@ class AppenderTest {
     }
 
     @Test
+    void anHeirGetsOneTopicOfABacklogFirstAndThenTheRestOldestFirst() {
+        List<Written> backlog = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "topic-" + i)
+                .filter(topic -> routeOf(topic).equals(routeOf("a")))
+                .limit(50)
+                .map(writer::append)
+                .toList();
+        cluster.move("a", 2);
+        network.learn(cluster.ring());
+
+        network.roundTrip(ModelNetwork.ASIDE + 2);
+        assertThat(backlog).filteredOn(Written::isAcknowledged).containsExactly(backlog.get(0));
+
+        network.roundTrip(2);
+        assertThat(backlog.get(1).isAcknowledged()).isTrue();
+        assertThat(backlog.get(49).isAcknowledged()).isFalse();
+
+        network.roundTrip(2);
+        assertThat(backlog).allMatch(Written::isAcknowledged);
+    }
+
+    @Test
     void aTopicHasNoMoreBatchesInFlightThanANodeRemembers() {
         for (int i = 0; i < 20; i++) {
             writer.append("a");
@@ -259,5 +283,9 @@ class AppenderTest {
         assertThat(sent.fate()).isEqualTo(Fate.UNKNOWN);
         assertThat(unsent.fate()).isEqualTo(Fate.NOT_STORED);
         assertThat(writer.unfinished).isZero();
+    }
+
+    private Route routeOf(String topic) {
+        return cluster.ring().routeOf(TopicNames.hash(topic));
     }
 }

@@ -28,6 +28,9 @@ final class Checkpointer {
     /** What reading one more entry costs an heir, in bytes, however small the entry is. */
     private static final int ENTRY_COST = 2048;
 
+    /** Left to its small entries, a quiet log with many topics would take longer to replay than a hot one. */
+    private static final int MOST_STEPS_PER_LEAST_GROWTH = 1024;
+
     private static final int MARKS_PER_LEAST_GROWTH = 8;
     private static final int MAX_STEP_BYTES = 128 << 10;
     private static final int OVERDUE_STEP_BYTES = 16 << 10;
@@ -46,6 +49,7 @@ final class Checkpointer {
     private long beganAtEntry;
     private long beganAtSize;
     private long paidUpToSize;
+    private long restUntilSize;
     private long dueAtNanos;
 
     Checkpointer(Estate estate, Clock clock, NodeSettings settings) {
@@ -70,13 +74,18 @@ final class Checkpointer {
         }
         long now = clock.nanos();
         boolean overdue = now >= dueAtNanos;
+        if (size() < restUntilSize && !overdue) {
+            paidUpToSize = size();
+            return;
+        }
         if (sweeps.isEmpty() && (overdue || size() - beganAtSize >= leastGrowth)) {
             begin();
         }
         if (sweeps.isEmpty()) {
             return;
         }
-        long share = Math.min(MAX_STEP_BYTES, (size() - paidUpToSize) / PACE);
+        long earned = Math.min(MAX_STEP_BYTES, (size() - paidUpToSize) / PACE);
+        long share = Math.max(earned, leastGrowth / MOST_STEPS_PER_LEAST_GROWTH);
         advance(sweeps.removeFirst(), overdue ? Math.max(share, OVERDUE_STEP_BYTES) : share);
         paidUpToSize = size();
         if (sweeps.isEmpty()) {
@@ -85,6 +94,14 @@ final class Checkpointer {
         } else if (overdue) {
             dueAtNanos = now + OVERDUE_STEP_NANOS;
         }
+    }
+
+    /**
+     * An heir has a backlog to work off, and has just written what it inherited. So it rests for as long as
+     * checkpointing those bytes would have taken, which at most doubles the next replay.
+     */
+    void inherited(long bytes) {
+        restUntilSize = Math.max(restUntilSize, size()) + (PACE + 1) * bytes;
     }
 
     /** The stage's earlier records may lie before this checkpoint's start, and its range behind the sweep. */

@@ -9,11 +9,9 @@ import io.cleave.core.topic.Sighting;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicAction;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

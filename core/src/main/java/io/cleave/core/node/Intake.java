@@ -38,6 +38,7 @@ final class Intake {
 
     private final Estate estate;
     private final Surroundings world;
+    private final Checkpointer checkpointer;
     private final Archives archives;
     private final int chunkTopics;
     private final long partition;
@@ -53,9 +54,17 @@ final class Intake {
     private boolean inherited;
     private @Nullable Cursor resumeFrom;
 
-    Intake(Estate estate, Surroundings world, Archives archives, int chunkTopics, long partition, HashRange range) {
+    Intake(
+            Estate estate,
+            Surroundings world,
+            Checkpointer checkpointer,
+            Archives archives,
+            int chunkTopics,
+            long partition,
+            HashRange range) {
         this.estate = estate;
         this.world = world;
+        this.checkpointer = checkpointer;
         this.archives = archives;
         this.chunkTopics = chunkTopics;
         this.partition = partition;
@@ -159,7 +168,9 @@ final class Intake {
     private boolean rewrite() {
         if (unwritten != null && mayRewrite()) {
             long bytes = (long) chunkTopics * REWRITE_BYTES_PER_CHUNK_TOPIC;
+            long before = estate.log.bytesAdded();
             long through = stage().writeSome(unwritten.first(), bytes);
+            checkpointer.inherited(estate.log.bytesAdded() - before);
             unwritten = through == range.last() ? null : new HashRange(through + 1, range.last());
             stepsInFlight++;
             estate.log.afterDurable(() -> stepsInFlight--, () -> {});

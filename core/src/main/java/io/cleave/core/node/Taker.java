@@ -156,6 +156,8 @@ final class Taker {
 
     private Intake intakeOf(long partition, HashRange range) {
         Task running = tasks.get(partition);
-        return running != null ? running.intake() : new Intake(estate, world, archives, chunkTopics, partition, range);
+        return running != null
+                ? running.intake()
+                : new Intake(estate, world, checkpointer, archives, chunkTopics, partition, range);
     }
 }

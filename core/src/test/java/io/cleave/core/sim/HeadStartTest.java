@@ -10,6 +10,7 @@ import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Phase;
 import io.cleave.core.topic.Outcome;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +49,30 @@ class HeadStartTest {
             s.loseNothing();
             s.runTo(Moment.INHERITED);
             s.awaitRest();
+        });
+    }
+
+    @Test
+    void anHeirServesItsBacklogInOrderThoughItTakesManySteps() {
+        Scenario.idle(s -> {
+            String topic = s.cluster.traffic.topics().get(0);
+            s.ownerOf(topic).crash();
+            s.runTo(Moment.INHERITED);
+            NodeHost heir = s.ownerOf(topic);
+            long ring = s.table().ringVersion();
+            List<Integer> answered = new ArrayList<>();
+            for (int i = 0; i < 400; i++) {
+                int request = i;
+                heir.after(
+                        i * MS / 4,
+                        () -> heir.callNow(broker ->
+                                broker.look(ring, heir.nanos(), Collections.nCopies(20, topic), seen -> {
+                                    assertThat(seen).allMatch(sighting -> sighting.outcome() == Outcome.OK);
+                                    answered.add(request);
+                                })));
+            }
+            s.await("all are answered", () -> answered.size() == 400);
+            assertThat(answered).isSorted();
         });
     }
 

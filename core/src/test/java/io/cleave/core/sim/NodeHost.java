@@ -62,6 +62,11 @@ final class NodeHost extends FollowingHost {
         after(wire.latency(), () -> request.accept(node));
     }
 
+    /** From within one of this host's own tasks, so that requests arrive in a known order. */
+    void callNow(Consumer<Broker> request) {
+        request.accept(node);
+    }
+
     /** As on SIGTERM: it hands over for as long as that is worth it, exits, and is started again after a while. */
     void stopAndStart(long patience, long downFor) {
         Runnable exit = () -> {

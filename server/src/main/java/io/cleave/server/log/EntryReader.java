@@ -29,6 +29,9 @@ final class EntryReader {
     private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** Whole entries are read by the megabyte, often on a busy machine, and reading them twice would make it busier. */
+    private static final int SLACK_FOR_ENTRIES = 5;
+
     private record Key(long logId, long id) {}
 
     private record Source(long ledgerId, int node) {}
@@ -212,8 +215,9 @@ final class EntryReader {
     private void hedgeIfSlow(Read read, long now) {
         int node = read.awaited.get(read.awaited.size() - 1).node();
         long waited = now - read.askedAt;
-        boolean silent = now - heardAt.getOrDefault(node, read.askedAt) >= SILENCE_NANOS;
-        if (waited >= (silent ? SILENCE_NANOS : PATIENCE_NANOS)) {
+        int slack = EntryIds.isRecord(read.key.id()) ? 1 : SLACK_FOR_ENTRIES;
+        boolean silent = now - heardAt.getOrDefault(node, read.askedAt) >= slack * SILENCE_NANOS;
+        if (waited >= slack * (silent ? SILENCE_NANOS : PATIENCE_NANOS)) {
             slowAt.put(node, now);
             askNext(read);
         }
