@@ -102,3 +102,4 @@ happen at the other four restarts, and we didn't find the cause.
 - A topic's metadata stays after its last record has gone, which is why offsets never restart. Deleting it frees that.
 - The file that a bookie is writing ends only with its next entry, so a drained bookie keeps its last one.
 - A chain is one node in the store, which takes under 1 MB: by arithmetic, some 15,000 ledgers, or 60 TB in one log.
+  Hourly ledgers would fill that in under two years, so beyond a retention of 170 days a ledger spans longer.

@@ -58,7 +58,7 @@ public final class BookieLogs implements Logs, AutoCloseable {
         RollPolicy policy = new RollPolicy(
                 Incarnation.ofLog(logId),
                 config.number(Setting.FOUNDING_NODES),
-                Retention.of(config).grain(),
+                Retention.of(config).ledgerSpan(),
                 new Random());
         LogWriter writer = new LogWriter(logId, listener, policy, tables, chains, writing, budget);
         writer.start();

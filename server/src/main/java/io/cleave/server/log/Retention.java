@@ -11,6 +11,8 @@ import java.util.List;
 public record Retention(Duration age) {
     private static final Duration LEAST_AGE = Duration.ofSeconds(1);
     private static final Duration COARSEST_GRAIN = Duration.ofHours(1);
+    private static final Duration LONGEST_LEDGER = Duration.ofDays(30);
+    private static final int LEDGERS_BY_AGE = 4096;
     private static final int GRAINS = 8;
     private static final int PASSES_PER_GRAIN = 4;
 
@@ -23,9 +25,15 @@ public record Retention(Duration age) {
         return new Retention(age);
     }
 
-    /** How much time one ledger, one bookie's file or one checkpoint may span. Each goes only as a whole. */
+    /** How much time one bookie's file or one checkpoint may span. Each goes only as a whole. */
     public Duration grain() {
         return Collections.min(List.of(COARSEST_GRAIN, age.dividedBy(GRAINS)));
+    }
+
+    /** The grain, unless that would give a log more ledgers than its chain has room for in the store. */
+    Duration ledgerSpan() {
+        Duration share = Collections.min(List.of(LONGEST_LEDGER, age.dividedBy(LEDGERS_BY_AGE)));
+        return Collections.max(List.of(grain(), share));
     }
 
     Duration betweenPasses() {

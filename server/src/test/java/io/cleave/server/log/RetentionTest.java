@@ -38,6 +38,14 @@ class RetentionTest {
     }
 
     @Test
+    void aLogThatIsKeptForGoodDoesNotFillItsChainWithHourlyLedgers() {
+        Duration century = Duration.ofDays(36_500);
+
+        assertThat(new Retention(Duration.ofDays(7)).ledgerSpan()).hasHours(1);
+        assertThat(century.dividedBy(new Retention(century).ledgerSpan())).isLessThan(5_000);
+    }
+
+    @Test
     void rule6_aLiveLogKeepsEverythingFromItsLastCheckpointOn() throws Exception {
         WrittenLog log = cluster.write(0, logs);
         saveLedgers(log, 3);
