@@ -21,9 +21,13 @@ final class CopyFiller {
     /** Small entries cost requests rather than bytes. */
     private static final int LEAST_CHARGE_BYTES = 4096;
 
+    /** The pace starts at an eighth, and grows with what has been copied until it is full, after some 17 s of work. */
+    private static final int WARM_UP_SECONDS = 8;
+
     private final Bookies bookies;
     private final EntryReader reader;
     private final long bytesPerSecond;
+    private long charged;
 
     CopyFiller(Bookies bookies, EntryReader reader, long bytesPerSecond) {
         this.bookies = bookies;
@@ -92,8 +96,14 @@ final class CopyFiller {
             }
             charge += Math.max(LEAST_CHARGE_BYTES, bytes.getAsInt());
         }
-        TimeUnit.NANOSECONDS.sleep(began + TimeUnit.SECONDS.toNanos(charge) / bytesPerSecond - System.nanoTime());
+        charged += charge;
+        TimeUnit.NANOSECONDS.sleep(began + TimeUnit.SECONDS.toNanos(charge) / pace() - System.nanoTime());
         return true;
+    }
+
+    /** Writers noticed a process's first seconds of repair, when its code is still cold, and not the later ones. */
+    private long pace() {
+        return Math.min(bytesPerSecond, (bytesPerSecond + charged) / WARM_UP_SECONDS);
     }
 
     /** The entry's size once the node has a good copy. It is asked first, since a read is cheaper than an fsync. */
