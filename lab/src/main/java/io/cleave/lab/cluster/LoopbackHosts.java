@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,11 +18,11 @@ import java.util.stream.IntStream;
  * can't take each other's ports, even while a process is down, and the claim ends with its holder.
  */
 public final class LoopbackHosts implements Hosts {
-    /** Below the range that outgoing connections draw from. */
+    /** Below the range that outgoing connections usually draw from. */
     private static final int FIRST = 12_000;
 
     private static final int BLOCK = Host.PORTS + 1;
-    private static final int BLOCKS = 4_000;
+    private static final int BLOCKS = blocksBelowOutgoingPorts(500, 4_000);
 
     private final List<ServerSocket> claims = new ArrayList<>();
     private int next = new Random().nextInt(BLOCKS);
@@ -61,6 +63,18 @@ public final class LoopbackHosts implements Hosts {
             return true;
         } catch (IOException e) {
             return false;
+        }
+    }
+
+    /** Some machines start that range lower, and a connection could take a port before its server has started. */
+    private static int blocksBelowOutgoingPorts(int least, int most) {
+        try {
+            String range = Files.readAllLines(Path.of("/proc/sys/net/ipv4/ip_local_port_range"))
+                    .get(0);
+            int blocks = (Integer.parseInt(range.split("\\s+", -1)[0]) - FIRST) / BLOCK;
+            return blocks < least ? most : Math.min(most, blocks);
+        } catch (IOException notLinux) {
+            return most;
         }
     }
 
