@@ -3,6 +3,7 @@ package io.cleave.server.log;
 import static io.cleave.server.log.Blocking.await;
 
 import io.cleave.core.table.Member;
+import io.cleave.core.table.Table;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -40,25 +41,26 @@ final class CopyFiller {
      *
      * @throws ExecutionException if no other copy of some entry could be read
      */
-    Optional<Copy> fill(long logId, Ledger ledger, Member target, long tableVersion)
+    Optional<Copy> fill(long logId, Ledger ledger, Member target, Table table)
             throws InterruptedException, ExecutionException, TimeoutException {
         OptionalLong start = startingPoint(ledger, target);
         if (start.isEmpty()) {
             return Optional.empty();
         }
+        boolean lastCopy = RepairPlan.soundCopies(ledger, table) < 2;
         long whole = start.getAsLong();
         long began = System.nanoTime();
         while (whole < ledger.end() && System.nanoTime() - began < STRETCH_NANOS) {
             long upTo = Math.min(ledger.end(), whole + ENTRIES_AT_ONCE);
-            if (!copy(logId, ledger.id(), target.id(), whole, upTo)) {
+            if (!copy(logId, ledger.id(), target.id(), whole, upTo, lastCopy ? bytesPerSecond : pace())) {
                 return Optional.empty();
             }
             whole = upTo;
         }
-        Envelope.Stamp beganAt = new Envelope.Stamp(0, tableVersion);
+        Envelope.Stamp beganAt = new Envelope.Stamp(0, table.version());
         boolean receipted =
                 await(bookies.restore(target.id(), ledger.id(), EntryIds.receipt(whole), beganAt, new byte[0], false));
-        return receipted ? Optional.of(new Copy(target.id(), whole, tableVersion, true)) : Optional.empty();
+        return receipted ? Optional.of(new Copy(target.id(), whole, table.version(), true)) : Optional.empty();
     }
 
     /** Whether the node answers, and no longer has what the chain says that it had. */
@@ -82,7 +84,7 @@ final class CopyFiller {
         };
     }
 
-    private boolean copy(long logId, long ledgerId, int node, long from, long upTo)
+    private boolean copy(long logId, long ledgerId, int node, long from, long upTo, long pace)
             throws InterruptedException, ExecutionException, TimeoutException {
         long began = System.nanoTime();
         List<CompletableFuture<OptionalInt>> copied = LongStream.range(from, upTo)
@@ -97,7 +99,7 @@ final class CopyFiller {
             charge += Math.max(LEAST_CHARGE_BYTES, bytes.getAsInt());
         }
         charged += charge;
-        TimeUnit.NANOSECONDS.sleep(began + TimeUnit.SECONDS.toNanos(charge) / pace() - System.nanoTime());
+        TimeUnit.NANOSECONDS.sleep(began + TimeUnit.SECONDS.toNanos(charge) / pace - System.nanoTime());
         return true;
     }
 

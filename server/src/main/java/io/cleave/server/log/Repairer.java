@@ -153,7 +153,7 @@ final class Repairer implements AutoCloseable {
                 int home = filler.hasVanished(job.ledger(), Objects.requireNonNull(table.member(fill.node())))
                         ? plan.homeForVanishedCopy(job.ledger(), fill.node(), random)
                         : fill.node();
-                return fill(job, Objects.requireNonNull(table.member(home)), table.version());
+                return fill(job, Objects.requireNonNull(table.member(home)), table);
             }
             // Only if nobody has changed the copies since, or two repairers could each forget a different one.
             change(
@@ -173,9 +173,9 @@ final class Repairer implements AutoCloseable {
         }
     }
 
-    private boolean fill(Job job, Member target, long tableVersion)
+    private boolean fill(Job job, Member target, Table table)
             throws InterruptedException, ExecutionException, TimeoutException {
-        Optional<Copy> filled = filler.fill(job.logId(), job.ledger(), target, tableVersion);
+        Optional<Copy> filled = filler.fill(job.logId(), job.ledger(), target, table);
         if (filled.isEmpty()) {
             absences.refused(target.id(), System.nanoTime());
             return false;
