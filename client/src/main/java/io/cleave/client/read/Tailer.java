@@ -5,8 +5,11 @@ import io.cleave.client.RecordHandler;
 import io.cleave.client.wire.Activity;
 import io.cleave.client.wire.Backoff;
 import io.cleave.client.wire.Resting;
+import io.cleave.client.wire.Tags;
 import io.cleave.client.wire.Transport;
 import io.cleave.core.Clock;
+import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +19,7 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
 
 /**
  * Keeps one long poll open on each node that owns a followed topic, and moves topics between them as the ring changes.
@@ -109,6 +113,20 @@ public final class Tailer implements Activity {
         }
     }
 
+    /** Connecting and logging in take longer than a hand-over does, so they are done while the copy runs. */
+    private void connectToTakers(FetchResponseData response) {
+        for (RawTaggedField field : response.unknownTaggedFields()) {
+            if (field.tag() == Tags.TAKERS) {
+                for (IntBuffer nodes = ByteBuffer.wrap(field.data()).asIntBuffer(); nodes.hasRemaining(); ) {
+                    int node = nodes.get();
+                    if (transport.ring().endpoints().containsKey(node) && transport.isReady(node)) {
+                        transport.greet(node);
+                    }
+                }
+            }
+        }
+    }
+
     @Override
     public void ringChanged() {
         resting.wake(NEVER, this::wake);
@@ -142,6 +160,7 @@ public final class Tailer implements Activity {
             session.setbacks = 0;
             session.notBeforeNanos = sentAtNanos + POLL_GAP_NANOS;
             session.accepted(response.sessionId());
+            connectToTakers(response);
             for (var topic : response.responses()) {
                 Follower follower = session.awaiting(topic.topic());
                 if (follower != null && !topic.partitions().isEmpty()) {

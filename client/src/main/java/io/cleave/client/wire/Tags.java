@@ -22,5 +22,8 @@ public final class Tags {
      */
     public static final int LIVE = 10_002;
 
+    /** In a response to a live reader: the nodes that are copying topics from this one, each id as 4 big-endian bytes. */
+    public static final int TAKERS = 10_003;
+
     private Tags() {}
 }

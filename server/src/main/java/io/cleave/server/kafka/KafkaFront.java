@@ -20,6 +20,7 @@ import io.cleave.server.kafka.api.TopicAdminApi;
 import io.cleave.server.kafka.api.TopicDirectory;
 import io.cleave.server.kafka.fetch.FetchApi;
 import io.cleave.server.kafka.fetch.Fetcher;
+import io.cleave.server.kafka.fetch.Takers;
 import io.cleave.server.kafka.fetch.Watches;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.Budgets;
@@ -67,7 +68,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         directory = new TopicDirectory(broker, context.peers(), tables, directoryThread);
         controller = new Controller(self.id(), broker, directory, tables, directoryThread);
         produce = new ProduceApi(self.id(), broker, tables, ringUpdates, inflaters);
-        fetch = new FetchApi(broker, logs, watches, ringUpdates, budgets.responses(), limits);
+        fetch = new FetchApi(
+                broker, logs, watches, ringUpdates, new Takers(self.id(), tables), budgets.responses(), limits);
         listOffsets = new ListOffsetsApi(broker, logs, ringUpdates);
         metadata = new MetadataApi(self, tables, context.tables()::refresh, directory, ringUpdates);
         topicAdmin = new TopicAdminApi(directory, controller);

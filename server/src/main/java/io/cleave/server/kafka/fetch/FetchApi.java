@@ -8,4 +8,10 @@ import io.cleave.server.kafka.wire.Limits;
 
 /** What every connection's fetches share. */
 public record FetchApi(
-        Broker broker, LogReader logs, Watches watches, RingUpdates ringUpdates, Budget responses, Limits limits) {}
+        Broker broker,
+        LogReader logs,
+        Watches watches,
+        RingUpdates ringUpdates,
+        Takers takers,
+        Budget responses,
+        Limits limits) {}

@@ -175,6 +175,9 @@ final class Poll {
         if (refused) {
             api.ringUpdates().attach(request, response);
         }
+        if (session.isLive()) {
+            api.takers().attach(response);
+        }
         request.answer(response);
         finish();
     }

@@ -30,6 +30,7 @@ import io.cleave.server.kafka.api.TopicAdminApi;
 import io.cleave.server.kafka.api.TopicDirectory;
 import io.cleave.server.kafka.fetch.FetchApi;
 import io.cleave.server.kafka.fetch.Fetcher;
+import io.cleave.server.kafka.fetch.Takers;
 import io.cleave.server.kafka.fetch.Watches;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.util.concurrent.EventExecutor;
@@ -66,8 +67,16 @@ final class LoneNode implements Conversation, Clock {
                 new Surroundings((to, message) -> {}, logs, this, () -> 0, thread, thread, watches, line -> {}));
         node.tableChanged(TABLE);
         directory = new TopicDirectory(node, this::loopBack, () -> TABLE, thread);
-        fetcher =
-                new Fetcher(new FetchApi(node, logs, watches, ringUpdates, budgets.responses(), Limits.SMALL), thread);
+        fetcher = new Fetcher(
+                new FetchApi(
+                        node,
+                        logs,
+                        watches,
+                        ringUpdates,
+                        new Takers(0, () -> TABLE),
+                        budgets.responses(),
+                        Limits.SMALL),
+                thread);
         controller = new Controller(0, node, directory, () -> TABLE, thread);
         caller = controller.newCaller();
         node.manage(TopicAction.CREATE, Topic.NO_MARK, List.of("t"), outcomes -> {});
