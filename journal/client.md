@@ -82,7 +82,10 @@ new owner. Reconnecting would end that poll, but means naming every topic again.
 request behind it, and nodes end a poll as soon as anything waits behind it. Through a split, a tail of the 2,000 busiest
 topics had a p99 of 55 ms where writers had 42 ms.
 
-## What is slow
+Tails have since been made faster; see [readers](readers.md).
+
+## What was slow
 
 Reading back 520,000 records of 50,000 topics from one node took 13.8 s, of which the client's CPU was 0.6 s. The node
-fetches each stored batch from a bookie separately, and most batches hold one record.
+fetched each stored batch from a bookie separately, and most batches hold one record. It now
+[reads them in bulk](readers.md#old-records).

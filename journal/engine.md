@@ -59,6 +59,7 @@ another file's fsync for 20 and 41 ms in two tries. Journal files are now 8 MB. 
 trap when it deletes entry logs, so it shortens them in steps.
 
 A timer makes flushes grow with the load and wastes fsyncs on an idle node, so `SmoothStorage` flushes after every 2 MB.
+Flushes that short exposed [a race in the write cache](readers.md#a-bookie-that-damaged-its-own-copy).
 
 Overwriting a journal file instead of growing one made an fsync faster (median 0.21 and 0.27 ms, against 0.43 and 0.39).
 BookKeeper can reuse files, but its journal has no checksums, so after a power loss it would replay their old contents

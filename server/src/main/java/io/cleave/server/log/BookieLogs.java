@@ -8,6 +8,7 @@ import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.Records;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
@@ -111,6 +112,19 @@ public final class BookieLogs implements Logs, AutoCloseable {
                 client.receive((Records.Found) message);
             }
         };
+    }
+
+    /** Readers who follow their topics to this node may be a few records behind, and those are in the giver's log. */
+    public void prepareForReaders(Table table) {
+        BulkReader bulk = bulkReader;
+        int self = config.number(Setting.NODE_ID);
+        for (Split split : table.openSplits()) {
+            if (bulk != null
+                    && split.moving().stream()
+                            .anyMatch(child -> child.destination().node() == self)) {
+                bulk.prepare(split.source().logId());
+            }
+        }
     }
 
     /** Starts this node's share of expiring old ledgers, and the clearing of its own bookie, until {@link #close()}. */

@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -103,6 +104,17 @@ final class BulkReader {
             loop.execute(this::step);
         }
         return read.result;
+    }
+
+    /** Reads the log's chain and asks its newest bookies for nothing, so that a first real read finds all connected. */
+    void prepare(long logId) {
+        chains.read(logId)
+                .thenAccept(chain -> chain.openLedgers().stream()
+                        .flatMap(ledger -> ledger.nodes().stream())
+                        .map(tables.get()::member)
+                        .filter(Objects::nonNull)
+                        .forEach(member ->
+                                network.send(member.info().peer(), new Records.Wanted(0, List.of(), List.of()))));
     }
 
     /** On any thread. */

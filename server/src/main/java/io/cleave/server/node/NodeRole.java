@@ -85,6 +85,7 @@ public final class NodeRole implements AutoCloseable {
         process.peers().on(Handover.class, role::deliver);
         process.peers().on(Records.class, role.logs.startBulkReads(role.bookie, process.peers()));
         process.tables().onChange(table -> role.thread.post(node -> node.tableChanged(table)));
+        process.tables().onChange(role.logs::prepareForReaders);
         role.front.start();
         role.logs.startRepair();
         role.logs.startRetention(role.bookie);

@@ -1,0 +1,98 @@
+# Readers
+
+## The problem
+
+Three things were known. Live readers had a p99 of 22 to 73 ms in a split's second, where writers had about 15. At
+150,000 appends a second they were 13 ms behind writers all the time, and at 300,000 they once fell 47 s behind an heir.
+And old records came off a node at about 40,000 a second, so reading a run back took minutes.
+
+## Records without an end
+
+Every fetch used to *look* at its topics, and a look is answered after a log write that began later than the fetch. That
+proves that the node hadn't been deposed, so the end that it reports is true. It also means that a reader's cycle is a
+whole write long. A record that just misses one look waits for the rest of that cycle and all of the next.
+
+Only the end needs that proof. A durable record is right whoever hands it out. The options:
+
+| option | verdict |
+| --- | --- |
+| answer with all that is durable when the proving write ends | no gain: that is what the look had seen |
+| keep several fetches open | stock sessions allow one at a time, and each still costs a write |
+| a lease, so that an owner knows that it is one | trusts a clock |
+| **send records with no end** | chosen |
+
+As each entry becomes durable, the node's thread hands the front a view of every followed topic in it (`News`). A poll
+answers from that, and gives -1 for the high watermark. It goes on from the same view through a backlog, so catching up
+takes no log writes either. Everything else still takes a look: a topic's first answer in a session, an error, a topic
+that has gone or shrunk, and the silence of a poll that timed out. A deposed owner soon runs out of records, and then
+can't get past that.
+
+A reader has to ask for this, and Cleave's tails do. Stock clients compute their lag from the high watermark, so they are
+served as before. A busy node now has news every millisecond, so a tail polls a node every 2 ms at most; no other gap was
+timed.
+
+In the simulator a reader takes the newest record of whatever is shown, and the history checks that it never vanishes.
+
+## A split
+
+A giver used to send its readers away at the seal, while their last records were still on the way to its disks. So each
+reader's first act at the taker was to have those read from the giver's log: the chain from the store, new connections to
+bookies, code that had never run. Now the giver sends its readers away once its log has caught up, behind those records.
+
+That left a gap, and a trace of the tails showed what we had missed: a tail of only hot topics has no connection to the
+taker. So during the copy the giver's answers name the takers, and tails connect at once. For stock readers and those
+that are behind, a taker also fetches the giver's chain and calls its bookies while it copies. That last step wasn't
+timed.
+
+What remains is one look at the taker, which begins a little after the writers' first appends there.
+
+## Catching up
+
+A response's room was shared equally among its topics. With 256 topics behind, each got 8 KB a poll, though the busiest
+gains 8 KB in a millisecond. Shares now follow backlogs (`ReadingTest`). We take this for the cause of the 47 s, but
+haven't repeated that run.
+
+## Old records
+
+Each batch was one BookKeeper request, with a file opened for it at the other end. A cache of entries at the owner can't
+help, since the records of a few hundred topics are spread over the whole log. BookKeeper's batch read takes only
+consecutive entries. So nodes ask each other's bookies for 256 records at a time, over the peer connections
+(`BulkReader`, `RecordServer`). Answers stop at 256 KB, so a hand-over's chunk never waits long behind one. Whatever goes
+wrong is left to the old path, which knows about damage, expiry and stale chains.
+
+A profile of a read-back now shows the collector and the compiler ahead of any of our threads.
+
+## Figures
+
+hot-split.yaml cut to 12 s of warm-up and 14 s on the clock, with a replay by kcat at 10 s. Three runs each, timed
+alternately on a 32-core machine, before the tails connected early. Its host was busy (its cores waited 46 to 155 s in
+all in a run), so compare readers with the writers of the same run.
+
+| | before | after |
+| --- | --- | --- |
+| live readers' p99 above writers', ms | 11.3, 11.2, 7.8 | 2.5, 1.8, 3.6 |
+| the same in the hand-over's second | 19, 81, 68 | 14, 4, 19 |
+| reading back 1.8 million records and stopping the cluster, s | 14.7, 12.8, 11.5 | 6.0, 5.2, 5.7 |
+| replay, thousands of records a second, with kcat's start | 45, 54, 72 | 56, 56, 44 |
+
+On a quiet host the read-back took 10.4, 9.7 and 9.9 s before, and 5.0, 4.6 and 4.6 after. The replay of 87,000 records
+ran at 77,000 to 83,000 a second before, and 84,000 to 91,000 after, and the hot topics' p99 in its second was 10 to
+13 ms, against 8 to 12 in the seconds beside it. In those runs a mistake had silenced the new tails, which spared the
+servers some work.
+
+## A bookie that damaged its own copy
+
+That same profile had an exception in it that a healthy cluster shouldn't throw. In two overloaded runs of two, a bookie
+had garbage on its disk where its index said an entry was. Readers had turned to another copy, so no check had failed.
+
+BookKeeper adds to its write cache without a lock, and adds again if the caches were swapped meanwhile. A thread that
+loses the CPU for a whole flush finishes its first attempt in a cache that has been emptied, in room that later entries
+get too. The next flush writes the mixture, and points the index at it. Our flushes are 2 MB, so a few milliseconds are
+enough. `GuardedCache` makes the emptying wait, and its test fails with the stock cache. An overloaded run of
+node-loss.yaml afterwards read 4 million records without meeting a bad copy.
+
+## Wrong guesses
+
+- That the cold read path was all there was to the split. Without it, live readers' p99 in that second was still up to
+  19 ms above writers'.
+- That replaying a busy topic would be slow. It met its goal before any of this: its batches hold several records each.
