@@ -13,16 +13,19 @@ import java.util.Map;
 record Sizing(int nodes, int cores, boolean inFleet) {
     private static final String COMMON = "-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -Djava.net.preferIPv4Stack=true";
 
+
+    /** Compiled code then has every branch, so a split's first refusal sends nothing back to the interpreter. */
+    private static final String NO_TRAPS = " -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0";
+
     private static final String ROOMY_NODE = "-XX:+UseZGC -Xms512m -Xmx4g -XX:SoftMaxHeapSize=512m -XX:ConcGCThreads=2"
-            + " -XX:+AlwaysPreTouch"
-            + " -XX:MaxDirectMemorySize=2g -XX:ActiveProcessorCount=8";
+            + " -XX:+AlwaysPreTouch -XX:MaxDirectMemorySize=2g -XX:ActiveProcessorCount=8" + NO_TRAPS;
 
     /**
      * A fleet's machine with about a core for each node. Any of its nodes may get the hot partition, and then there is no core to spare for a
      * concurrent collector: short pauses cost less.
      */
     private static final String SNUG_NODE = "-XX:+UseG1GC -Xms1g -Xmx4g -Xmn512m -XX:ParallelGCThreads=2"
-            + " -XX:+AlwaysPreTouch -XX:MaxDirectMemorySize=2g";
+            + " -XX:+AlwaysPreTouch -XX:MaxDirectMemorySize=2g" + NO_TRAPS;
 
     /** The caps are high and cost nothing until used: one of these nodes will own the hot partition. */
     private static final String SMALL =
