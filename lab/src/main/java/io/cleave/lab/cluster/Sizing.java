@@ -13,7 +13,6 @@ import java.util.Map;
 record Sizing(int nodes, int cores, boolean inFleet) {
     private static final String COMMON = "-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -Djava.net.preferIPv4Stack=true";
 
-
     /** Compiled code then has every branch, so a split's first refusal sends nothing back to the interpreter. */
     private static final String NO_TRAPS = " -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0";
 

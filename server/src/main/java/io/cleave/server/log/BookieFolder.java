@@ -2,6 +2,7 @@ package io.cleave.server.log;
 
 import io.cleave.core.ring.Address;
 import io.cleave.server.Disk;
+import io.cleave.server.log.journal.ReusedFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -18,8 +19,10 @@ final class BookieFolder implements AutoCloseable {
     private static final long ENTRY_LOG_BYTES = 256 * MB;
     private static final long RESERVE_BYTES = 1024 * MB;
 
-    /** Deleting a file stalls every fsync on the disk for a time that grows with its size. */
+    /** After a burst a few are deleted, which stalls every fsync on the disk for a time that grows with their size. */
     private static final int JOURNAL_FILE_MB = 8;
+
+    private static final int SPARE_JOURNAL_FILES = 4;
 
     /** Left to itself, RocksDB starts 40 threads, reserves hundreds of megabytes, and its manifest grows to 1 GB. */
     private static final String INDEX_OPTIONS = """
@@ -123,12 +126,10 @@ final class BookieFolder implements AutoCloseable {
         settings.setJournalFlushWhenQueueEmpty(true);
         settings.setJournalRemovePagesFromCache(false);
         settings.setMaxJournalSizeMB(JOURNAL_FILE_MB);
-        settings.setProperty("journalPreAllocSizeMB", JOURNAL_FILE_MB);
-        settings.setMaxBackupJournals(1);
+        settings.setMaxBackupJournals(SPARE_JOURNAL_FILES);
+        settings.setJournalChannelProvider(ReusedFiles.class.getName());
         settings.setJournalWriteBufferSizeKB(256);
         settings.setJournalMaxMemorySizeMb(budget.writeCacheMb());
-        // A power loss leaves a torn last record, which must not stop the start.
-        settings.setSkipReplayJournalInvalidRecord(true);
     }
 
     private void storage(ServerConfiguration settings, Budget budget) throws IOException {

@@ -6,7 +6,6 @@ import io.cleave.server.config.Setting;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.BufferUnderflowException;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.UncleanShutdownDetection;
 import org.apache.bookkeeper.conf.ServerConfiguration;
@@ -121,7 +120,8 @@ public final class BookieHost implements AutoCloseable {
             storage.shutdown();
             throw e;
         }
-        if (replayAndServe(server)) {
+        server.start();
+        if (server.isRunning()) {
             return new BookieHost(folder, bookie, server);
         }
         server.shutdown();
@@ -130,20 +130,6 @@ public final class BookieHost implements AutoCloseable {
         LOG.error(
                 "the bookie's journal is damaged, so it starts without it; it is kept in {}", folder.setJournalAside());
         return null;
-    }
-
-    private static boolean replayAndServe(BookieServer server) throws IOException, InterruptedException {
-        try {
-            server.start();
-            return server.isRunning();
-        } catch (BufferUnderflowException
-                | IllegalArgumentException
-                | NegativeArraySizeException
-                | OutOfMemoryError garbage) {
-            // The journal has no checksums, and BookKeeper believes any length that it finds there.
-            LOG.warn("can't replay the bookie's journal", garbage);
-            return false;
-        }
     }
 
     /** Anything else, such as a lack of memory or of file handles, passes, and must not cost the bookie its data. */
