@@ -61,9 +61,37 @@ trap when it deletes entry logs, so it shortens them in steps.
 A timer makes flushes grow with the load and wastes fsyncs on an idle node, so `SmoothStorage` flushes after every 2 MB.
 Flushes that short exposed [a race in the write cache](readers.md#a-bookie-that-damaged-its-own-copy).
 
-Overwriting a journal file instead of growing one made an fsync faster (median 0.21 and 0.27 ms, against 0.43 and 0.39).
-BookKeeper can reuse files, but its journal has no checksums, so after a power loss it would replay their old contents
-as records. We left that alone.
+## Using journal files again
+
+Small files spread the stalls without removing them. A trace of system calls over 20 s of hot-split.yaml, on a busy
+machine, showed 203 deletions of over 4 ms, 7 ms on average, and half of the 1,097 slow fsyncs overlapped one.
+
+We first tried the options in a small C program with the same pattern of writes, twice each, on a disk that was busy with other work:
+
+| a file that is no longer needed is | p90 of a write and its fsync, ms | p99 |
+| --- | --- | --- |
+| deleted | 9.4, 4.9 | 28, 17 |
+| emptied with `fallocate`, and used again | 4.9, 4.5 | 23, 14 |
+| overwritten with zeros, and used again | 6.2, 5.2 | 22, 26 |
+| **used again as it is** | **2.7, 2.1** | **9.9, 6.8** |
+
+We had expected the middle two to do, since they need no new format. The last is unsafe with BookKeeper's own journal, which
+has no checksums: after a power loss it would replay the file's old contents as records. So `log/journal` gives BookKeeper
+files in which each write is a frame, with a checksum over a random salt and the file's name. Old frames, torn ones, and
+anything that a client has shaped like one, end the replay. A file is taken only once the mark on disk has passed it.
+BookKeeper has an option for reuse, which we don't use: it goes by what has been written, not by what has been flushed.
+
+Timed alternately on a 32-core machine, on a hot-split of 30 s. The host was busy during the first pair.
+
+| | deleting | using again |
+| --- | --- | --- |
+| p99 of the run, ms | 15.9, 11.4, 9.2 | 14.7, 8.6, 7.6 |
+| p50, ms | 5.3, 4.9, 4.1 | 5.1, 3.9, 3.6 |
+| server cores | 7.3, 7.0, 6.0 | 7.2, 6.4, 5.7 |
+
+The price is up to 32 MB of spare files, and that a damaged byte now costs the rest of its journal file instead of one
+entry. That is only what hadn't been flushed, on one of three copies, and a restarted bookie is distrusted anyway. Direct
+I/O saved another 30 µs of CPU for each write in the C program, a twentieth of what a copy of an entry costs, so we left it.
 
 ## Reading
 

@@ -72,14 +72,35 @@ now gets one heir, and the inheritance is streamed into the log instead of writt
 
 [failover.md](failover.md) goes on from there.
 
-## Open: second 27
+## Second 27
 
-hot-split.yaml still misses its 25 ms in most runs, and not in the split's second. In one full run on a second machine,
-the split's second had a p99 of 9 ms among neighbours of 7, and second 27 had 30. That was the only second in which the
-load generator ran late, by 32 ms, and its JVM's log shows its only collection of the timed run ending at about that
-moment. The generator and the Java clients share that JVM. The same second was the worst in two of the three runs on the
-idle machine.
+For a while hot-split.yaml missed its 25 ms in most runs, always in second 27, well after the split. The load generator was
+30 ms late in that second, and its JVM, which also holds the clients, made its only collection of the run just then.
 
-We guessed that the heap was growing into untouched memory, and capped it softly at 3 GB. That was worse: a collection
-every two seconds, four bad seconds, and 35 ms. No safepoint in that run took over 4.2 ms, so it isn't a pause. The next
-things to try are another collector for the lab, and less garbage in the client, which makes 1.6 KB for each append.
+| the lab's JVM | what happened |
+| --- | --- |
+| ZGC, 4 GB to start with | grew to 6 GB of fresh memory before it collected; late by up to 15 and 34 ms |
+| ZGC, capped softly at 3 GB | a collection every two seconds, and four bad seconds |
+| G1, with a young heap of 2 GB | pauses of 10 to 14 ms, copying the same 40 MB each time; late by up to 198 ms |
+| **G1, 256 MB, promoting what survives twice** | a pause of 3 ms every 1.5 s; late by 3.5 ms at most |
+
+These are single runs. We had assumed that rare collections were best. But a pause that holds up less than a hundredth of a
+second's appends can't reach that second's p99, so many short ones are free. A small heap also stays in memory that the
+host has already given us. This was the lab's fault and not the servers', and an application that uses the client
+has the same choice to make.
+
+## Compiled code that has never seen a refusal
+
+The rehearsal covers `core`, but not the Kafka front or the client. Listing waits by 10 ms around the cutover showed the
+hand-over itself to be over in 20 ms, and then 100 ms in which both nodes and the clients were slow. We took that for
+compiled loops being thrown away at their first refusal. Rehearsing those too would need sockets and a second node. Instead,
+two JVM options make the compiler keep the branches that it hasn't seen taken. Timed alternately on a 32-core machine:
+
+| | without | with |
+| --- | --- | --- |
+| p99 of the second in which the split began, ms | 15, 15, 14 | 11, 11, 12 |
+| the hand-over's pause, ms | 6.7, 8.2, 7.2 | 5.7, 4.3, 4.8 |
+| server cores | 7.2, 6.3, 6.1 | 6.6, 6.0, 6.1 |
+
+We expected to pay in CPU, and can't see that we do. Compiling five times sooner as well (`CompileThresholdScaling`) gave
+26 and 14 ms, so no gain. Huge pages saved 1, 3 and 4% of the CPU in three pairs, and are on where the kernel has them.
