@@ -4,6 +4,7 @@ import io.cleave.core.Clock;
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.log.Logs;
 import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Network;
@@ -46,6 +47,10 @@ public final class Rehearsal implements Clock, Broker.Watcher {
     private static final int TOPICS = 8192;
     private static final int APPENDS_PER_STEP = 32;
     private static final int STEPS_PER_ACT = 300;
+
+    /** The codec uses reflection, and the JVM generates a class for each reflective call at its sixteenth use. */
+    private static final int CODEC_ROUND_TRIPS = 16;
+
     private static final HashRange STAYING = HashRange.evenShare(0, 2);
     private static final HashRange MOVING = HashRange.evenShare(1, 2);
 
@@ -90,7 +95,10 @@ public final class Rehearsal implements Clock, Broker.Watcher {
     }
 
     private void act(Change... changes) {
-        table = table.apply(new Commit(table.version() + 1, nextRing(), 0, 0, 0, "", "", List.of(changes)));
+        Commit commit = new Commit(table.version() + 1, nextRing(), 0, 0, 0, "", "", List.of(changes));
+        carried(new Gossip.Rumour(commit.version(), List.of(commit)));
+        carried(new Gossip.Commits(List.of(commit)));
+        table = table.apply(commit);
         table.ring().updateSince(0);
         owners.values().forEach(owner -> owner.tableChanged(table));
         for (int step = 0; step < STEPS_PER_ACT; step++) {
@@ -106,7 +114,7 @@ public final class Rehearsal implements Clock, Broker.Watcher {
         for (Owner owner : owners.values()) {
             owner.step();
             if (owner.hasNews()) {
-                Codec.encode(Message.class, owner.heartbeat());
+                carried(owner.heartbeat());
             }
         }
         while (!pending.isEmpty()) {
@@ -149,7 +157,7 @@ public final class Rehearsal implements Clock, Broker.Watcher {
 
     private Change join(Incarnation incarnation) {
         Address self = addressOf(incarnation);
-        Network network = (to, message) -> pending.add(() -> deliver(self, to, Codec.encode(Message.class, message)));
+        Network network = (to, message) -> pending.add(() -> deliver(self, to, carried(message)));
         Surroundings world =
                 new Surroundings(network, logs, this, random, pending::add, pending::add, this, line -> {});
         owners.put(
@@ -161,11 +169,19 @@ public final class Rehearsal implements Clock, Broker.Watcher {
         return member(incarnation, true);
     }
 
-    private void deliver(Address from, Address to, byte[] bytes) {
+    private void deliver(Address from, Address to, Message message) {
         Owner owner = owners.get(to);
-        if (owner != null && Codec.decode(Message.class, bytes) instanceof Handover handover) {
+        if (owner != null && message instanceof Handover handover) {
             owner.receive(from, handover);
         }
+    }
+
+    private static Message carried(Message message) {
+        Message copy = message;
+        for (int i = 0; i < CODEC_ROUND_TRIPS; i++) {
+            copy = Codec.decode(Message.class, Codec.encode(Message.class, copy));
+        }
+        return copy;
     }
 
     private Change split(Phase phase) {
