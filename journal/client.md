@@ -68,7 +68,8 @@ is the coordinator's timeout. The worst waits were 2.3 s and 2.0 s. In a run wit
 worst wait was 3.5 s, and the heirs' replay of the old log took 1.0 to 1.3 s of it.
 
 An heir holds appends while it replays, and a connection is answered in order, so the heir's other topics would wait too.
-Routes inherited from a silent node therefore use a second connection until they have been served once. A split doesn't,
+Routes inherited from a silent node therefore use a second connection until they have been served once, and
+[send only a scout](failover.md) meanwhile. A split doesn't,
 because its hold lasts milliseconds and connecting would add to the wait that matters most. Reads have no such detour:
 a tail's other topics on an heir can be delayed by the heir's hold.
 

@@ -23,6 +23,7 @@ These were weighed by argument, and only the last was built.
 
 | what the coordinator sees | what it does |
 | --- | --- |
+| one machine silent for half of `node.timeout` | chooses heirs, and has them [read ahead](failover.md) |
 | one machine silent for `node.timeout` | evicts its nodes |
 | several silent at once (two, or a tenth of all if that is more) | waits `coordinator.grace`, and then evicts |
 | nodes on several machines restarting | waits a grace from the latest, so that each gets its own partitions back |

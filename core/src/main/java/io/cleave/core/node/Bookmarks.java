@@ -40,10 +40,4 @@ final class Bookmarks {
         }
         return start;
     }
-
-    /** Marks say nothing of where a stage's records lie, so none is good that a stage has outlived. */
-    void forget() {
-        last.clear();
-        current.clear();
-    }
 }

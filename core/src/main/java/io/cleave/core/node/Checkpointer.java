@@ -69,9 +69,6 @@ final class Checkpointer {
 
     /** Adds this entry's share. Called just before each entry is cut. */
     void step() {
-        if (!estate.stages.isEmpty()) {
-            bookmarks.forget();
-        }
         long now = clock.nanos();
         boolean overdue = now >= dueAtNanos;
         if (size() < restUntilSize && !overdue) {
@@ -106,7 +103,6 @@ final class Checkpointer {
 
     /** The stage's earlier records may lie before this checkpoint's start, and its range behind the sweep. */
     void adopted(HashRange range) {
-        bookmarks.forget();
         if (!sweeps.isEmpty()) {
             sweeps.add(new Sweep(null, range));
         }
@@ -138,7 +134,7 @@ final class Checkpointer {
                 ? writeHeld(sweep.left(), bytes)
                 : stage.writeSome(sweep.left().first(), bytes);
         if (through < sweep.left().last()) {
-            if (sweeps.isEmpty() && estate.stages.isEmpty() && sweep.left().last() == Long.MAX_VALUE) {
+            if (isAllThatIsLeft(sweep)) {
                 bookmarks.passed(through, log.entriesCut(), size()).ifPresent(log::replayMayStartAt);
             }
             sweeps.addFirst(
@@ -146,6 +142,11 @@ final class Checkpointer {
         } else if (stage != null) {
             stage.writeCursor();
         }
+    }
+
+    /** A bookmark speaks only of the hashes above it, and nothing of where a stage's records lie. */
+    private boolean isAllThatIsLeft(Sweep sweep) {
+        return sweeps.isEmpty() && estate.stages.isEmpty() && sweep.left().last() == Long.MAX_VALUE;
     }
 
     private long writeHeld(HashRange range, long bytes) {

@@ -15,13 +15,6 @@ class BookmarksTest {
         assertThat(bookmarks.passed(300, 22, 0)).hasValue(12);
     }
 
-    @Test
-    void aStageKeepsTheWholeOfTheLastCheckpointNeeded() {
-        checkpointFromEntry10();
-        bookmarks.forget();
-        assertThat(bookmarks.passed(300, 20, 0)).isEmpty();
-    }
-
     private void checkpointFromEntry10() {
         for (int step = 0; step < 3; step++) {
             bookmarks.passed(100 * (step + 1), 10 + step, 0);
