@@ -30,12 +30,12 @@ two cores, or to one. The profiles are async-profiler's.
 
 **Heirs read ahead.** At half the timeout the coordinator chooses heirs, on other machines, and warns them (`Wills`).
 They learn from the stamps on the newest entries how much is durable, and replay that far. It fences nothing, and every
-closed log contains what was durable, so the close only adds entries to the end. After the close, 0 to 90 ms of replay
-were left. The coordinator asks the bookies too, which opens its connections before it needs them. A false suspicion costs
+closed log contains what was durable, so the close only adds entries to the end. In the table's runs after the change, the
+replay ended 40 to 110 ms after the heirs were named; before, 0.7 to 2.2 s. The coordinator asks the bookies too, which opens its connections before it needs them. A false suspicion costs
 one replay, which is dropped after 3 s. We saw one while topics were first written, and several of an overloaded heir.
 
 **A replay is one checkpoint long**, where it was up to two (`Bookmarks`). Once the checkpoint under way has passed a
-hash, the last one is needed only from where it passed the same hash. The hot log's replay was 19 to 21 MB in every run.
+hash, the last one is needed only from where it passed the same hash. The hot log's replay was about 20 MB in every run.
 Each entry also carries at least 4 KB of a checkpoint under way, so that a quiet log's cycle has fewer entries.
 
 **A dead taker's copy is resumed after cutover too.** Its heir had replayed the stage and its cursor anyway, and threw

@@ -1,7 +1,10 @@
 package io.cleave.core.node;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.log.EntryHeader;
+import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.ring.HashRange;
@@ -14,10 +17,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.cleave.core.log.ListWriter;
 
 /**
  * Stages come and go at every point of a checkpoint, and a replay from wherever each entry says must find every topic.
@@ -42,8 +41,8 @@ class ReplayStartTest {
         Run(long seed) {
             random = new SplittableRandom(seed);
             int leastGrowth = random.nextInt(4 << 10, 64 << 10);
-            checkpointer =
-                    new Checkpointer(estate, written, new NodeSettings(Duration.ZERO, leastGrowth, Duration.ofDays(1), 1));
+            checkpointer = new Checkpointer(
+                    estate, written, new NodeSettings(Duration.ZERO, leastGrowth, Duration.ofDays(1), 1));
         }
 
         void play() {
@@ -72,7 +71,11 @@ class ReplayStartTest {
         }
 
         private void adopt(Stage stage) {
-            log.begin(RecordKind.ADOPT).varint(stage.partition).varint(1).int64(stage.range.first()).int64(stage.range.last());
+            log.begin(RecordKind.ADOPT)
+                    .varint(stage.partition)
+                    .varint(1)
+                    .int64(stage.range.first())
+                    .int64(stage.range.last());
             log.end();
             estate.stages.remove(stage.partition);
             estate.topics.paste(stage.range, stage.topics);
@@ -81,7 +84,8 @@ class ReplayStartTest {
 
         private TopicMap replayed() {
             List<byte[]> entries = written.entries();
-            long start = EntryHeader.read(new ByteReader(entries.get(entries.size() - 1))).replayFrom();
+            long start = EntryHeader.read(new ByteReader(entries.get(entries.size() - 1)))
+                    .replayFrom();
             Replay replay = new Replay(1);
             for (long entry = start; entry < entries.size(); entry++) {
                 replay.apply(entry, entries.get((int) entry));
