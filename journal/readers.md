@@ -44,7 +44,13 @@ taker. So during the copy the giver's answers name the takers, and tails connect
 that are behind, a taker also fetches the giver's chain and calls its bookies while it copies. That last step wasn't
 timed.
 
-What remains is one look at the taker, which begins a little after the writers' first appends there.
+**Live readers can still tell.** In six short runs of hot-split.yaml on an idle 32-core machine, their p99 in the split's
+second was 40, 25 and 20 ms without connecting early, against writers' 28, 14 and 14. With it, it was 24, 38 and 18,
+against 22, 22 and 14. That is no gain that three runs can show, though the trace has the first request going out 1 to
+3 ms sooner; we kept it for connections that need TLS and a login, which weren't timed. The trace also shows what is left:
+a tail usually spends 3 to 5 ms on its first 250 refusals, and then the taker's first answer, which takes a look, comes
+after 11 to over 35 ms. We haven't found why that is so much longer than a log write. Following the topics at the taker
+before the seal would avoid it.
 
 ## Catching up
 
@@ -60,7 +66,8 @@ consecutive entries. So nodes ask each other's bookies for 256 records at a time
 (`BulkReader`, `RecordServer`). Answers stop at 256 KB, so a hand-over's chunk never waits long behind one. Whatever goes
 wrong is left to the old path, which knows about damage, expiry and stale chains.
 
-A profile of a read-back now shows the collector and the compiler ahead of any of our threads.
+A profile of a read-back then showed the compiler and the collector ahead of any of our threads, so a bookie now reuses
+the buffer that it reads blocks into.
 
 ## Figures
 
@@ -79,6 +86,20 @@ On a quiet host the read-back took 10.4, 9.7 and 9.9 s before, and 5.0, 4.6 and 
 ran at 77,000 to 83,000 a second before, and 84,000 to 91,000 after, and the hot topics' p99 in its second was 10 to
 13 ms, against 8 to 12 in the seconds beside it. In those runs a mistake had silenced the new tails, which spared the
 servers some work.
+
+high-rate.yaml (150,000 appends a second) cut to 16 s of warm-up and 10 s on the clock, on an idle 32-core machine, three
+runs each in turn. The later commit, `736c022`, has other work in it too.
+
+| | before | after |
+| --- | --- | --- |
+| writers' p99, ms | 42.8, 15.7, 14.1 | 13.6, 15.9, 12.7 |
+| live readers' p99, ms | 149.5, 30.6, 36.4 | 15.0, 17.8, 13.8 |
+| live readers' p99 in the split's second, ms | 138, 95, 61 | 32, 29, 25 |
+| the hot topics' writers' in that second, ms | 29, 70, 18 | 15, 20, 17 |
+| server cores | 10.0, 8.8, 8.3 | 8.6, 9.0, 8.1 |
+| reading back 4 million records and stopping the cluster, s | 18.8, 19.9, 18.6 | 7.6, 7.0, 7.0 |
+
+The CPU saved, if any, is within the noise. Every run kept every promise.
 
 ## A bookie that damaged its own copy
 
