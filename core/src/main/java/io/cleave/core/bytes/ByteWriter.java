@@ -111,7 +111,7 @@ public final class ByteWriter {
         return writer;
     }
 
-    private void reserve(int more) {
+    public void reserve(int more) {
         if (size + more > bytes.length) {
             bytes = Arrays.copyOf(bytes, Math.max(size + more, size + size / 2 + 16));
         }

@@ -15,6 +15,12 @@ import java.util.Queue;
 public final class OwnLog {
     private static final int FULL_ENTRY_BYTES = 256 << 10;
 
+    /**
+     * ZGC keeps arrays of 256 KB to 4 MB in pages that take 30 ms to make, and whoever touches one while it is being moved
+     * waits for that. So a buffer that gets near that range leaps over it, and is never moved again.
+     */
+    private static final int BUSY_BUFFER_BYTES = (4 << 20) + 1;
+
     /** With this many writes unanswered the disks are the limit, so waiting for a larger entry costs nothing. */
     private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 3;
 
@@ -134,6 +140,9 @@ public final class OwnLog {
         wanted = false;
         writer.append(open.view());
         open.truncate(EntryHeader.BYTES);
+        if (lastEntryBytes > FULL_ENTRY_BYTES / 2) {
+            open.reserve(BUSY_BUFFER_BYTES);
+        }
     }
 
     public void durable(long entries) {

@@ -17,7 +17,8 @@ import java.util.TreeMap;
 
 /** Answers pulls. It keeps nothing about a copy, so its heir can answer the next pull just as well. */
 final class Giver {
-    private static final int MAX_CHUNK_BYTES = 256 << 10;
+    /** Its buffers then stay below 256 KB, from where on an allocation can stall the node's thread under ZGC. */
+    private static final int MAX_CHUNK_BYTES = 160 << 10;
 
     private record Asked(Address from, Handover.Pull pull) {}
 
