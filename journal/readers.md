@@ -63,7 +63,7 @@ haven't repeated that run.
 Each batch was one BookKeeper request, with a file opened for it at the other end. A cache of entries at the owner can't
 help, since the records of a few hundred topics are spread over the whole log. BookKeeper's batch read takes only
 consecutive entries. So nodes ask each other's bookies for 256 records at a time, over the peer connections
-(`BulkReader`, `RecordServer`). Answers stop at 256 KB, so a hand-over's chunk never waits long behind one. Whatever goes
+(`BulkReader`, `RecordServer`). Answers stop at 128 KB, so a hand-over's chunk never waits long behind one. Whatever goes
 wrong is left to the old path, which knows about damage, expiry and stale chains.
 
 A profile of a read-back then showed the compiler and the collector ahead of any of our threads, so a bookie now reuses

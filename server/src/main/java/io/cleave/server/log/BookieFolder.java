@@ -128,7 +128,9 @@ final class BookieFolder implements AutoCloseable {
         settings.setMaxJournalSizeMB(JOURNAL_FILE_MB);
         settings.setMaxBackupJournals(SPARE_JOURNAL_FILES);
         settings.setJournalChannelProvider(ReusedFiles.class.getName());
-        settings.setJournalWriteBufferSizeKB(256);
+        // Each file gets a heap buffer of this size, and one of 256 KB can hold up the journal's thread for 30 ms under
+        // ZGC.
+        settings.setJournalWriteBufferSizeKB(192);
         settings.setJournalMaxMemorySizeMb(budget.writeCacheMb());
     }
 

@@ -14,7 +14,7 @@ import java.util.zip.CRC32C;
 /** On a bookie, answers {@link BulkReader}s. What it has no room for it drops, and they turn to another copy. */
 final class RecordServer implements AutoCloseable {
     /** Small enough not to hold up a hand-over's chunk, which may share the connection. */
-    private static final int FULL_ANSWER_BYTES = 256 << 10;
+    private static final int FULL_ANSWER_BYTES = 128 << 10;
 
     private static final int MAX_QUEUED = 256;
 
