@@ -69,6 +69,10 @@ while it compiled. The last column has `-XX:ThreadPriorityPolicy=1 -XX:CompilerT
 the default, because we didn't measure what it does to a calm cluster's tail. **One shared core is not enough:** part-way
 through these changes that gave 12.7 s, and 5.1 s with the low priority, though no heir was evicted any more.
 
+One run with 12 nodes, none held to any cores, also lost a machine of quiet nodes, and its longest wait was 1,614 ms. In
+one pair of runs without faults, the split took 0.80 s before and 0.73 s after, and its worst second had a p99 of 34 and
+28 ms. Its pause was 7 and 14 ms. That machine was too busy for a small difference to show.
+
 ## Options that weren't built
 
 - **A standby that follows the hot log all the time.** It would read 25 MB a second for ever, to save what reading ahead
