@@ -38,9 +38,33 @@ After `repair.delay` (60 s) of being down or refusing, and at once if it is drai
 machine that has none. The delay spares a rolling restart from moving data. The old copy stays listed until three others are sound. Its
 bytes stay on that disk until the ledger [expires](retention.md).
 
-A node copies at most `repair.rate` (8 MiB/s). That figure is a cautious guess, a quarter of a hot node's writes, and was
-not tuned. `cleave status` says how many ledgers are short, which nodes they wait for, and how many a draining node still
-holds.
+`cleave status` says how many ledgers are short, which nodes they wait for, and how many a draining node still holds.
+
+## The pace
+
+A node copies at most `repair.rate` (8 MiB/s), which began as a cautious guess.
+
+    workloads/extra/measure workloads/extra/repair.yaml --setting repair.delay=20s retention=5m --series p99_ms
+
+Four nodes share one ext4 disk on an 8-core virtual machine, and take 20,000 appends a second, skewed over 20,000 topics.
+One is lost for good, and 20 s later the others make its copies again, which takes 25 to 55 s. The figures
+are the writers' one-second p99s in ms, over the minute from then on, one for each run.
+
+| | median second | worst of the first ten | worst second |
+| --- | --- | --- | --- |
+| no repair | 7.8, 7.7, 7.6 | 8.2, 8.1, 7.8 | 8.4, 11.5, 8.5 |
+| full pace at once, six runs | 7.5 to 7.9 | 16, 24, 12, 15, 15, 9 | 16, 24, 12, 15, 15, 10 |
+| **a gentle start** | 7.9, 7.8, 7.7 | 10.0, 8.1, 9.1 | 10.0, 9.8, 13.6 |
+| the same with the page cache emptied, on a second machine | 8.2, 7.9 | 9.3, 8.3 | 10.3, 9.4 |
+
+Steady repair can't be seen, but its first seconds could. We expected the disk, and found the compiler: about 1,000 methods
+were optimised in the first six seconds, against a dozen a second before. So a process now begins at an eighth of the pace
+and reaches all of it after 17 s of work, which costs about 10 s once. A ledger with only one sound copy gets the full pace
+at once. With no limit at all, one shorter run had a worst second of 20 ms, so there is room to raise the rate.
+
+**Many nodes, one disk.** The pace is each sender's. When a node comes back with an empty disk, nearly every other has a
+ledger on it, and by arithmetic 400 would send it gigabytes a second. So with more than eight nodes, a copy that has
+vanished is made again on any free machine, as if the node had gone. That was run with 12 nodes, but not timed at scale.
 
 ## What failed
 

@@ -36,7 +36,7 @@ likewise refuses a writer any id up to the last it deleted, and after a restart 
 
 A bookie's file mixes ledgers, and goes when they all have. There is no compaction, since ledgers that were written
 together expire together. The file is unlinked while open and then shortened by 2 MB every 10 ms, because
-[deleting a large file stalls fsyncs](engine.md). The step is taken from those figures, and was not measured again.
+[deleting a large file stalls fsyncs](engine.md). Writers [don't notice](#do-writers-notice) that.
 
 ## Where a topic starts
 
@@ -68,32 +68,57 @@ node may go on serving expired records until the bookies have deleted them.
     CLEAVE_SERVER_OPTS=-Dzookeeper.snapCount=2000 CLEAVE_NODE_OPTS='-Xms64m -Xmx256m -XX:SoftMaxHeapSize=128m' \
       ./cleave lab soak --dir /dev/shm/soak --for 1h --retention 2m
 
-One run, on 16 cores of a very busy machine, with the data in memory, so it says nothing of waits. Four nodes took 2,000
-appends of 200 bytes a second on 2,000 topics, 7.2 million in all. There were 657 splits and merges, and one node was
-killed five times and left down for three minutes. The table kept 256 commits and the store took snapshots ten times as
-often as usual. With their defaults, neither would have reached its bound within the hour.
+Two runs, each alone on an 8-core virtual machine with an ext4 disk. Four nodes took 2,000 appends of 200 bytes a second on
+2,000 topics, 7.2 million in all. There were 691 and 686 splits and merges, and one node was killed five times and left
+down for three minutes. The table kept 256 commits and the store took snapshots ten times as often as usual. With their
+defaults, neither would have reached its bound within the hour.
 
 Every append got the offset that it should, and live readers of 200 topics got every record in order. Each minute, 100
 topics were read from start to end. None had lost a record early, and none held one older than 140 s.
 
-Means, with the highest in brackets. [Every sample](retention-hour.csv) is kept.
+Means of the two runs, over each twelve-minute round of that node's leaving and returning, in MiB.
+[Every sample](retention-hour.csv) of the second run is kept.
 
-| | minutes 6-20 | 21-40 | 41-60 | level? |
+| | minutes 13-24 | 25-36 | 37-48 | 49-60 |
 | --- | --- | --- | --- | --- |
-| four nodes' disks, MiB | 464 (526) | 477 (531) | 484 (541) | nearly |
-| a node's live heap, MiB | 19.2 (19.3) | 19.3 (19.4) | 19.4 (19.6) | nearly |
-| a node's resident memory, MiB | 385 (391) | 384 (391) | 389 (394) | yes |
-| the coordinator's live heap, MiB | 9.8 (10.0) | 9.9 (10.1) | 9.9 (10.1) | yes |
-| a store member's live heap, MiB | 8.3 (8.8) | 8.5 (8.9) | 8.6 (9.1) | nearly |
-| a store member's disk, MiB | 2.5 (3.2) | 4.4 (4.8) | 4.5 (4.8) | from minute 24 |
-| nodes in the store | 381 (518) | 400 (508) | 379 (503) | yes |
+| four nodes' disks | 468, 458 | 464, 474 | 460, 471 | 476, 467 |
+| of that, entries | 355, 344 | 349, 363 | 345, 361 | 364, 358 |
+| journals | 101, 101 | 102, 98 | 101, 97 | 98, 97 |
+| indexes | 13.0, 13.7 | 13.0, 13.1 | 13.8, 13.1 | 13.8, 13.2 |
+| a node's live heap | 19.11, 19.14 | 19.22, 19.27 | 19.30, 19.34 | 19.37, 19.44 |
+| a node's resident memory | 390, 392 | 386, 376 | 382, 395 | 388, 392 |
+| the coordinator's live heap | 11.9, 12.1 | 12.1, 12.0 | 12.0, 11.9 | 12.0, 11.9 |
+| a store member's live heap | 8.37, 8.41 | 8.37, 8.42 | 8.39, 8.43 | 8.47, 8.45 |
+| a store member's disk | 3.5, 3.8 | 4.5, 4.5 | 4.4, 4.6 | 4.6, 4.5 |
+| nodes in the store, counted | 396, 394 | 403, 401 | 410, 402 | 376, 418 |
 
-Two heaps creep by about 0.1 MiB in twenty minutes, and an hour can't show whether that stops. For nodes we suspect
-BookKeeper, which remembers each deleted ledger for a week, but didn't check. The disks' mean rose by 4%, far less than it swings
-with each restart. A bookie's index had 5 MB at the end and may account for that, but wasn't sampled.
+**The disks are level.** An earlier hour seemed to rise, 464, 477 and 484 MiB by thirds, and we suspected the index. But
+thirds cut across those rounds, in each of which the disks swing by 100 MiB. By rounds, that hour was 482, 473, 473 and
+495. The index is a sawtooth of RocksDB's logs and compactions. The one file that would have grown for years is RocksDB's
+manifest, by 5 KB an hour here, and it has since been capped at 1 MB.
 
-Once, as it restarted the node and ordered a split, the lab's own thread stood still for 46 s. Appends went on. It didn't
-happen at the other four restarts, and we didn't find the cause.
+**A node's heap still creeps,** by about 0.45 MiB an hour. A fifth of that is BookKeeper, which remembers each deleted ledger
+for a week, in 120 bytes; ledgers end 240 times as often here as by default. The rest seems to be arrays of longs and bytes.
+Topics' indexes, which grow with the logarithm of their history, would fit that, but we haven't shown it.
+
+In the earlier hour the lab's own thread once stood still for 46 s, on a very busy machine. It didn't in these two.
+
+## Do writers notice?
+
+    workloads/extra/measure workloads/extra/expiry.yaml --setting retention=2m --series p99_ms
+
+Three nodes share one ext4 disk, mounted with `discard`, on an 8-core virtual machine. They take 20,000 appends a second,
+skewed over 20,000 topics, and delete 4.7 GiB in the last 85 s, mostly in files of 255 MiB. The figures are the writers'
+one-second p99s in those seconds, in three runs each. The first two rows took turns.
+
+| | median second, ms | worst second, ms |
+| --- | --- | --- |
+| nothing expires | 8.8, 8.2, 7.8 | 11.6, 10.5, 11.1 |
+| **files shortened in steps** | 8.7, 7.9, 7.7 | 14.5, 11.3, 11.7 |
+| files deleted at once, in a changed build | 7.9, 10.2, 10.6 | 68, 53, 43 |
+
+So this disk does have the stall, and the steps avoid it. These runs say nothing of correctness, since the checker takes
+expired records for lost.
 
 ## Limits
 
