@@ -123,6 +123,14 @@ public final class ServerProcess {
         signal(Signal.STOP);
     }
 
+    /** Pauses it and waits until that has taken hold. On a busy machine its threads run on for a while after the signal. */
+    public void freeze() {
+        pause();
+        if (!Threads.await(PATIENCE, Duration.ofMillis(1), this::isStill)) {
+            throw new LabException(name() + " didn't stop");
+        }
+    }
+
     public synchronized void resume() {
         if (pauses > 0 && --pauses == 0) {
             signal(Signal.CONTINUE);
@@ -153,11 +161,8 @@ public final class ServerProcess {
         if (!here) {
             return;
         }
-        pause();
+        freeze();
         try {
-            if (!Threads.await(PATIENCE, Duration.ofMillis(1), this::isStill)) {
-                throw new LabException(name() + " didn't stop for its disk to be copied");
-            }
             Folders.copy(folder.data(), folder.oldData());
         } finally {
             resume();

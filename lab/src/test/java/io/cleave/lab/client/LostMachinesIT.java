@@ -47,8 +47,9 @@ class LostMachinesIT {
                 CompletableFuture<Void> inFlight = appendRound(client, lost + 1);
                 cluster.node(lost).kill();
                 cluster.node(lost).emptyDisk();
-                inFlight.join();
+                // First, since the shortage that it must see may be over before the last append is answered.
                 awaitRepair(cluster, 5 - lost);
+                inFlight.join();
             }
 
             Map<String, List<String>> read = new HashMap<>();

@@ -102,7 +102,11 @@ class OperatorIT {
             await().atMost(PATIENCE)
                     .until(() -> cleave("top -n 1").succeeded().output().contains("hot-0 "));
             long parent = partitionOf("hot-0").id();
-            assertThat(cleave("split start " + parent + " --dry-run").output()).contains("--isolate hot-0");
+            // The load of the test before this one has to fade first.
+            await().atMost(PATIENCE)
+                    .untilAsserted(() -> assertThat(cleave("split start " + parent + " --dry-run")
+                                    .output())
+                            .contains("--isolate hot-0"));
             assertThat(split("split start " + parent + " --isolate hot-0 --wait")
                             .children())
                     .filteredOn(SplitView.ChildView::moves)

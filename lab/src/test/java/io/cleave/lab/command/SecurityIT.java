@@ -13,6 +13,7 @@ import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.Doors;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.server.admin.api.AdminClient;
 import io.cleave.server.admin.api.Http;
 import io.cleave.server.config.Role;
 import io.cleave.server.config.Setting;
@@ -47,6 +48,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** One secure cluster, as its users find it and as an outsider does. */
 @Timeout(120)
 class SecurityIT {
+    private static final Duration PATIENCE = Duration.ofSeconds(60);
+
     private static LocalCluster cluster;
     private static KeyFolder keys;
     private static Outsider outsider;
@@ -60,7 +63,16 @@ class SecurityIT {
         member = new Keys(keys.serverFolder("127.0.0.1"));
         outsider = new Outsider(keys.authority(), folder.resolve("forged"));
         cluster = LocalCluster.start(
-                folder, ClusterSpec.ofNodes(3).withCoordinators(2).securedBy(keys.path()));
+                folder,
+                ClusterSpec.ofNodes(3)
+                        .withCoordinators(2)
+                        // No fault is coming, so a node that a busy machine holds up keeps its partitions.
+                        .with(Setting.NODE_TIMEOUT, "10m")
+                        .securedBy(keys.path()));
+        // The cluster serves as soon as one coordinator does, and these tests knock at both.
+        for (Address admin : cluster.adminAddresses()) {
+            new AdminClient(List.of(admin), PATIENCE, keys.credentials(Right.VIEWER)).status();
+        }
     }
 
     @AfterAll
@@ -105,8 +117,9 @@ class SecurityIT {
                 new Address("127.0.0.1", store),
                 new Address("127.0.0.1", store + 3),
                 cluster.node(0).config().address(Setting.PEER_PORT))) {
-            assertThat(Outsider.ask(member.context(), port, port.port() == store ? Outsider.STORE_STATUS : new byte[0]))
-                    .isNotEmpty();
+            byte[] question = port.port() == store ? Outsider.STORE_STATUS : new byte[0];
+            await().atMost(PATIENCE)
+                    .until(() -> !Outsider.ask(member.context(), port, question).isEmpty());
         }
     }
 
@@ -129,7 +142,7 @@ class SecurityIT {
     @Test
     void everythingInTheStoreIsOnlyTheClusters() throws Exception {
         try (StoreSession store = new StoreSession(cluster.storeConfig())) {
-            await().until(store::isConnected);
+            await().atMost(PATIENCE).until(store::isConnected);
             List<String> paths = ZKUtil.listSubTreeBFS(store.current(), store.root());
             assertThat(paths).contains("/cleave/table", "/cleave/fence", "/cleave/lease", "/cleave/logs");
             for (String path : paths) {

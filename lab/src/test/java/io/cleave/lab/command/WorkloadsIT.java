@@ -116,11 +116,19 @@ class WorkloadsIT {
                 folder.resolve("out.json").toString());
         try {
             await().atMost(Duration.ofMinutes(1))
-                    .until(() -> Invocation.runningIn(cluster).size() == 8);
+                    .until(() -> Invocation.runningIn(cluster).stream()
+                                    .filter(WorkloadsIT::isJava)
+                                    .count()
+                            == 8);
         } finally {
             lab.destroyForcibly();
         }
         await().atMost(Duration.ofMinutes(1))
                 .until(() -> Invocation.runningIn(cluster).isEmpty());
+    }
+
+    /** Until then it is the wrapper, which has yet to tie its life to the lab's. */
+    private static boolean isJava(ProcessHandle process) {
+        return process.info().command().orElse("").endsWith("/java");
     }
 }

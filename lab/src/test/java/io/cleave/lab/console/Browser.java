@@ -59,8 +59,13 @@ final class Browser implements AutoCloseable {
 
     void click(String selector) {
         retry(() -> {
-            assertThat(find(selector).isEnabled()).as(selector + " is enabled").isTrue();
-            find(selector).click();
+            WebElement target = find(selector);
+            assertThat(target.isEnabled()).as(selector + " is enabled").isTrue();
+            // A refresh may move the target between the aim and the click.
+            driver.executeScript(
+                    "window.hit = false; arguments[0].addEventListener('click', () => window.hit = true)", target);
+            target.click();
+            assertThat(run("return window.hit")).as(selector + " was hit").isEqualTo("true");
         });
     }
 

@@ -7,6 +7,7 @@ import io.cleave.client.ClientOptions;
 import io.cleave.lab.client.Scribe;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.server.config.Setting;
 import io.cleave.server.security.KeyFolder;
 import io.cleave.server.security.Right;
 import java.nio.file.Path;
@@ -29,6 +30,8 @@ class ConsoleIT {
                         ClusterSpec.ofNodes(3)
                                 .withStoreMembers(1)
                                 .withPartitions(4)
+                                // No fault is coming, so a node that a busy machine holds up keeps its partitions.
+                                .with(Setting.NODE_TIMEOUT, "10m")
                                 .securedBy(keys.path()));
                 CleaveClient client = cluster.doors().connect(ClientOptions.DEFAULTS);
                 Scribe scribe = new Scribe(

@@ -12,9 +12,13 @@ import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.ServerProcess;
 import io.cleave.lab.net.Party;
 import io.cleave.server.admin.api.StatusView;
+import io.cleave.server.store.StoreException;
 import io.cleave.server.store.StoreSession;
 import io.cleave.server.store.TableReader;
+import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -150,8 +154,11 @@ class ControlPlaneIT {
 
     private static boolean isSeeded(LocalCluster cluster) {
         try (StoreSession session = new StoreSession(cluster.storeConfig())) {
-            await("the store answers", session::isConnected);
-            return new TableReader(session).version() > 0;
+            return Awaitility.await("the store answers")
+                            .atMost(Duration.ofSeconds(90))
+                            .ignoreException(StoreException.class)
+                            .until(() -> new TableReader(session).version(), Objects::nonNull)
+                    > 0;
         }
     }
 }

@@ -73,7 +73,7 @@ class StaleNodeIT {
 
         try (RawClient client = new RawClient(cluster.kafkaAddresses().get(0))) {
             assertThat(client.produce(append(topic, ring))).isEqualTo(Errors.NONE);
-            sleeper.pause();
+            sleeper.freeze();
             List<Runnable> repairs = keepInTheDark(drill, sleeper);
             assertThat(drill.client().append(topic, new byte[1]).get()).isOne();
 

@@ -42,7 +42,7 @@ class FrozenOwnerIT {
             producer.send(new ProducerRecord<>(TOPIC, values.get(0))).get();
             int owner = stock.ownerOf(TOPIC);
 
-            stock.cluster().node(owner).pause();
+            stock.cluster().node(owner).freeze();
             List<Future<RecordMetadata>> sent = values.stream()
                     .skip(1)
                     .map(value -> producer.send(new ProducerRecord<>(TOPIC, value)))
@@ -80,7 +80,7 @@ class FrozenOwnerIT {
             // With a write in flight, the owner wakes to a stalled log and would pass the order on to its heir.
             load.awaitProgress();
 
-            cluster.node(owner).pause();
+            cluster.node(owner).freeze();
             assertThat(client.delete(TOPIC).join()).isTrue();
             assertThat(client.append(TOPIC, new byte[2]).join()).isZero();
             cluster.node(owner).resume();

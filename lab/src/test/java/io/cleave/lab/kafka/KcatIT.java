@@ -1,6 +1,7 @@
 package io.cleave.lab.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -59,7 +60,7 @@ class KcatIT {
         write(writers, written);
         for (String topic : topics) {
             await().atMost(Stock.PATIENCE).until(() -> finish("-L").contains('"' + topic + '"'));
-            kcat(topic, "-C", "-t", topic, "-o", "beginning", "-u", "-q");
+            consume(topic, "-u");
         }
 
         var split = CompletableFuture.runAsync(() -> stock.cutOver(stock.splitUpToCutover(topics.get(0))));
@@ -97,7 +98,8 @@ class KcatIT {
         writer.outputWriter().close();
 
         assertThat(writer.waitFor()).isZero();
-        assertThat(finish("-C", "-t", "crowded", "-o", "beginning", "-e", "-q").lines())
+        assertThat(consume("crowded", "-e").waitFor()).isZero();
+        assertThat(Files.readAllLines(folder.resolve("crowded")))
                 .filteredOn(line -> !line.equals("-"))
                 .isEqualTo(written);
     }
@@ -122,6 +124,23 @@ class KcatIT {
             }
             Thread.sleep(1);
         }
+    }
+
+    /** Into a file named after the topic. kcat gives up if the owner is slow to say that the topic exists. */
+    private static Process consume(String topic, String option) {
+        return await().atMost(Stock.PATIENCE)
+                .until(
+                        () -> {
+                            Process reader = kcat(topic, "-C", "-t", topic, "-o", "beginning", "-q", option);
+                            await().atMost(Stock.PATIENCE)
+                                    .until(() -> !reader.isAlive() || Files.size(folder.resolve(topic)) > 0);
+                            return reader;
+                        },
+                        reader -> !errorsOf(topic).contains("Leader not available"));
+    }
+
+    private static String errorsOf(String output) {
+        return contentOf(folder.resolve(output + ".errors").toFile());
     }
 
     private static String finish(String... arguments) throws Exception {

@@ -63,7 +63,7 @@ class LateDeletionIT {
             admin.createTopics(List.of(new NewTopic("frozen", 1, (short) 3)))
                     .all()
                     .get();
-            stock.cluster().node(frozen).pause();
+            stock.cluster().node(frozen).freeze();
             var unanswered = admin.deleteTopics(topic, new DeleteTopicsOptions().timeoutMs(1000));
             assertThatThrownBy(unanswered.all()::get).hasCauseInstanceOf(TimeoutException.class);
         }

@@ -10,6 +10,7 @@ import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.server.admin.api.SplitOrder;
 import io.cleave.server.admin.api.SplitView;
+import io.cleave.server.config.Setting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -39,7 +40,12 @@ record Stock(LocalCluster cluster) implements AutoCloseable {
 
     static Stock start(Path folder) {
         return new Stock(LocalCluster.start(
-                folder, ClusterSpec.ofNodes(3).withStoreMembers(1).withPartitions(3)));
+                folder,
+                ClusterSpec.ofNodes(3)
+                        .withStoreMembers(1)
+                        .withPartitions(3)
+                        // No fault is coming, so a node that a busy machine holds up keeps its partitions.
+                        .with(Setting.NODE_TIMEOUT, "10m")));
     }
 
     KafkaProducer<String, String> producer(Map<String, Object> settings) {

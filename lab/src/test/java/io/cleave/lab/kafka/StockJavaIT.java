@@ -2,6 +2,7 @@ package io.cleave.lab.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
@@ -10,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -21,11 +23,13 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
@@ -133,9 +137,7 @@ class StockJavaIT {
             admin.createTopics(made).all().get();
 
             assertThat(admin.describeCluster().nodes().get()).hasSize(3);
-            var described =
-                    admin.describeTopics(List.of("made")).allTopicNames().get();
-            assertThat(described.values())
+            assertThat(describe(admin, "made").get().values())
                     .flatMap(topic -> topic.partitions())
                     .extracting(partition -> partition.leader().id())
                     .containsExactly(stock.ownerOf("made"));
@@ -151,7 +153,7 @@ class StockJavaIT {
 
             admin.deleteTopics(List.of("made")).all().get();
             assertFails(admin.deleteTopics(List.of("made")).all(), UnknownTopicOrPartitionException.class);
-            assertFails(admin.describeTopics(List.of("made")).allTopicNames(), UnknownTopicOrPartitionException.class);
+            assertFails(describe(admin, "made"), UnknownTopicOrPartitionException.class);
         }
     }
 
@@ -236,6 +238,15 @@ class StockJavaIT {
                 producer.send(new ProducerRecord<>(topic, value)).get();
             }
         }
+    }
+
+    /** Asks again while the owner is slow to say, which Kafka's admin client leaves to its caller. */
+    private static Future<Map<String, TopicDescription>> describe(Admin admin, String topic) {
+        return await().atMost(Stock.PATIENCE)
+                .until(
+                        () -> admin.describeTopics(List.of(topic)).allTopicNames(),
+                        answer -> !(catchThrowable(answer::get) instanceof ExecutionException failed
+                                && failed.getCause() instanceof LeaderNotAvailableException));
     }
 
     private static long offset(Admin admin, OffsetSpec spec) throws Exception {

@@ -2,6 +2,7 @@ package io.cleave.lab.kafka;
 
 import static io.cleave.lab.kafka.RawClient.onRing;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.cleave.client.CleaveClient;
 import io.cleave.client.wire.Tags;
@@ -161,10 +162,17 @@ class WireIT {
                     .toList()
                     .forEach(CompletableFuture::join);
 
-            asker.send(RawClient.frame(new MetadataRequestData().setTopics(null)));
+            // A list leaves out the owners that are slow to answer.
+            var listed = await().atMost(Stock.PATIENCE)
+                    .until(
+                            () -> {
+                                asker.send(RawClient.frame(new MetadataRequestData().setTopics(null)));
+                                assertThat(bystander.produce(append("busy"))).isEqualTo(Errors.NONE);
+                                return asker.receive(new MetadataResponseData()).topics();
+                            },
+                            topics -> topics.size() > 10_000);
 
-            assertThat(bystander.produce(append("busy"))).isEqualTo(Errors.NONE);
-            assertThat(asker.receive(new MetadataResponseData()).topics())
+            assertThat(listed)
                     .hasSize(10_001)
                     .filteredOn(topic -> topic.partitions().isEmpty())
                     .singleElement()

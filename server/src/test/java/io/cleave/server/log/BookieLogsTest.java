@@ -98,15 +98,22 @@ class BookieLogsTest {
 
     @Test
     void theWriterLeavesAPausedBookieAndReadersFollow() throws Exception {
-        try (LogCluster cluster = new LogCluster(folder, 4)) {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
             WrittenLog log = cluster.write(0).save(10);
+            cluster.addNodes(1);
             BookieLogs reader = cluster.newLogs();
             log.checkReadable(reader, 10);
 
+            // Without the store it can't leave before these entries are saved, however slow that is.
+            cluster.storeGate.hold();
             cluster.gate(1).hold();
             log.save(10);
-            eventually().until(() -> cluster.lastLedger(log).first() == 20);
-            assertThat(cluster.lastLedger(log).nodes()).containsExactlyInAnyOrder(0, 2, 3);
+            cluster.storeGate.release();
+
+            eventually().untilAsserted(() -> {
+                assertThat(cluster.lastLedger(log).first()).isEqualTo(20);
+                assertThat(cluster.lastLedger(log).nodes()).containsExactlyInAnyOrder(0, 2, 3);
+            });
             log.save(10).checkReadable(reader, 30);
         }
     }
@@ -131,8 +138,9 @@ class BookieLogsTest {
 
     @Test
     void entriesThatTwoDeadBookiesHeldUpAreSavedOnOthers() throws Exception {
-        try (LogCluster cluster = new LogCluster(folder, 5)) {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
             WrittenLog log = cluster.write(0).save(10);
+            cluster.addNodes(2);
             List<Integer> ensemble = cluster.lastLedger(log).nodes();
             cluster.stop(ensemble.get(0));
             cluster.stop(ensemble.get(1));
@@ -145,8 +153,9 @@ class BookieLogsTest {
 
     @Test
     void rule5NoLedgerJoinsAChainThatIsClosing() throws Exception {
-        try (LogCluster cluster = new LogCluster(folder, 4)) {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
             WrittenLog log = cluster.write(0).save(10);
+            cluster.addNodes(1);
             cluster.chains.update(log.id, Chain::closing).join();
             cluster.members.drain(1);
 
@@ -158,8 +167,9 @@ class BookieLogsTest {
 
     @Test
     void rule5ACloseInMidRollFindsTheEntriesOfBothLedgers() throws Exception {
-        try (LogCluster cluster = new LogCluster(folder, 4)) {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
             WrittenLog log = cluster.write(0).save(10);
+            cluster.addNodes(1);
             Ledger old = cluster.lastLedger(log);
             cluster.members.drain(1);
             eventually().until(() -> cluster.lastLedger(log).first() == 10);

@@ -48,19 +48,19 @@ final class LogCluster implements AutoCloseable {
         session = new StoreSession(config(Map.of()));
         session.current().create(session.root(), new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);
         chains = new ChainStore(session);
-        for (int node = 0; node < nodes; node++) {
-            addNode();
-        }
+        addNodes(nodes);
     }
 
     static ConditionFactory eventually() {
         return Awaitility.await().pollInterval(Duration.ofMillis(10)).atMost(Duration.ofSeconds(30));
     }
 
-    int addNode() throws IOException {
-        gates.add(new Gate());
-        start(gates.size() - 1);
-        return gates.size() - 1;
+    /** A test that counts on one ledger adds its spare nodes after writing, or a slow first write would move the log. */
+    void addNodes(int count) throws IOException {
+        for (int i = 0; i < count; i++) {
+            gates.add(new Gate());
+            start(gates.size() - 1);
+        }
     }
 
     Gate gate(int node) {

@@ -49,8 +49,9 @@ class RepairTest {
 
     @Test
     void whatADiskLostIsMadeAgainInALargeClusterToo() throws Exception {
-        try (LogCluster cluster = new LogCluster(folder, 9)) {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
             WrittenLog log = cluster.write(0).save(100);
+            cluster.addNodes(6);
             cluster.repairing(0).close(log.id).join();
             awaitThreeCopies(cluster, log);
 
@@ -65,9 +66,7 @@ class RepairTest {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
             WrittenLog log = cluster.write(0).save(100);
             cluster.newLogs().close(log.id).join();
-            for (int i = 0; i < 3; i++) {
-                cluster.addNode();
-            }
+            cluster.addNodes(3);
             IntStream.range(0, 6).forEach(cluster::repairing);
             for (int node = 0; node < 3; node++) {
                 cluster.stop(node);
@@ -80,9 +79,10 @@ class RepairTest {
 
     @Test
     void aDrainingNodeEndsUpHoldingNothing() throws Exception {
-        try (LogCluster cluster = new LogCluster(folder, 4)) {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
             BookieLogs logs = cluster.repairing(0);
             WrittenLog log = cluster.write(0, logs).save(100);
+            cluster.addNodes(1);
             cluster.members.drain(1);
 
             eventually().until(() -> logs.copies().join().draining().equals(Map.of(1, 0)));

@@ -1,8 +1,8 @@
 package io.cleave.server.peer;
 
+import static io.cleave.server.store.LocalEnsemble.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.Codec;

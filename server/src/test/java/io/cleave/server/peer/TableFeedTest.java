@@ -1,7 +1,7 @@
 package io.cleave.server.peer;
 
+import static io.cleave.server.store.LocalEnsemble.await;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Change;

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -156,7 +157,11 @@ class StoreDisksTest {
             store.awaitServing();
             commit(store, 2);
             store.stop(follower);
-            Path firstLog = store.folderOf(follower).resolve("store/data/version-2/log.100000001");
+            // A log is named for its first transaction, and so for the election that came before it.
+            Path firstLog = contents(store.folderOf(follower).resolve("store/data")).stream()
+                    .filter(file -> file.getFileName().toString().startsWith("log."))
+                    .min(Comparator.naturalOrder())
+                    .orElseThrow();
             Files.write(firstLog, Arrays.copyOf(Files.readAllBytes(firstLog), 40));
             store.start(follower);
             assertHolds(store, 2);
