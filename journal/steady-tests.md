@@ -1,0 +1,31 @@
+# Tests that can't fail by chance
+
+**The problem.** The suite passed here and then failed once in CI: a standby coordinator's history lagged a change that
+had been confirmed. That was a fault in the server, and is fixed. It also showed that one green run says little, so
+every test that uses processes, sockets or the clock was read for races, and the suite was run on overloaded cores.
+
+**What was changed.** All of these were found by reading. None had been seen to fail.
+
+| the race | tests | now |
+| --- | --- | --- |
+| SIGSTOP returns before the threads have stopped, so a "frozen" node may still answer | `LateDeletionIT`, `FrozenOwnerIT`, `StaleNodeIT` | `ServerProcess.freeze` waits until they have |
+| the shortage of copies may be over before the test looks for it | `LostMachinesIT` | it looks from the kill on, and joins the appends afterwards |
+| a first write that takes 400 ms moves the log to a spare bookie, where the test counts on one ledger | four of `BookieLogsTest`, two of `RepairTest` | the spare nodes join after that write |
+| the writer may leave a paused bookie before the test's entries are saved | `BookieLogsTest.theWriterLeaves…` | the store is held until they are |
+| the oldest log's name depends on how many elections the founding took | `StoreDisksTest.anOlderLogFile…` | it takes the oldest that is there |
+| a connection may be lost between connecting and reading | `ControlPlaneIT.bugs24And25…` | it reads until the store answers |
+| a server counts as started before it is tied to the lab's life | `WorkloadsIT.leavesNothingRunning…` | it counts only JVMs |
+| a node that is held up for a second is evicted, in a test without faults | `WireIT`, `StockJavaIT`, `KcatIT`, `SecurityIT`, `ConsoleIT` | `node.timeout` is 10 minutes there |
+| Metadata gives an owner 300 ms, and a listing 1 s; Kafka's admin client and kcat don't ask again | `StockJavaIT`, `KcatIT`, `WireIT` | the tests do |
+| a standby isn't up yet, or a cold TLS handshake takes 2 s | `SecurityIT` | it waits for both |
+| the previous test's load still counts | `OperatorIT` | it waits for the advice |
+| a refresh moves a button between aim and click | the browser's tests | a click is repeated until it hits |
+
+**What was left.** Fault tests keep their limits, timing, workloads and seeds, so some chance remains.
+
+- A fault aimed `at_phase: cutover` must land within the phase, which lasts little more than the 50 ms for which the
+  coordinator gathers adoptions. Running a workload again after a miss would hide nothing, but it is one step from running
+  it until it passes.
+- `MaintenanceIT` and `ControlPlaneIT` demand that no node is evicted by mistake, with the usual timeout of 1 s.
+- A user's `kcat -C` that starts while its topic's owner is silent ends with "Leader not available". Saying that the topic
+  exists without having heard so would be a guess.
