@@ -104,3 +104,19 @@ two JVM options make the compiler keep the branches that it hasn't seen taken. T
 
 We expected to pay in CPU, and can't see that we do. Compiling five times sooner as well (`CompileThresholdScaling`) gave
 26 and 14 ms, so no gain. Huge pages saved 1, 3 and 4% of the CPU in three pairs, and are on where the kernel has them.
+
+## Thirty milliseconds, now and then
+
+What was left was a second of 26 to 38 ms about once a minute, at no fixed time. We blamed the host's disk, until one came with
+all data in memory. No safepoint was long. The flight recorder's event for ZGC's page allocations had it: the node's
+thread waiting 29 ms for a *medium* page. ZGC keeps arrays of 256 KB to 4 MB in pages of 32 MB, and making one takes that
+long. Whoever allocates such an array may wait, and so may whoever touches one that the collector is about to move.
+
+There were four: the open log entry, a hand-over's chunk, a bulk read's answer, and a buffer that BookKeeper makes for
+each journal file, whose size we had ourselves set to exactly 256 KB. Three are now smaller. The open entry leaps to over
+4 MB once it is busy, where it is never moved. A larger heap would only have made the stalls rarer. This may also be what
+had made the lab late.
+
+Four full runs afterwards, on a 32-core machine, had worst seconds of 26, 9.9, 8.0 and 8.6 ms. The host was busy during the
+first, whose slow appends were spread over five seconds and matched no collection or fsync. A stock client that sends
+requests of over 256 KB still makes such arrays, on the front's threads.
