@@ -134,5 +134,5 @@ on one machine have one clock, and allow none. Recording each machine's offset i
   `isAlive` turns false only once the JVM has reaped that very child, so no restart or change of disk can come sooner than
   the exit, and a server that hangs on SIGTERM still fails. No fault, seed or assertion changed. The wait may end about 1 ms
   later, and an interrupt now fails it. In JDK 17 `onExit` does look the process up by its id, but the review didn't
-  reproduce a reuse. `Programs.run`, `Sandbox`, `PartsIT` and `SwitchboardIT` still use it, where a reuse could stall or fail
-  a test, but not pass one.
+  reproduce a reuse. One was
+  [seen later](steady-tests.md), and nothing uses it now.

@@ -4,7 +4,11 @@
 had been confirmed. That was a fault in the server, and is fixed. It also showed that one green run says little, so
 every test that uses processes, sockets or the clock was read for races, and the suite was run on overloaded cores.
 
-**What was changed.** All of these were found by reading. None had been seen to fail.
+**What was seen.** No test failed in two runs, but after one the tests' JVM took over 30 s to exit. It was waiting, through
+`Process.onExit`, for a sandbox that had long ended. In JDK 17 that goes by the process's id, which something else had by
+then. The same could have hung a network fault or failed `PartsIT`, so nothing uses `onExit` any more.
+
+**What else was changed.** All of these were found by reading. None had been seen to fail.
 
 | the race | tests | now |
 | --- | --- | --- |

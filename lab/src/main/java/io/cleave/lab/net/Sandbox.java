@@ -4,7 +4,6 @@ import io.cleave.lab.os.LabException;
 import io.cleave.lab.os.Programs;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -40,7 +39,7 @@ public final class Sandbox {
         Process inner = Programs.startTied(new ProcessBuilder(command).inheritIO());
         Runtime.getRuntime().addShutdownHook(new Thread(() -> {
             inner.destroy();
-            inner.onExit().completeOnTimeout(inner, 2, TimeUnit.MINUTES).join();
+            Programs.exitCodeOf(inner);
         }));
         return inner.waitFor();
     }

@@ -70,20 +70,29 @@ public final class Programs {
         try {
             Process process =
                     new ProcessBuilder(command).redirectErrorStream(true).start();
-            process.onExit().orTimeout(2, TimeUnit.MINUTES).whenComplete((ended, late) -> {
-                if (late != null) {
-                    process.destroyForcibly();
-                }
-            });
+            CompletableFuture.delayedExecutor(2, TimeUnit.MINUTES).execute(process::destroyForcibly);
             try (OutputStream in = process.getOutputStream()) {
                 in.write(input.getBytes(StandardCharsets.UTF_8));
             }
             String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-            if (process.onExit().join().exitValue() != 0) {
+            if (exitCodeOf(process) != 0) {
                 throw new LabException("`" + String.join(" ", command) + "` failed: " + output.strip());
             }
         } catch (IOException e) {
             throw new LabException("can't run " + command.get(0), e);
+        }
+    }
+
+    /** Waits for two minutes at most. Not {@link Process#onExit}, which may wait for whatever has the id next. */
+    public static int exitCodeOf(Process process) {
+        try {
+            if (!process.waitFor(2, TimeUnit.MINUTES)) {
+                throw new LabException("process " + process.pid() + " didn't exit");
+            }
+            return process.exitValue();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new LabException("interrupted while waiting for process " + process.pid());
         }
     }
 

@@ -68,7 +68,11 @@ class PartsIT {
             }
         } finally {
             parts.forEach(Process::destroy);
-            parts.forEach(part -> part.onExit().orTimeout(1, TimeUnit.MINUTES).join());
+            for (Process part : parts) {
+                assertThat(part.waitFor(1, TimeUnit.MINUTES))
+                        .as("a part ends when told to")
+                        .isTrue();
+            }
         }
         String[] check = {
             "lab",

@@ -78,11 +78,7 @@ class SwitchboardIT {
             List<String> command = new ArrayList<>(from);
             command.addAll(
                     List.of("timeout", "2", "bash", "-c", ": <>/dev/tcp/" + to.address() + "/" + to.kafkaPort()));
-            return Programs.startTied(new ProcessBuilder(command))
-                            .onExit()
-                            .join()
-                            .exitValue()
-                    == 0;
+            return Programs.exitCodeOf(Programs.startTied(new ProcessBuilder(command))) == 0;
         }
     }
 }
