@@ -69,9 +69,9 @@ worst wait was 3.5 s, and the heirs' replay of the old log took 1.0 to 1.3 s of 
 
 An heir holds appends while it replays, and a connection is answered in order, so the heir's other topics would wait too.
 Routes inherited from a silent node therefore use a second connection until they have been served once, and
-[send only a scout](failover.md) meanwhile. A split doesn't,
-because its hold lasts milliseconds and connecting would add to the wait that matters most. Reads have no such detour:
-a tail's other topics on an heir can be delayed by the heir's hold.
+[send only a scout](failover.md) meanwhile. A split doesn't, because its hold lasts milliseconds and connecting would add
+to the wait that matters most. Reads have no such detour: a tail's other topics on an heir can be delayed by the
+heir's hold.
 
 Applying an update first rebuilt a tree of all routes: 560 to 810 µs at 4,096 routes, with appends waiting, and a lab
 runs a hundred clients on a thread. A merge takes 125 to 220 µs, measured under a heavier load.

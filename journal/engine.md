@@ -105,7 +105,8 @@ of it for every record. Now it checks an entry once, remembers a checksum for ea
 the blocks it needs. Random 400-byte records from 150 entries of 1 MB, in three passes of 20,000 on the same busy
 machine: 5,300, 5,600 and 4,900 a second before; 17,000, 57,000 and 76,000 after.
 
-Reads and recovery have their own connections and thread, and use BookKeeper's third protocol. Appends use the compact
+Records have since come to be [read in bulk](readers.md), over the peers' links. Other reads, and recovery, have their own
+connections and thread, and use BookKeeper's third protocol. Appends use the compact
 second one. That one can't serve recovery: its client throws on the answer "unknown", and matches answers to requests by
 entry id, so it could take a plain read's answer for a fencing read's.
 

@@ -17,7 +17,8 @@ These were weighed by argument, and only the last was built.
   election in the store would put all 400 sessions at risk.
 - **An adaptive detector.** It lengthens its timeout under load, which is when the 3 s apply.
 - **Heartbeats to the lease holder, with a fixed timeout and a grace.** They come every 200 ms, and 1 s of silence
-  evicts. They also carry loads, adoptions and progress, so nothing else needs polling.
+  evicts. They also carry loads, adoptions and progress, so nothing else needs polling. A longer `node.timeout` slows
+  them to five in that time, and to one a second at least.
 
 ## The rules
 

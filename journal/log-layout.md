@@ -44,7 +44,7 @@ million.
 A checkpoint of 50,000 topics is several megabytes. Written at once, it would be a pause every second or two, in
 exactly the figure that we care about. So it has no single moment: each entry carries a slice of it, a third the size
 of the entry's other contents, and a replay ignores a topic's appends until it has met the topic's metadata. Each
-entry's header says where the last complete checkpoint began, so checkpoints never touch the store.
+entry's header says where a replay may start, so checkpoints never touch the store.
 
 A cycle is four times the metadata. An heir read between one and two cycles, until replays learned to
 [start in the middle of one](failover.md). The cost is a third more log bytes on a node with many topics.

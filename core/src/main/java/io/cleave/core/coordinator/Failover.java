@@ -51,16 +51,16 @@ final class Failover {
     List<String> waitingFor(Holdings holdings) {
         return holdings.table().evicted().stream()
                 .map(dead -> "node %d's %d partitions are waiting for %s"
-                        .formatted(
-                                dead.node(),
-                                holdings.ownedBy(dead).size(),
-                                closings.isClosed(dead)
-                                        ? obstacle(dead, holdings).orElse("their heirs to be recorded")
-                                        : "its log to be closed"
-                                                + closings.obstacle(dead)
-                                                        .map(why -> ": " + why)
-                                                        .orElse("")))
+                        .formatted(dead.node(), holdings.ownedBy(dead).size(), awaited(dead, holdings)))
                 .toList();
+    }
+
+    private String awaited(Incarnation dead, Holdings holdings) {
+        if (closings.isClosed(dead)) {
+            return obstacle(dead, holdings).orElse("their heirs to be recorded");
+        }
+        return "its log to be closed"
+                + closings.obstacle(dead).map(why -> ": " + why).orElse("");
     }
 
     private Optional<String> obstacle(Incarnation dead, Holdings holdings) {

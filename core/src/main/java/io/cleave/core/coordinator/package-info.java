@@ -8,9 +8,8 @@
  *   <li>Nodes. {@code Liveness} and {@code Grace} judge them, {@code Membership} admits and evicts them,
  *       {@code Founding} deals out a new ring and {@code Departures} sees off those that stop. {@code Earshot} notices
  *       when the coordinator is the one that is cut off.
- *   <li>A failover. {@code LogClosings} fences the log, {@code Wills} chooses and warns heirs by
- *       {@code Placement}, {@code Failover} passes the partitions to them, and
- *       {@code Settlement} records their adoptions.
+ *   <li>A failover. {@code LogClosings} fences the log, {@code Wills} chooses and warns heirs by {@code Placement},
+ *       {@code Failover} passes the partitions to them, and {@code Settlement} records their adoptions.
  *   <li>Starting a split. {@code Requests} holds each {@code Request} until it has an {@code Answer}. {@code Surveys}
  *       asks the owner, {@code CutPlanner} chooses the cuts and {@code SplitPlanner} the destinations. {@code Steering}
  *       has the other requests.

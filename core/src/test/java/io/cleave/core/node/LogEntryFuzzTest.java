@@ -3,13 +3,13 @@ package io.cleave.core.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.FuzzTarget;
-import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
+import io.cleave.core.log.WholeEntries;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Topic;
@@ -79,19 +79,10 @@ class LogEntryFuzzTest extends FuzzTarget {
     }
 
     private static LogReader readerOf(byte[] only) {
-        return new LogReader() {
+        return new WholeEntries() {
             @Override
             public CompletableFuture<byte[]> readEntry(long logId, long entry) {
                 return CompletableFuture.completedFuture(only);
-            }
-
-            @Override
-            public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
-                return readEntry(logId, entry).thenApply(bytes -> {
-                    ByteReader in = new ByteReader(bytes);
-                    in.slice(position);
-                    return in.raw(in.int32());
-                });
             }
 
             @Override

@@ -3,12 +3,12 @@ package io.cleave.core.topic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.Position;
+import io.cleave.core.log.WholeEntries;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -31,22 +31,13 @@ class TopicStartTest {
     private final Topic topic = Topic.created("orders");
     private int reads;
 
-    private final LogReader reader = new LogReader() {
+    private final LogReader reader = new WholeEntries() {
         @Override
         public CompletableFuture<byte[]> readEntry(long logId, long entry) {
             reads++;
             return entry < firstKept[(int) logId]
                     ? CompletableFuture.failedFuture(new Expired(logId, entry))
                     : CompletableFuture.completedFuture(entries.get((int) logId).get((int) entry));
-        }
-
-        @Override
-        public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
-            return readEntry(logId, entry).thenApply(bytes -> {
-                ByteReader in = new ByteReader(bytes);
-                in.slice(position);
-                return in.raw(in.int32());
-            });
         }
 
         @Override

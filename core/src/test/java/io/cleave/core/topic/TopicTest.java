@@ -2,12 +2,11 @@ package io.cleave.core.topic;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.Clock;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
-import io.cleave.core.log.LogReader;
-import io.cleave.core.log.Logs;
+import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.OwnLog;
+import io.cleave.core.log.WholeEntries;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -19,20 +18,9 @@ import org.junit.jupiter.api.Test;
 
 class TopicTest {
     /** One log in a list, which counts reads. */
-    private static final class ListLog implements Logs.Writer, LogReader, Clock {
+    private static final class ListLog implements WholeEntries {
         final List<byte[]> entries = new ArrayList<>();
         int reads;
-
-        @Override
-        public void append(ByteBuffer entry) {
-            entries.add(new ByteWriter(0).raw(entry).toBytes());
-        }
-
-        @Override
-        public void abandon() {}
-
-        @Override
-        public void checkpointed(long replayFrom) {}
 
         @Override
         public CompletableFuture<Long> firstKept(long logId) {
@@ -44,29 +32,10 @@ class TopicTest {
             reads++;
             return CompletableFuture.completedFuture(entries.get((int) entry));
         }
-
-        @Override
-        public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
-            return readEntry(logId, entry).thenApply(bytes -> {
-                ByteReader in = new ByteReader(bytes);
-                in.slice(position);
-                return in.raw(in.int32());
-            });
-        }
-
-        @Override
-        public long nanos() {
-            return 0;
-        }
-
-        @Override
-        public long wallMillis() {
-            return 0;
-        }
     }
 
     private final ListLog disk = new ListLog();
-    private final OwnLog log = new OwnLog(7, disk, disk, Duration.ZERO);
+    private final OwnLog log = ListWriter.log(7, disk.entries);
     private Topic topic = Topic.created("orders");
     private long wallMillis = 1_800_000_000_000L;
     private long nanos;

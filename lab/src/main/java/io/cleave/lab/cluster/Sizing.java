@@ -27,8 +27,8 @@ record Sizing(int nodes, int cores, boolean inFleet) {
             + " -XX:+AlwaysPreTouch -XX:MaxDirectMemorySize=2g -XX:ActiveProcessorCount=8" + NO_TRAPS + ON_LINUX;
 
     /**
-     * A fleet's machine with about a core for each node. Any of its nodes may get the hot partition, and then there is no core to spare for a
-     * concurrent collector: short pauses cost less.
+     * A fleet's machine with about a core for each node. Any of its nodes may get the hot partition, and then there is
+     * no core to spare for a concurrent collector: short pauses cost less.
      */
     private static final String SNUG_NODE = "-XX:+UseG1GC -Xms1g -Xmx4g -Xmn512m -XX:ParallelGCThreads=2"
             + " -XX:+AlwaysPreTouch -XX:MaxDirectMemorySize=2g" + NO_TRAPS + ON_LINUX;

@@ -3,6 +3,7 @@ package io.cleave.lab.audit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.cleave.lab.Needs;
 import io.cleave.lab.net.Sandbox;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 class AuditIT {
     @Test
     void thePromisesHold(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws InterruptedException {
-        assumeTrue(System.getenv("CI") != null || Sandbox.isPossible(), "needs network namespaces");
+        Needs.namespaces();
         assumeTrue(Runtime.getRuntime().availableProcessors() >= 6, "needs six cores");
         assertThat(Sandbox.run(Audit.class, List.of(folder.toString(), "2", "25")))
                 .as("the findings are in the output, and the servers' logs in %s", folder)

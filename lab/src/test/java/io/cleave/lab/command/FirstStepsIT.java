@@ -1,9 +1,8 @@
 package io.cleave.lab.command;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.cleave.lab.cluster.LoopbackHosts;
+import io.cleave.lab.Needs;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +34,7 @@ class FirstStepsIT {
 
     @Test
     void aSecondUpBringsTheSameDataBack() throws Exception {
-        assumeTrue(System.getenv("CI") != null || LoopbackHosts.isFree(9092), "needs Kafka's usual port");
+        Needs.freePort(9092);
         String dir = folder.toString();
         try {
             Invocation.of("up", "--dir", dir, "--nodes", "3", "--partitions", "4")

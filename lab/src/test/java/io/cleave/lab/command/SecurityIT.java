@@ -3,12 +3,12 @@ package io.cleave.lab.command;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cleave.client.CleaveClient;
 import io.cleave.client.ClientOptions;
 import io.cleave.client.Credentials;
 import io.cleave.core.ring.Address;
+import io.cleave.lab.Needs;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.Doors;
 import io.cleave.lab.cluster.LocalCluster;
@@ -187,11 +187,11 @@ class SecurityIT {
 
     @Test
     void kcatWritesAndOurClientReads() throws Exception {
-        assumeTrue(Files.isExecutable(Path.of("/usr/bin/kcat")), "kcat isn't installed");
+        String program = Needs.program("kcat", "kcat");
         Path record = Files.writeString(keys.path().resolveSibling("record"), "from kcat");
         String settings = keys.path().resolve("client.kcat").toString();
         Process kcat = new ProcessBuilder(
-                        "/usr/bin/kcat",
+                        program,
                         "-F",
                         settings,
                         "-b",

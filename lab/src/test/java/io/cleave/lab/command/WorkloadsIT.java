@@ -5,9 +5,10 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.cleave.cli.Cleave;
-import io.cleave.lab.net.Sandbox;
+import io.cleave.lab.Needs;
 import io.cleave.lab.os.Programs;
 import io.cleave.lab.run.Stage;
+import io.cleave.lab.workload.Action;
 import io.cleave.lab.workload.Workload;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -39,8 +40,11 @@ class WorkloadsIT {
             })
     void keepsEveryPromise(String name) throws Exception {
         Path file = Path.of("../workloads/ci", name + ".yaml");
-        if (Stage.needsSandbox(Workload.read(file))) {
-            assumeTrue(System.getenv("CI") != null || Sandbox.isPossible(), "needs network namespaces");
+        Workload workload = Workload.read(file);
+        if (workload.events().stream().anyMatch(event -> event.action() instanceof Action.Slow)) {
+            Needs.tunnels();
+        } else if (Stage.needsSandbox(workload)) {
+            Needs.namespaces();
         }
         Path report = Path.of("target/lab-runs", name + ".json").toAbsolutePath();
 
@@ -80,7 +84,7 @@ class WorkloadsIT {
 
     @Test
     void leavesNeitherProcessesNorDataIfItIsInterrupted() throws Exception {
-        assumeTrue(System.getenv("CI") != null || Sandbox.isPossible(), "needs network namespaces");
+        Needs.tunnels();
         Path output = folder.resolve("output");
         Path cluster = folder.resolve("out.run/cluster");
         Process lab = Invocation.start(

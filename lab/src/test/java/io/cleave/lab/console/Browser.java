@@ -2,9 +2,8 @@ package io.cleave.lab.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.cleave.lab.os.Programs;
+import io.cleave.lab.Needs;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -28,13 +27,10 @@ final class Browser implements AutoCloseable {
     private final ChromeDriver driver;
 
     Browser() {
-        assumeTrue(
-                System.getenv("CI") != null
-                        || (Programs.find("chromium").isPresent()
-                                && Programs.find("chromedriver").isPresent()),
-                "needs chromium and chromedriver on the PATH: on Debian, the packages chromium and chromium-driver");
+        String chromium = Needs.program("chromium", "chromium");
+        File program = new File(Needs.program("chromedriver", "chromium-driver"));
         ChromeOptions options = new ChromeOptions()
-                .setBinary(Programs.find("chromium").orElseThrow())
+                .setBinary(chromium)
                 .addArguments(
                         "--headless",
                         "--disable-gpu",
@@ -48,7 +44,6 @@ final class Browser implements AutoCloseable {
             options.addArguments("--no-sandbox");
         }
         options.setAcceptInsecureCerts(true);
-        File program = new File(Programs.find("chromedriver").orElseThrow());
         driver = new ChromeDriver(
                 new ChromeDriverService.Builder().usingDriverExecutable(program).build(), options);
     }

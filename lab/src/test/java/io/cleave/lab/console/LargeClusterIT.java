@@ -1,10 +1,10 @@
 package io.cleave.lab.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import io.cleave.core.ring.Address;
+import io.cleave.lab.Needs;
 import io.cleave.lab.os.Programs;
 import io.cleave.server.admin.AdminServer;
 import java.io.IOException;
@@ -92,10 +92,7 @@ class LargeClusterIT {
 
     @Test
     void promtoolAcceptsTheAlertsAndTheMetrics() throws IOException {
-        assumeTrue(
-                System.getenv("CI") != null || Programs.find("promtool").isPresent(),
-                "needs promtool, which Debian has in its package prometheus");
-        String promtool = Programs.find("promtool").orElseThrow();
+        String promtool = Needs.program("promtool", "prometheus");
 
         Programs.run(List.of(promtool, "check", "rules", ALERTS.toString()), "");
         Programs.run(List.of(promtool, "check", "metrics"), metrics());

@@ -1,8 +1,8 @@
 package io.cleave.lab.drill;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.cleave.lab.Needs;
 import io.cleave.lab.net.Sandbox;
 import io.cleave.lab.os.Folders;
 import java.io.IOException;
@@ -39,7 +39,7 @@ final class Sandboxed implements InvocationInterceptor, ParameterResolver {
             Invocation<@Nullable Void> outside, ReflectiveInvocationContext<Method> test, ExtensionContext context)
             throws IOException, InterruptedException {
         outside.skip();
-        assumeTrue(System.getenv("CI") != null || Sandbox.isPossible(), "needs network namespaces");
+        Needs.namespaces();
         String name = test.getExecutable().getName();
         Path logs = Path.of("target/drills", name).toAbsolutePath();
         Folders.delete(logs);

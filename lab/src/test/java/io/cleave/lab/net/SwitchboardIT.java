@@ -1,8 +1,8 @@
 package io.cleave.lab.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.cleave.lab.Needs;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.Host;
 import io.cleave.lab.cluster.LocalCluster;
@@ -22,7 +22,7 @@ class SwitchboardIT {
 
     @Test
     void dropsAndDelaysRealPackets() throws InterruptedException {
-        assumeTrue(System.getenv("CI") != null || Sandbox.isPossible(), "needs network namespaces");
+        Needs.tunnels();
         assertThat(Sandbox.run(Inside.class, List.of(folder.toString()))).isZero();
     }
 

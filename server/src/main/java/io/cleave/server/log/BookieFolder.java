@@ -128,8 +128,7 @@ final class BookieFolder implements AutoCloseable {
         settings.setMaxJournalSizeMB(JOURNAL_FILE_MB);
         settings.setMaxBackupJournals(SPARE_JOURNAL_FILES);
         settings.setJournalChannelProvider(ReusedFiles.class.getName());
-        // Each file gets a heap buffer of this size, and one of 256 KB can hold up the journal's thread for 30 ms under
-        // ZGC.
+        // Each file gets a heap buffer of this size. Under ZGC, one of 256 KB can hold the journal up for 30 ms.
         settings.setJournalWriteBufferSizeKB(192);
         settings.setJournalMaxMemorySizeMb(budget.writeCacheMb());
     }
@@ -151,13 +150,8 @@ final class BookieFolder implements AutoCloseable {
         settings.setLedgerMetadataRocksdbConf(options);
 
         // With only the reserve left, the bookie turns writers away but still serves reads and recovery.
-        float full = (float) Math.min(
-                0.9999,
-                1
-                        - Math.min(
-                                0.05,
-                                (double) RESERVE_BYTES
-                                        / Files.getFileStore(root).getTotalSpace()));
+        double reserve = (double) RESERVE_BYTES / Files.getFileStore(root).getTotalSpace();
+        float full = (float) Math.min(0.9999, 1 - Math.min(0.05, reserve));
         settings.setDiskUsageThreshold(full);
         settings.setDiskUsageWarnThreshold(full);
         settings.setDiskLowWaterMarkUsageThreshold(full);

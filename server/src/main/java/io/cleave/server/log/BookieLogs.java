@@ -117,11 +117,12 @@ public final class BookieLogs implements Logs, AutoCloseable {
     /** Readers who follow their topics to this node may be a few records behind, and those are in the giver's log. */
     public void prepareForReaders(Table table) {
         BulkReader bulk = bulkReader;
+        if (bulk == null) {
+            return;
+        }
         int self = config.number(Setting.NODE_ID);
         for (Split split : table.openSplits()) {
-            if (bulk != null
-                    && split.moving().stream()
-                            .anyMatch(child -> child.destination().node() == self)) {
+            if (split.moving().stream().anyMatch(child -> child.destination().node() == self)) {
                 bulk.prepare(split.source().logId());
             }
         }

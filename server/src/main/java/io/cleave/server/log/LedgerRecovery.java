@@ -18,6 +18,9 @@ import java.util.stream.Collectors;
  * enough bookies have answered, so a dead or paused one costs nothing. Runs on the read connections' thread.
  */
 final class LedgerRecovery {
+    private static final String ADVICE = "Start that node, or if its disk is gone for good, one with the same node.id"
+            + " and an empty disk, on any machine. Draining it doesn't help";
+
     private final Bookies bookies;
     private final Ledger ledger;
     private final List<Integer> nodes;
@@ -123,10 +126,8 @@ final class LedgerRecovery {
                 .filter(answer -> missing.test(answer.getValue()))
                 .map(answer -> "node " + answer.getKey())
                 .collect(Collectors.joining(" or "));
-        ended.completeExceptionally(
-                new IOException(
-                        "waiting for the bookie of %s %s (ledger %d, on nodes %s). "
-                                        .formatted(awaited, purpose, ledger.id(), nodes)
-                                + "Start that node, or if its disk is gone for good, one with the same node.id and an empty disk, on any machine. Draining it doesn't help"));
+        String wait = "waiting for the bookie of %s %s (ledger %d, on nodes %s). "
+                .formatted(awaited, purpose, ledger.id(), nodes);
+        ended.completeExceptionally(new IOException(wait + ADVICE));
     }
 }

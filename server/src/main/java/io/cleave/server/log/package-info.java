@@ -11,10 +11,13 @@
  *   <li>Closing, on which a failover's safety rests. {@code LogCloser} has {@code LedgerRecovery} find the end, by a
  *       {@code Verdict} on each bookie's {@code Answer}. {@code DistrustingBookie} keeps those answers honest after a
  *       restart.
- *   <li>Reading. {@code EntryReader} asks for what {@code EntryIds} names. On the bookie, {@code RecordCutter} and
- *       {@code EntryBlocks} cut one record out of an entry.
- *   <li>The bookie. {@code BookieHost} starts it in a {@code BookieFolder}, with {@code SmoothStorage} and
- *       {@code BookieTls}, within a {@code Budget}.
+ *   <li>Reading. {@code EntryReader} asks for one of what {@code EntryIds} names, and knows what to do when that goes
+ *       wrong. {@code BulkReader} asks a {@code RecordServer} for hundreds of records at once. On the bookie,
+ *       {@code RecordCutter} and {@code EntryBlocks} cut each out of its entry, from {@code OpenFiles}.
+ *       {@code DurableProbe} finds how far an heir may read ahead in a log that is still open.
+ *   <li>The bookie. {@code BookieHost} starts it in a {@code BookieFolder}, with {@code BookieTls}, within a
+ *       {@code Budget}. An entry is synced to a file of the package {@code journal}, and waits in a
+ *       {@code GuardedCache} until {@code SmoothStorage} flushes it.
  *   <li>Repair. {@code Repairer} follows a {@code RepairPlan}, with {@code Absences} and a {@code CopyFiller}.
  *       {@code CopyReport} says how things stand.
  *   <li>Expiry, as {@code Retention} times it. {@code Reaper} has {@code Expirer} shorten the chains, leaving
