@@ -25,6 +25,10 @@ then. The same could have hung a network fault or failed `PartsIT`, so nothing u
 | the previous test's load still counts | `OperatorIT` | it waits for the advice |
 | a refresh moves a button between aim and click | the browser's tests | a click is repeated until it hits |
 
+One more did fail, when the suite was first run on two cores. `DisksIT.corruptedFilesAreNeverServed` found no file of
+records to damage, since a small bookie flushes only every 10 s and the drill had got there in 5. It now waits for the
+flush, and its damage and checks are the same.
+
 **What was left.** Fault tests keep their limits, timing, workloads and seeds, so some chance remains.
 
 - A fault aimed `at_phase: cutover` must land within the phase, which lasts little more than the 50 ms for which the
