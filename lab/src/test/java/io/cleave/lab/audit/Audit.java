@@ -28,9 +28,11 @@ import java.util.stream.Collectors;
  * The seed fixes the order of the episodes. Timing, and so the run, differs each time. See journal/audit.md.
  *
  * <p>Arguments: a folder for the logs, a seed, and the seconds of faults. Even seeds have a short retention, and
- * every third has slow gossip.
+ * every third has slow gossip. Seeds from 100 up have more clients, and an {@link Ambusher}'s episode before each other one.
  */
 public final class Audit {
+    private static final long FIRST_HARSH_SEED = 100;
+
     private final Evidence evidence = new Evidence();
     private final Path folder;
     private final long seed;
@@ -90,9 +92,20 @@ public final class Audit {
         RandomGenerator whims = new SplittableRandom(seed);
         makers.repeat("meddler", 400, () -> meddler.meddle(whims));
 
+        Ambusher ambusher = new Ambusher(cluster, saboteur, meddler, own, evidence, seed);
+        boolean harsh = seed >= FIRST_HARSH_SEED;
+        if (harsh) {
+            new Crowd(cluster.doors(), own, stock, evidence, seed).start(makers);
+            Mourner.start(makers, own, evidence);
+        }
+
         long until = System.nanoTime() + length.toNanos();
-        while (until - System.nanoTime() > 0) {
-            saboteur.episode();
+        for (int turn = 0; until - System.nanoTime() > 0; turn++) {
+            if (harsh && turn % 2 == 0) {
+                saboteur.play(ambusher.draw());
+            } else {
+                saboteur.episode();
+            }
         }
         evidence.tell("no more faults");
         makers.finish();
@@ -100,6 +113,7 @@ public final class Audit {
         saboteur.await("no split is open", () -> cluster.admin().status().openSplits() == 0);
         saboteur.awaitWhole();
         watchers.finish();
+        own.awaitTail();
         own.readBack();
     }
 
@@ -127,7 +141,7 @@ public final class Audit {
         System.out.println("appends: "
                 + count(
                         evidence.answers,
-                        answer -> answer.sent().writer().replaceAll("\\d$", "")
+                        answer -> answer.sent().writer().replaceAll("\\d+$", "")
                                 + (answer.fate() == Fate.ACKNOWLEDGED ? "" : " " + answer.fate())));
         System.out.println("read: "
                 + count(

@@ -16,6 +16,7 @@ import java.util.zip.CRC32;
 /** Everything that clients and the operator sent and got back. Any thread may add. Times are from System.nanoTime. */
 final class Evidence {
     static final String READ_BACK = "read-back";
+    static final String TAIL = "tail";
     static final long NO_OFFSET = -1;
 
     enum Fate {
@@ -72,6 +73,9 @@ final class Evidence {
     final Set<CommitView> commits = ConcurrentHashMap.newKeySet();
     final Set<Long> abortsGranted = ConcurrentHashMap.newKeySet();
     final Set<String> deleted = ConcurrentHashMap.newKeySet();
+
+    /** What {@link #TAIL} follows, from the first record to the last. */
+    final Set<String> followed = ConcurrentHashMap.newKeySet();
 
     /** What is wrong on its face, such as a crash or an error that a client should never get. */
     final Queue<String> complaints = new ConcurrentLinkedQueue<>();

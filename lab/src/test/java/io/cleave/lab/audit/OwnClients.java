@@ -19,6 +19,9 @@ import io.cleave.lab.audit.Evidence.Routed;
 import io.cleave.lab.audit.Evidence.Start;
 import io.cleave.lab.audit.Evidence.Value;
 import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.os.Threads;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -32,12 +35,13 @@ import java.util.stream.Stream;
 
 /** Writers and readers that use Cleave's own client. */
 final class OwnClients {
-    private static final Duration PATIENT = Duration.ofMinutes(4);
+    static final Duration PATIENT = Duration.ofMinutes(4);
     private static final int TURNS_TO_LIVE = 20;
 
     private final LocalCluster cluster;
     private final Evidence evidence;
     private final long seed;
+    private final Map<String, Long> tailPositions = new ConcurrentHashMap<>();
 
     OwnClients(LocalCluster cluster, Evidence evidence, long seed) {
         this.cluster = cluster;
@@ -96,7 +100,7 @@ final class OwnClients {
         });
     }
 
-    private CompletableFuture<?> append(CleaveClient client, Pen.Letter letter) {
+    CompletableFuture<?> append(CleaveClient client, Pen.Letter letter) {
         return client.append(letter.sent().topic(), letter.bytes()).whenComplete((offset, failure) -> {
             if (failure == null) {
                 evidence.answer(letter.sent(), Fate.ACKNOWLEDGED, offset);
@@ -112,24 +116,26 @@ final class OwnClients {
 
     void startReaders(Crew crew) {
         AtomicReference<Tail> tail = new AtomicReference<>();
-        tail.set(connect("tail", PATIENT).tail(new RecordHandler() {
+        tail.set(connect(Evidence.TAIL, PATIENT).tail(new RecordHandler() {
             @Override
             public void onRecord(TopicRecord record) {
-                got("tail", record);
+                got(Evidence.TAIL, record);
+                tailPositions.put(record.topic(), record.offset() + 1);
             }
 
             @Override
             public void onFailure(String topic, CleaveException failure) {
                 if (failure instanceof ExpiredException expired) {
-                    evidence.steps.add(new Start("tail", topic, expired.earliest(), System.nanoTime()));
+                    evidence.steps.add(new Start(Evidence.TAIL, topic, expired.earliest(), System.nanoTime()));
+                    tailPositions.put(topic, expired.earliest());
                     Objects.requireNonNull(tail.get()).follow(topic, expired.earliest());
                 } else {
                     evidence.complain("tail failed: " + failure);
                 }
             }
         }));
-        Stream.concat(Pen.HOT.stream(), Pen.WARM.stream().limit(400))
-                .forEach(topic -> Objects.requireNonNull(tail.get()).follow(topic, 0));
+        Stream.of(Pen.HOT, Pen.WARM.subList(0, 400), Pen.BULKY).forEach(evidence.followed::addAll);
+        evidence.followed.forEach(topic -> Objects.requireNonNull(tail.get()).follow(topic, 0));
 
         CleaveClient client = connect("browser", PATIENT);
         RandomGenerator random = new SplittableRandom(seed);
@@ -142,6 +148,18 @@ final class OwnClients {
         crew.repeat("asker", 20, () -> {
             var unused = asker.endOffsets(Pen.HOT.subList(0, 8));
         });
+    }
+
+    /** Gives the tail a minute to reach its topics' ends. The rules say what it has missed. */
+    void awaitTail() {
+        try (CleaveClient client = connect("ends", PATIENT)) {
+            Map<String, Long> ends = client.endOffsets(List.copyOf(evidence.followed)).join();
+            Threads.await(
+                    Duration.ofMinutes(1),
+                    Duration.ofMillis(100),
+                    () -> ends.entrySet().stream()
+                            .allMatch(end -> tailPositions.getOrDefault(end.getKey(), 0L) >= end.getValue()));
+        }
     }
 
     /** With a new client, which knows nothing. */
@@ -189,7 +207,7 @@ final class OwnClients {
         evidence.steps.add(new Got(reader, record.topic(), record.offset(), Value.of(record.value())));
     }
 
-    private CleaveClient connect(String name, Duration timeout) {
+    CleaveClient connect(String name, Duration timeout) {
         return cluster.doors()
                 .connect(ClientOptions.DEFAULTS.withTimeout(timeout).withListener(new ClientListener() {
                     @Override

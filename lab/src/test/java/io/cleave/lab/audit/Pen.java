@@ -19,6 +19,9 @@ final class Pen {
     /** Written once at the start, and from then on only carried about. */
     static final List<String> COLD = names("cold-", 4000);
 
+    /** Written in floods, which take the bookies round their journal files. */
+    static final List<String> BULKY = names("bulky-", 16);
+
     record Letter(Sent sent, byte[] bytes) {}
 
     private final String writer;
@@ -38,8 +41,11 @@ final class Pen {
     }
 
     Letter to(String topic) {
+        return to(topic, random.nextInt(4000) == 0 ? 300_000 : random.nextInt(120));
+    }
+
+    Letter to(String topic, int padding) {
         StringBuilder text = new StringBuilder(writer + "/" + turn + " ");
-        int padding = random.nextInt(4000) == 0 ? 300_000 : random.nextInt(120);
         random.ints(padding, 'a', 'z').forEach(text::appendCodePoint);
         byte[] bytes = text.toString().getBytes(StandardCharsets.US_ASCII);
         Sent sent = new Sent(writer, turn++, topic, Value.of(bytes), System.nanoTime());

@@ -55,6 +55,9 @@ final class RecordRules {
                 rules.readersMissNothing();
                 rules.endsAreTrue();
                 rules.allIsStillThere();
+                if (evidence.followed.contains(name)) {
+                    rules.theTailGotAll();
+                }
             }
         });
         return findings;
@@ -164,9 +167,20 @@ final class RecordRules {
         }
     }
 
+    /** A reader that is sent nothing breaks no other rule. */
+    private void theTailGotAll() {
+        if (!sequence.isEmpty() && lastPositionOf(Evidence.TAIL) <= sequence.lastKey()) {
+            find("left behind", "the tail is at %d, of %d".formatted(lastPositionOf(Evidence.TAIL), readBackEnd()));
+        }
+    }
+
     private long readBackEnd() {
+        return lastPositionOf(Evidence.READ_BACK);
+    }
+
+    private long lastPositionOf(String reader) {
         for (int i = steps.size() - 1; i >= 0; i--) {
-            if (steps.get(i).reader().equals(Evidence.READ_BACK)) {
+            if (steps.get(i).reader().equals(reader)) {
                 return steps.get(i) instanceof Got got ? got.offset() + 1 : ((Start) steps.get(i)).offset();
             }
         }

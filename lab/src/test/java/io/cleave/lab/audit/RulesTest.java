@@ -56,6 +56,7 @@ class RulesTest {
     @Test
     void wrongReadsAreFound() {
         finds("gap or repeat", evidence -> evidence.steps.add(new Got("tail", TOPIC, 1, value(1))));
+        finds("left behind", evidence -> evidence.followed.add(TOPIC));
         finds("sent back", evidence -> evidence.steps.add(new Start(Evidence.READ_BACK, TOPIC, 0, 50)));
         finds("expired early", evidence -> evidence.steps.add(new Start("late", TOPIC, 2, 1005)));
         finds("stale end", evidence -> evidence.ends.add(new End(TOPIC, 1, 16, 17)));

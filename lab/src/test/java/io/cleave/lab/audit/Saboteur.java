@@ -73,8 +73,13 @@ final class Saboteur {
             Collections.shuffle(episodes, random);
             deck.addAll(episodes);
         }
+        play(deck.remove());
+    }
+
+    /** Runs an episode, and then undoes its faults. */
+    void play(Runnable episode) {
         try {
-            deck.remove().run();
+            episode.run();
         } catch (AdminException e) {
             evidence.tell("cut short: " + e.getMessage());
         }
@@ -185,7 +190,7 @@ final class Saboteur {
         rest(6000);
     }
 
-    private void restartAll() {
+    void restartAll() {
         ServerProcess node = Crew.any(cluster.nodes(), random);
         boolean spoiling = random.nextBoolean();
         if (spoiling) {
@@ -240,7 +245,7 @@ final class Saboteur {
         node.stop();
     }
 
-    private void strike(ServerProcess victim) {
+    void strike(ServerProcess victim) {
         Party rest = new Party(cluster.processes(), random.nextBoolean()).without(only(victim));
         int kind = random.nextInt(7);
         String what = switch (kind) {

@@ -99,14 +99,14 @@ final class StockClients {
         });
     }
 
-    private KafkaProducer<byte[], byte[]> producer(String codec) throws IOException {
+    KafkaProducer<byte[], byte[]> producer(String codec) throws IOException {
         Properties settings = settings();
         settings.putAll(
                 Map.of("compression.type", codec, "delivery.timeout.ms", PATIENCE_MS, "max.block.ms", PATIENCE_MS));
         return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
     }
 
-    private Future<?> send(KafkaProducer<byte[], byte[]> producer, Pen.Letter letter) {
+    Future<?> send(KafkaProducer<byte[], byte[]> producer, Pen.Letter letter) {
         return producer.send(new ProducerRecord<>(letter.sent().topic(), letter.bytes()), (stored, failure) -> {
             if (failure == null) {
                 evidence.answer(letter.sent(), Fate.ACKNOWLEDGED, stored.offset());
@@ -146,7 +146,6 @@ final class StockClients {
 
     private static boolean isDeleted(Admin admin, String topic) throws InterruptedException {
         try {
-
             admin.deleteTopics(List.of(topic), new DeleteTopicsOptions().timeoutMs(DELETION_PATIENCE_MS))
                     .all()
                     .get();

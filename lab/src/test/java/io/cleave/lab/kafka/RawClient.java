@@ -35,8 +35,12 @@ public final class RawClient implements AutoCloseable {
     private final Socket socket;
 
     public RawClient(Address node) throws IOException {
-        socket = new Socket(node.host(), node.port());
+        this(new Socket(node.host(), node.port()));
         socket.setSoTimeout((int) Stock.PATIENCE.toMillis());
+    }
+
+    public RawClient(Socket socket) {
+        this.socket = socket;
     }
 
     static RawClient toOwner(Stock stock, String topic) throws IOException {
@@ -81,7 +85,7 @@ public final class RawClient implements AutoCloseable {
     }
 
     private static short versionOf(ApiMessage message) {
-        return message.apiKey() == ApiKeys.DELETE_TOPICS.id ? 5 : VERSION;
+        return message.apiKey() == ApiKeys.DELETE_TOPICS.id ? 5 : (short) Math.min(VERSION, message.highestSupportedVersion());
     }
 
     public Errors produce(ProduceRequestData request) throws IOException {
@@ -98,7 +102,7 @@ public final class RawClient implements AutoCloseable {
         return (MemoryRecords) response.responses().get(0).partitions().get(0).records();
     }
 
-    <M extends ApiMessage> M call(ApiMessage request, M response) throws IOException {
+    public <M extends ApiMessage> M call(ApiMessage request, M response) throws IOException {
         send(frame(request));
         return receive(response);
     }
@@ -116,7 +120,9 @@ public final class RawClient implements AutoCloseable {
 
     ByteBuffer receiveFrame() throws IOException {
         DataInputStream in = new DataInputStream(socket.getInputStream());
-        return ByteBuffer.wrap(in.readNBytes(in.readInt()));
+        byte[] frame = new byte[in.readInt()];
+        in.readFully(frame);
+        return ByteBuffer.wrap(frame);
     }
 
     /** Waits for the node to say something or to hang up. */
