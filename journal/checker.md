@@ -34,6 +34,7 @@ no memory, and it doesn't compress. Sizes under 8 bytes are raised to 8.
 | duplicated | an append is at two offsets, or a reader gets an offset twice |
 | reordered | its offset isn't the acknowledged one; one writer's appends swap; it precedes one that was known to be stored before it was sent |
 | altered, invented | its bytes differ; nobody sent it to that topic |
+| left behind | a tail never got an acknowledged record, though at the end it is waited for until it has stood still for 15 s |
 | vanished | a tail or a replay saw it, or a reported end covered it, and the read-back doesn't |
 | unreadable | a reader was told that a topic can't be read |
 | stored though refused | it is there though every attempt was refused, or was read before the first attempt that wasn't |

@@ -203,7 +203,7 @@ final class Lane {
                         batch.doubted ? Fate.UNKNOWN : Fate.NOT_STORED,
                         Objects.requireNonNullElse(
                                 batch.failure,
-                                "an earlier append failed, or the topic was deleted, while its answer was missing"));
+                                "while its answer was missing, an earlier append failed, or the topic was deleted or forgot this writer"));
             }
         }
     }

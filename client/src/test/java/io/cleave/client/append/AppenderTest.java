@@ -250,6 +250,23 @@ class AppenderTest {
     }
 
     @Test
+    void aForgottenWritersUnansweredAppendIsUnknownAndNotStoredAgain() {
+        writer.append("a");
+        network.heal();
+        Written unanswered = writer.append("a");
+        network.arrive(routeOf("a").node());
+        network.disconnect(routeOf("a").node());
+        cluster.topic("a").forgetProducers();
+        network.heal();
+
+        Written next = writer.append("a");
+        network.heal();
+
+        assertThat(unanswered.fate()).isEqualTo(Fate.UNKNOWN);
+        assertThat(next.offset()).isCompletedWithValue(2L);
+    }
+
+    @Test
     void writingGoesOnAfterADayOfSilence() {
         writer.append("a");
         network.heal();

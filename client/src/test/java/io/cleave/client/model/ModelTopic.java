@@ -33,6 +33,10 @@ public final class ModelTopic {
         return values;
     }
 
+    public void forgetProducers() {
+        producers.clear();
+    }
+
     ProduceResponseData.PartitionProduceResponse append(RecordBatch batch) {
         batch.ensureValid();
         var answer = new ProduceResponseData.PartitionProduceResponse();

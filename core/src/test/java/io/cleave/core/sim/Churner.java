@@ -61,7 +61,8 @@ final class Churner {
         if (!inDoubt) {
             Step change = exists ? Step.DELETE : world.any(List.of(Step.CREATE, Step.APPEND));
             step = changing && world.chance(0.4) ? change : Step.CHECK;
-            inDoubt = step != Step.CHECK;
+            // A deletion is in doubt only once it is ordered: marking changes nothing.
+            inDoubt = step == Step.CREATE || step == Step.APPEND;
         }
         client.refreshRing();
         NodeHost node = client.route(topic);
@@ -91,6 +92,7 @@ final class Churner {
             long mark = asked;
             manage(broker, TopicAction.MARK, mark, marked -> {
                 if (marked == Outcome.OK) {
+                    inDoubt = true;
                     node.call(later -> manage(later, TopicAction.DELETE, mark, answer));
                 } else {
                     answer.accept(marked);

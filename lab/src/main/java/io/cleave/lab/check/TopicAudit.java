@@ -34,6 +34,22 @@ final class TopicAudit {
         }
         checkOrder();
         checkEnds();
+        checkTail();
+    }
+
+    /** A tail that is given nothing breaks no other rule, and has no waits to spoil the figures. */
+    private void checkTail() {
+        long last = story.appends.values().stream()
+                .filter(AppendStory::isAcknowledged)
+                .mapToLong(append -> append.acknowledgedOffset)
+                .max()
+                .orElse(NOWHERE);
+        if (story.tailNext != NOWHERE && story.tailNext <= last) {
+            story.report(
+                    Violation.LEFT_BEHIND,
+                    () -> "the tail stopped before offset %d, though %d was acknowledged"
+                            .formatted(story.tailNext, last));
+        }
     }
 
     private void count(AppendStory append, long gaveUpAt) {

@@ -46,6 +46,12 @@ class RecordChecksTest {
     }
 
     @Test
+    void findsATailThatWasGivenNothing() {
+        run.add(new Entry.Followed(0, 1)).append(1, 1, 20, 22);
+        assertThat(run.readBack(0, 1).violations()).containsExactly(LEFT_BEHIND);
+    }
+
+    @Test
     void findsADuplicate() {
         assertThat(run.readBack(0, 0).violations()).containsExactly(DUPLICATED);
     }

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -29,6 +31,24 @@ import org.junit.jupiter.api.io.TempDir;
 class FrozenOwnerIT {
     private static final String TOPIC = "frozen";
     private static final int RECORDS = 300;
+
+    @Test
+    void aListThatLacksAFrozenOwnersTopicsSaysSo(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
+            throws Exception {
+        try (Stock stock = Stock.start(folder);
+                var producer = stock.producer(Map.of())) {
+            producer.send(new ProducerRecord<>(TOPIC, "record")).get();
+            int owner = stock.ownerOf(TOPIC);
+            stock.cluster().node(owner).freeze();
+
+            try (RawClient other = new RawClient(stock.cluster().kafkaAddresses().get((owner + 1) % 3))) {
+                assertThat(other.call(new MetadataRequestData().setTopics(null), new MetadataResponseData())
+                                .topics())
+                        .singleElement()
+                        .matches(topic -> topic.name().contains("incomplete"));
+            }
+        }
+    }
 
     @Test
     void othersAnswerForAFrozenOwnerAndItsRetriedAppendsAreStoredOnce(

@@ -10,6 +10,8 @@ import io.cleave.core.bytes.Codec;
 import io.cleave.core.ring.Ring;
 import io.cleave.core.ring.RingUpdate;
 import io.cleave.core.ring.TopicNames;
+import io.cleave.lab.cluster.ClusterSpec;
+import io.cleave.lab.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -47,7 +49,9 @@ class WireIT {
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
-        stock = Stock.start(folder);
+        // With the usual timeout, so that input which keeps a node from its heartbeats costs it its partitions.
+        stock = new Stock(LocalCluster.start(
+                folder, ClusterSpec.ofNodes(3).withStoreMembers(1).withPartitions(3)));
     }
 
     @AfterAll

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +34,7 @@ public final class TopicDirectory {
     private static final int MAX_LISTED = 10_000;
 
     /** Stands in a list for the topics left out. The protocol has no field for that, and no topic has such a name. */
-    static final String AND_MORE = "(too many topics: this list is incomplete)";
+    static final String AND_MORE = "(this list is incomplete)";
 
     /** Keeps each turn on an owner's thread short. */
     private static final int TOPICS_PER_QUESTION = 1024;
@@ -101,13 +102,27 @@ public final class TopicDirectory {
         List<Member> live = table.members().stream().filter(Member::live).toList();
         // More than an even share, since topics needn't be spread evenly.
         int share = Math.min(MAX_LISTED, 1 + 4 * MAX_LISTED / Math.max(1, live.size()));
+        Set<Member> silent = new HashSet<>(live);
         return all(live.stream()
-                .map(node -> ask(node, id -> new Directory.ListTopics(id, share), deadlineNanos, answer -> {
-                    if (answer instanceof Directory.Listed listed) {
-                        add(listed.topics(), share, topics);
+                        .map(node -> ask(node, id -> new Directory.ListTopics(id, share), deadlineNanos, answer -> {
+                            if (answer instanceof Directory.Listed listed) {
+                                silent.remove(node);
+                                add(listed.topics(), share, topics);
+                            }
+                        }))
+                        .toList())
+                .thenRun(() -> {
+                    if (!silent.isEmpty() || mayBeBetweenOwners(table)) {
+                        topics.add(AND_MORE);
                     }
-                }))
-                .toList());
+                });
+    }
+
+    /** Whether some topics may have been served by nobody at the moments when the nodes were asked. */
+    private boolean mayBeBetweenOwners(Table asked) {
+        return tables.get().ringVersion() != asked.ringVersion()
+                || asked.partitions().stream()
+                        .anyMatch(partition -> !partition.isSettled() || !asked.isLive(partition.owner()));
     }
 
     private static void add(List<String> listed, int share, Set<String> topics) {
