@@ -96,7 +96,7 @@ public final class Audit {
         boolean harsh = seed >= FIRST_HARSH_SEED;
         if (harsh) {
             new Crowd(cluster.doors(), own, stock, evidence, seed).start(makers);
-            Mourner.start(makers, own, evidence);
+            Mourner.start(makers, cluster.doors(), evidence);
         }
 
         long until = System.nanoTime() + length.toNanos();

@@ -5,6 +5,8 @@ import io.cleave.client.CleaveException;
 import io.cleave.client.ExpiredException;
 import io.cleave.client.RecordHandler;
 import io.cleave.client.Tail;
+import io.cleave.client.ClientOptions;
+import io.cleave.lab.cluster.Doors;
 import io.cleave.client.TopicRecord;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.BlockingQueue;
@@ -32,9 +34,9 @@ final class Mourner implements RecordHandler {
         this.evidence = evidence;
     }
 
-    static void start(Crew crew, OwnClients own, Evidence evidence) {
-        CleaveClient writer = own.connect("mortals", OwnClients.PATIENT);
-        CleaveClient reader = own.connect("mourners", OwnClients.PATIENT);
+    static void start(Crew crew, Doors doors, Evidence evidence) {
+        CleaveClient writer = doors.connect(ClientOptions.DEFAULTS.withTimeout(OwnClients.PATIENT));
+        CleaveClient reader = doors.connect(ClientOptions.DEFAULTS.withTimeout(OwnClients.PATIENT));
         for (int i = 0; i < 4; i++) {
             Mourner mourner = new Mourner("mortal-" + i, writer, evidence);
             Tail tail = reader.tail(mourner);
