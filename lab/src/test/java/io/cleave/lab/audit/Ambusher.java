@@ -153,8 +153,8 @@ final class Ambusher {
 
     private List<CompletableFuture<?>> flood(int records) {
         return IntStream.range(0, records)
-                .<CompletableFuture<?>>mapToObj(
-                        i -> own.append(flooder, pen.to(Crew.any(Pen.BULKY, random), BULKY_BYTES)))
+                .<CompletableFuture<?>>mapToObj(i ->
+                        own.append(flooder, pen.to(Crew.any(Pen.BULKY, random), BULKY_BYTES)))
                 .toList();
     }
 
@@ -172,9 +172,13 @@ final class Ambusher {
 
     private void strikeFirstToLog(String text, ServerProcess but, int withinMs) {
         Map<ServerProcess, Integer> before = new HashMap<>();
-        cluster.nodes().forEach(node -> before.put(node, node.folder().logged(text).size()));
+        cluster.nodes()
+                .forEach(node -> before.put(node, node.folder().logged(text).size()));
         before.remove(but);
-        Threads.await(Duration.ofSeconds(3), Duration.ofMillis(10), () -> firstToLog(text, before).isPresent());
+        Threads.await(
+                Duration.ofSeconds(3),
+                Duration.ofMillis(10),
+                () -> firstToLog(text, before).isPresent());
         Crew.rest(random.nextInt(withinMs));
         firstToLog(text, before).ifPresent(heir -> {
             evidence.tell("  %s has %s".formatted(heir, text));

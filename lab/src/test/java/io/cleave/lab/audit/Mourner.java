@@ -2,12 +2,12 @@ package io.cleave.lab.audit;
 
 import io.cleave.client.CleaveClient;
 import io.cleave.client.CleaveException;
+import io.cleave.client.ClientOptions;
 import io.cleave.client.ExpiredException;
 import io.cleave.client.RecordHandler;
 import io.cleave.client.Tail;
-import io.cleave.client.ClientOptions;
-import io.cleave.lab.cluster.Doors;
 import io.cleave.client.TopicRecord;
+import io.cleave.lab.cluster.Doors;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;

@@ -20,14 +20,14 @@ import io.cleave.lab.audit.Evidence.Start;
 import io.cleave.lab.audit.Evidence.Value;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.os.Threads;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
@@ -159,7 +159,8 @@ final class OwnClients {
     /** Gives the tail a minute to reach its topics' ends. The rules say what it has missed. */
     void awaitTail() {
         try (CleaveClient client = connect("ends", PATIENT)) {
-            Map<String, Long> ends = client.endOffsets(List.copyOf(evidence.followed)).join();
+            Map<String, Long> ends =
+                    client.endOffsets(List.copyOf(evidence.followed)).join();
             Threads.await(
                     Duration.ofMinutes(1),
                     Duration.ofMillis(100),

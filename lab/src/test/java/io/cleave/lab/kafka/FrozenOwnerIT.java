@@ -14,8 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.message.MetadataRequestData;
-import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -41,7 +39,8 @@ class FrozenOwnerIT {
             int owner = stock.ownerOf(TOPIC);
             stock.cluster().node(owner).freeze();
 
-            try (RawClient other = new RawClient(stock.cluster().kafkaAddresses().get((owner + 1) % 3))) {
+            try (RawClient other =
+                    new RawClient(stock.cluster().kafkaAddresses().get((owner + 1) % 3))) {
                 assertThat(other.call(new MetadataRequestData().setTopics(null), new MetadataResponseData())
                                 .topics())
                         .singleElement()

@@ -85,7 +85,9 @@ public final class RawClient implements AutoCloseable {
     }
 
     private static short versionOf(ApiMessage message) {
-        return message.apiKey() == ApiKeys.DELETE_TOPICS.id ? 5 : (short) Math.min(VERSION, message.highestSupportedVersion());
+        return message.apiKey() == ApiKeys.DELETE_TOPICS.id
+                ? 5
+                : (short) Math.min(VERSION, message.highestSupportedVersion());
     }
 
     public Errors produce(ProduceRequestData request) throws IOException {
