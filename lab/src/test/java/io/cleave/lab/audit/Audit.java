@@ -113,7 +113,9 @@ public final class Audit {
         saboteur.await("no split is open", () -> cluster.admin().status().openSplits() == 0);
         saboteur.awaitWhole();
         watchers.finish();
+        evidence.tell("all is answered and repaired");
         own.awaitTail();
+        evidence.tell("reading back");
         own.readBack();
     }
 
