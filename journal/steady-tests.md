@@ -19,7 +19,7 @@ then. The same could have hung a network fault or failed `PartsIT`, so nothing u
 | the oldest log's name depends on how many elections the founding took | `StoreDisksTest.anOlderLogFile…` | it takes the oldest that is there |
 | a connection may be lost between connecting and reading | `ControlPlaneIT.bugs24And25…` | it reads until the store answers |
 | a server counts as started before it is tied to the lab's life | `WorkloadsIT.leavesNothingRunning…` | it counts only JVMs |
-| a node that is held up for a second is evicted, in a test without faults | `WireIT`, `StockJavaIT`, `KcatIT`, `SecurityIT`, `ConsoleIT` | `node.timeout` is 10 minutes there |
+| a node that is held up for a second is evicted, in a test without faults | `StockJavaIT`, `KcatIT`, `SecurityIT`, `ConsoleIT` | `node.timeout` is 10 minutes there |
 | Metadata gives an owner 300 ms, and a listing 1 s; Kafka's admin client and kcat don't ask again | `StockJavaIT`, `KcatIT`, `WireIT` | the tests do |
 | a standby isn't up yet, or a cold TLS handshake takes 2 s | `SecurityIT` | it waits for both |
 | the previous test's load still counts | `OperatorIT` | it waits for the advice |
@@ -34,6 +34,6 @@ flush, and its damage and checks are the same.
 - A fault aimed `at_phase: cutover` must land within the phase, which lasts little more than the 50 ms for which the
   coordinator gathers adoptions. Running a workload again after a miss would hide nothing, but it is one step from running
   it until it passes.
-- `MaintenanceIT` and `ControlPlaneIT` demand that no node is evicted by mistake, with the usual timeout of 1 s.
+- `MaintenanceIT`, `ControlPlaneIT` and `WireIT` demand that no node is evicted by mistake, with the usual timeout of 1 s.
 - A user's `kcat -C` that starts while its topic's owner is silent ends with "Leader not available". Saying that the topic
   exists without having heard so would be a guess.
