@@ -26,6 +26,11 @@ final class Copy {
     /** Later passes race the writers, and each chunk costs a round trip. The sealed one should need only one. */
     private static final int LATER_CHUNK_FACTOR = 4;
 
+    /** A round trip that takes several times this long carries as many times more, up to {@link #MAX_SLOWNESS}. */
+    private static final long PROMPT_PULL_NANOS = Duration.ofMillis(25).toNanos();
+
+    private static final int MAX_SLOWNESS = 8;
+
     private final Estate estate;
     private final Surroundings world;
     private final int chunkTopics;
@@ -81,7 +86,7 @@ final class Copy {
             beginPull(owned, now);
         }
         pulledAtNanos = now;
-        int full = cursor.isFirstPass() ? chunkTopics : LATER_CHUNK_FACTOR * chunkTopics;
+        int full = chunkTopics * slowness() * (cursor.isFirstPass() ? 1 : LATER_CHUNK_FACTOR);
         int limit = paced ? (int) Math.min(full, Math.ceil(topicsPerSecond * pacedPullSeconds())) : full;
         HashRange left = new HashRange(cursor.next(), stage.range.last());
         world.network()
@@ -97,6 +102,11 @@ final class Copy {
                                 limit,
                                 sealing));
         return now + RESEND_NANOS;
+    }
+
+    /** Chunks are small so that the giver's appends don't wait behind them, but a slow giver needs the copy to end. */
+    private int slowness() {
+        return (int) Math.max(1, Math.min(MAX_SLOWNESS, lastPullTookNanos / PROMPT_PULL_NANOS));
     }
 
     /** An overloaded giver answers slowly, and a copy that asked for as little each time would fall far below its pace. */

@@ -18,7 +18,12 @@ import java.util.TreeMap;
 /** Answers pulls. It keeps nothing about a copy, so its heir can answer the next pull just as well. */
 final class Giver {
     /** Its buffers then stay below 256 KB, from where on an allocation can stall the node's thread under ZGC. */
-    private static final int MAX_CHUNK_BYTES = 160 << 10;
+    private static final int USUAL_CHUNK_BYTES = 160 << 10;
+
+    /** A taker whose round trips are slow asks for more topics, and then such a stall hardly matters. */
+    private static final int BYTES_PER_TOPIC_ASKED = 80;
+
+    private static final int MAX_CHUNK_BYTES = 1 << 20;
 
     private record Asked(Address from, Handover.Pull pull) {}
 
@@ -84,9 +89,10 @@ final class Giver {
     private Handover.Chunk gather(Handover.Pull pull) {
         ByteWriter out = new ByteWriter(16 << 10);
         int[] count = {0};
+        long room = Math.max(USUAL_CHUNK_BYTES, Math.min(MAX_CHUNK_BYTES, (long) pull.limit() * BYTES_PER_TOPIC_ASKED));
         long through = estate.topics.scan(pull.range(), pull.since(), (topic, stamp) -> {
             topic.writeTo(out, stamp);
-            return ++count[0] < pull.limit() && out.size() < MAX_CHUNK_BYTES;
+            return ++count[0] < pull.limit() && out.size() < room;
         });
         return new Handover.Chunk(pull.id(), through, estate.log.stamp(), count[0], out.toBytes());
     }

@@ -230,6 +230,18 @@ class WireIT {
     }
 
     @Test
+    void onlyAQuestionForTheRingAloneGoesWithoutBrokers() throws IOException {
+        try (RawClient client = RawClient.toOwner(stock, "asked")) {
+            MetadataResponseData toStock = client.call(new MetadataRequestData(), new MetadataResponseData());
+            MetadataResponseData toOurs = client.call(onRing(0, new MetadataRequestData()), new MetadataResponseData());
+
+            assertThat(toStock.brokers()).isNotEmpty();
+            assertThat(toOurs.brokers()).isEmpty();
+            assertThat(ringUpdate(toOurs).endpoints()).isNotEmpty();
+        }
+    }
+
+    @Test
     void aSessionReportsOnlyWhatChangedAndWhatLeft() throws IOException {
         List<String> topics = stock.topicsBeside("tailed", "tailed-", 3000);
         try (RawClient reader = RawClient.toOwner(stock, "tailed");

@@ -89,15 +89,11 @@ public final class MetadataApi {
 
     private void answer(Request request, Set<String> topics, Function<String, Errors> errors) {
         Table table = tables.get();
-        MetadataResponseData response = new MetadataResponseData()
-                .setClusterId(table.clusterId().isEmpty() ? null : table.clusterId())
-                .setControllerId(controllerId(table))
-                .setBrokers(new MetadataResponseBrokerCollection(table.members().size() + 2));
-        response.brokers().add(describe(self));
-        for (Member member : table.members()) {
-            if (member.live() && member.id() != self.id()) {
-                response.brokers().add(describe(member.info()));
-            }
+        MetadataResponseData response =
+                new MetadataResponseData().setClusterId(table.clusterId().isEmpty() ? null : table.clusterId());
+        // When a node falls silent, every client asks for the ring alone, over and over. A ring has its own addresses.
+        if (request.ringVersion().isEmpty() || !topics.isEmpty()) {
+            response.setControllerId(controllerId(table)).setBrokers(brokers(table));
         }
         for (String topic : topics) {
             Errors error = errors.apply(topic);
@@ -113,6 +109,17 @@ public final class MetadataApi {
             refreshTable.run();
         }
         request.answer(response);
+    }
+
+    private MetadataResponseBrokerCollection brokers(Table table) {
+        var brokers = new MetadataResponseBrokerCollection(table.members().size() + 2);
+        brokers.add(describe(self));
+        for (Member member : table.members()) {
+            if (member.live() && member.id() != self.id()) {
+                brokers.add(describe(member.info()));
+            }
+        }
+        return brokers;
     }
 
     /** While there is no controller this node stands in, so that topics can still be created. */
