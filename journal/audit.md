@@ -3,10 +3,11 @@
 An independent review listed what the documents promise, before reading the code, and built a check from outside that
 shares no workload, fault schedule or rule with the lab. It uses the lab only to start processes and to cut cables.
 
-    lab/audit.sh 120 1 2        # seconds of faults, then seeds; about four minutes, and about six cores for each seed
+    lab/audit.sh 200 101 102    # seconds of faults, then seeds; about five minutes, and about eight cores for each seed
 
-Even seeds keep records for 15 s, and every third has slow gossip. A seed fixes the order of the episodes but not the
-timing, so no two runs are alike. `AuditIT` runs a few episodes in the build. It needs network namespaces, as the lab does.
+Even seeds keep records for 15 s, and every third has slow gossip. Seeds from 100 up add the clients and episodes of
+[the second round](#the-second-round). A seed fixes the order of the episodes but not the timing,
+so no two runs are alike. `AuditIT` runs a few episodes in the build. It needs network namespaces, as the lab does.
 
 ## What is promised
 
@@ -27,11 +28,19 @@ timing, so no two runs are alike. `AuditIT` runs a few episodes in the build. It
 | 13 | No copy counts on a drained node | operations | lost |
 | 14 | Once faults end, everything is served and every append is answered; no process exits by itself | guarantees | unanswered, append failed; waited in vain |
 | 15 | All of that holds with security on, and with the settings that `keys/` hands out | security | every run is secure |
+| 16 | Once a deletion is confirmed, no earlier attempt hits the new topic, whichever client made the retry | kafka-protocol | lost, replaced |
+| 17 | A tail never gives up, and gets every record; one sent with no word about the end is durable all the same | java-client, architecture | left behind, replaced, lost |
+| 18 | A tail is told that its topic was deleted, and then gets nothing of that life | java-client | tail misled |
+| 19 | A forgotten producer carries on, and what it sends next is stored once, in order | kafka-protocol | append failed, duplicated, reordered |
+| 20 | A wrong suspicion fences nothing and loses nothing; the heir of a taker resumes its copy; a backlog keeps its order | architecture | lost, replaced, reordered, revived |
+| 21 | A bookie's journal gives back all that it acknowledged and nothing older, though its files are used again | guarantees | lost, replaced, read failed |
 
 **Promised, but not checked here:** the times in [guarantees](../docs/guarantees.md), other than that of a split; fsync,
 which takes a real power loss; full and corrupted disks; a wiped store; backup and restore; that outsiders are kept out;
-a node's limits on hostile input; look-ups by timestamp; the policy; that disk space comes back. The documents name the
-tests for those. Ownership (4) is judged only between two looks at the table that agree, so not during a hand-over itself.
+a node's limits on hostile input; look-ups by timestamp; the policy; that disk space comes back; that producers are
+forgotten after 25 to 27 hours; that a list of topics says when it is incomplete; the way past a machine lost in a full
+restart. The documents name the tests for those.
+ Ownership (4) is judged only between two looks at the table that agree, so not during a hand-over itself.
 
 ## What it does
 
@@ -49,11 +58,11 @@ asks for a split, move or merge every 0.4 s, and aborts one in four. Meanwhile `
 
 Cuts are two-way, one-way, or leave a node its log and its clients but no news. At the end a new client reads everything back.
 
-**The checks can fail.** `RulesTest` spoils a sound record in 24 ways, and each is named. They also found the first bug below.
+**The checks can fail.** `RulesTest` spoils a sound record in 25 ways, and each is named. They also found the first bug below.
 
 ## What it found
 
-**1. A late deletion destroyed acknowledged appends.** A client sent a deletion to an owner that was frozen. It sent it
+**1. A late deletion destroyed acknowledged appends. Now mended, for stock clients too.** A client sent a deletion to an owner that was frozen. It sent it
 again to the heir, was told that the topic was gone, and wrote to the name again. The old owner woke, read the first
 request, found that it no longer served the topic, and passed the order on to the heir. Reading the code suggested it;
 writers that reuse a name were then added, and lost two records in one run of 90 s. By hand it took an owner under load.
@@ -89,6 +98,74 @@ On 16 cores of a 32-core machine that other work overloaded, with data in memory
 "With them" is the commit *Refuse a deletion that was left with an earlier owner*, before it was rebased.
 A second independent review repeated the audit at 0c494a8, after the last fixes: once, with two new seeds. Its count of
 appends includes those answered `NOT_STORED` or `UNKNOWN` (5,722 and 5,987), all from the client that gives up early.
+
+## The second round
+
+A third independent review repeated the audit after deletions, live readers, failover, producers and the bookie's journal had
+been changed (`3fa237f` to `c497cdf`). It added promises 16 to 21, and found that the audit hardly reached them: it
+forgot no producer, wrote too little to fill a journal file between restarts, and never asked whether its tail had kept up.
+
+- `Ambusher` plays an episode before each of the old ones. A node raises three false alarms and then really fails. An heir is
+  struck once it has read ahead. A taker is killed at cutover, and half the time its heir is struck too. The controller is
+  frozen, wakes, and its successor is struck. Or 90 MB are written at full speed, and in mid-flood everything is killed, or all
+  nodes are, and again as they start. Three bookies that were looked at had two journal files each, so they were reusing them.
+- `Crowd` has a topic forget our client and Kafka's producer again and again, with 10,000 producers each time.
+- `Mourner` tails four names through life after life. It must hear each record and each deletion, and nothing else.
+
+**3. A reader that was sent nothing passed.** Neither the lab nor the audit demanded that a tail reach the end, and a silent
+tail has no waits to spoil the figures. The lab only counted `tail_missed`. So they could hide a broken promise 17, and [once did](readers.md#figures) in a
+measurement. Both now report `left behind` (`RecordChecksTest`, `RulesTest`). No run of the real code has drawn it.
+
+**4. A forgotten writer could get an error, where the documents promised none.** Our client's attempt went unanswered in a
+failover, and the retry met a topic that had forgotten it. It failed the append as `UNKNOWN`. That is the only true answer:
+to send it under a new number could store it twice. So the documents and the error's text were wrong, and were changed, and
+the client wasn't (`AppenderTest.aForgottenWriters…`). The audit allows that one writer `UNKNOWN`, and checks that such an
+append is stored once at most. It takes a crowd, since the client becomes a new producer long before it is forgotten by age.
+
+**5. A list of all topics could be short without saying so.** Found by reading. The mark was added only for too many topics,
+and not for a node that was silent or a partition that was changing owner. It now is (`FrozenOwnerIT.aListThatLacks…`).
+A node whose own table is behind can still miss a hand-over that falls between two answers.
+
+**Read without a finding:** the controller's three steps, against repeated and reordered messages; bookmarks, reading ahead and
+resumed copies; the waiting room and `Recovery`; live cursors across deletions and hand-overs; bulk reads; and journal frames,
+against BookKeeper's own replay and its mark. Finding 1 is mended, within [its stated condition](deleting-topics.md#what-cant-be-closed).
+Killing a process leaves no torn frame, so this audit says nothing of the new journal in a real power loss.
+
+On 16 cores of a 32-core machine that other work overloaded, with data in memory, one run at a time:
+
+| code | seed | seconds of faults | episodes | appends | changes done, aborted | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0fd4648 | 101 | 200 | 21 | 416,422 | 233, 14 | finding 4, and a mistake of the audit's |
+| c497cdf, with the fixes | 102 | 200 | 25 | 763,868 | 226, 20 | passed |
+| 0efb642 | 143 | 190 | 24 | 972,963 | 266, 17 | passed |
+| 0efb642 | 104 | 190 | 25 | 744,072 | 221, 24 | passed |
+| 0efb642 | 105 | 190 | 19 | 828,113 | 250, 17 | passed |
+
+The mistake was to judge the ends of `Mourner`'s names by rules that know only one life for each. The simulator's 10,000
+seeds passed with the stricter `Churner`, and the eight small workloads and `AuditIT` with the new rule.
+
+**The new checks can fail.** With a bookie that replayed nothing from a journal file that had an old tail, the first flood
+(seed 117) drew 85 complaints. With a node that showed live readers nothing, the small hot-split ended `ok: false`, with 53
+topics left behind and no other violation.
+
+### Fault tests changed in that round
+
+| change | verdict |
+| --- | --- |
+| `Churner` deletes in two steps, and repeats spent deletions | **Looser in one respect, now restored.** An unanswered mark put the topic in doubt, which would have excused its loss. Only the order to delete does now. Otherwise stricter. |
+| `WireIT` had `node.timeout` raised to 10 minutes | **Looser, now restored.** Hostile input that kept a node from its heartbeats would have passed. |
+| the same in `StockJavaIT`, `KcatIT`, `SecurityIT` and `ConsoleIT` | Accepted: they have no faults, and assert nothing about evictions. |
+| `FakeLogs` fails a read of entries that were let go, where it failed the run | As strict. It does so only for a process that read ahead, and never hands the bytes over, so an heir that needs them stalls, which fails. |
+| `Scenario.delete`, in `PriorArtTest` and `HandoverRulesTest` | As strict: the deletion falls at the same moment, with the same assertions. |
+| `NodeHost`'s live reader, and faults at `SUSPECTED` | Stricter. The seeds are the same, though any change alters their course. |
+| `HeadStartTest`'s probe of the backlog's order | Sound: it fails if a new request may overtake, which was tried again. |
+| `AuditIT` gained stock admin clients | Stricter, with the same seed and length. |
+| `freeze` for `pause`; the order of waits in `LostMachinesIT`; spare bookies that join later; the held store in `BookieLogsTest`; the oldest log in `StoreDisksTest` | As strict. Each makes sure of the situation that the test is about, and no assertion or limit changed. |
+| asking again for a list, a description, advice or a store's answer | Accepted. What must be answered is unchanged, and the documents don't promise it at the first try. |
+| `DisksIT.corruptedFiles…` waits for a flush, after it had failed on two cores | As strict. The test was wrong: it had no file to damage yet. Its damage and checks are the same. |
+| `FuzzTarget`, `Needs`, waits for a child's exit | As strict. Without `/dev/net/tun` three tests are now skipped, but not in CI. |
+
+No workload's figures changed.
 
 ## The report of two owners at scale
 
