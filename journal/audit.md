@@ -140,6 +140,7 @@ On 16 cores of a 32-core machine that other work overloaded, with data in memory
 | 0efb642 | 143 | 190 | 24 | 972,963 | 266, 17 | passed |
 | 0efb642 | 104 | 190 | 25 | 744,072 | 221, 24 | passed |
 | 0efb642 | 105 | 190 | 19 | 828,113 | 250, 17 | passed |
+| 55dccf9 | 106 | 120 | 16 | 520,329 | 128, 3 | passed |
 
 The mistake was to judge the ends of `Mourner`'s names by rules that know only one life for each. The simulator's 10,000
 seeds passed with the stricter `Churner`, and the eight small workloads and `AuditIT` with the new rule.
