@@ -72,3 +72,59 @@ two runs had 328 and 196 ms, so a fleet's well-filled machines now use G1.
   use 29 machines.
 - The checker once reported two owners. It compared two load machines' times, and their clocks had drifted 144 ms apart,
   where it allows 100. We set the clocks rather than allow more.
+
+## A second round, on slower machines
+
+Seven more runs, on 50 machines of 8 cores. Every machine now noted its CPU and TCP counters each second, and each load
+machine listed its slowest appends with their attempts.
+
+The first two needed over 90 cores, where the same workload had needed 57, and we took it for a regression. So we ran the
+old commit on the same machines. It needed 99. The machines had changed, and today's build is a little cheaper. The old
+one's split was quicker, though: 3.4 s against 6.0.
+
+### One lost machine saturated the other 49
+
+Closing the hot log took 1.8 s. In those seconds *every* machine went from 3.3 busy cores to 6.9, collections of 20 MB took
+up to 628 ms, and a healthy node was evicted. Each machine was accepting 450 connections a second: a thousand clients, each
+asking for the ring every 50 ms. The question is a Metadata request, so each answer listed all 400 brokers, which our client
+never reads.
+
+Such an answer now lists none. The machines then went to 5.0 cores, and the log was closed in 0.7 s. Asking less often, or
+over connections that are already open, would save more. But the first delays the news, and the second puts it behind held
+appends, so we left both.
+
+### A copy that was slowest when most needed
+
+A round trip to the overloaded heir took about 1.5 s, and each brought 512 topics, because the pace's allowance for slow
+round trips was capped at one chunk. So the split that would have halved its load took 79 s, and it never caught up.
+Chunks had also been cut from 256 to 160 KB for ZGC's sake, which may be why a calm split had become slower.
+
+A pull now asks for one chunk for every 25 ms that the last took, up to 8, and the giver allows up to 1 MB. With prompt
+round trips nothing changes. Several pulls at once would do more, but a copy's cursor would then have holes. The paced split
+took 35 s, and the calm one 3.6. With this and the shorter answers, the worst wait fell from 8.1 s to 4.6, and recovery took
+17 s. We didn't time them apart, and the two heirs were on different machines.
+
+### A heap that grew inside a pause
+
+During a read-back, a node was evicted after a pause of 1,006 ms in which G1 had grown its heap by 670 MB, all of which the
+JVM touches at once. A fleet's nodes now grow it only for need. That didn't end evictions in the read-back: one of the three
+later runs had two. The other long pauses that we looked at were waits for a core, such as 470 ms for 80 ms of CPU.
+
+### The compilers' low priority wasn't on
+
+`-XX:CompilerThreadPriority=15` does nothing on OpenJDK 17.0.15 without `-XX:ThreadPriorityPolicy=1`: `ps -Lo ni,comm` shows
+the compilers at 0. We had even made the second run without it, to see what it cost. One run had both. The destination's first
+seconds then had a p99 of 155 ms or less, against 549 and 569 in two runs without. But at least 17 nodes were evicted while the
+cold cluster wrote the topics' history, against 2 in a run that started about as late. One run can't settle that, so the
+lab's options stayed as they were.
+
+### The waits of just over a second
+
+They didn't come back, so there were no attempts to read. But in the last of the earlier runs, each of the two fell on *one*
+load machine of the 29, where some 140 and 220 appends to quiet topics waited over 0.8 s, and its generator was on time. An
+eviction, a collection or a ledger roll would have shown on all 29, and a lost SYN holds up only the few appends of one new
+connection. That leaves the path between that machine and some of the servers.
+
+This round had one like it, of 0.7 s. It hit the nodes of one machine, from 11 load machines, on first attempts that were
+sent at once. That machine counted 88 TCP timeouts in that second, and no stall of its cores or disk. So we put both down to
+the tunnels, without proof for the earlier ones, and changed nothing.
