@@ -39,8 +39,8 @@ so no two runs are alike. `AuditIT` runs a few episodes in the build. It needs n
 which takes a real power loss; full and corrupted disks; a wiped store; backup and restore; that outsiders are kept out;
 a node's limits on hostile input; look-ups by timestamp; the policy; that disk space comes back; that producers are
 forgotten after 25 to 27 hours; that a list of topics says when it is incomplete; the way past a machine lost in a full
-restart. The documents name the tests for those.
- Ownership (4) is judged only between two looks at the table that agree, so not during a hand-over itself.
+restart; that a refusal names the best route known. The documents name the tests for those.
+Ownership (4) is judged only between two looks at the table that agree, so not during a hand-over itself.
 
 ## What it does
 
@@ -167,6 +167,32 @@ topics left behind and no other violation.
 | `FuzzTarget`, `Needs`, waits for a child's exit | As strict. Without `/dev/net/tun` three tests are now skipped, but not in CI. |
 
 No workload's figures changed.
+
+## After the last fixes
+
+A fourth independent review repeated the audit at `83f0b8a`. **It found no lost data and no wrong answer.** Each seed was
+new and was run once, under the same conditions as above. The simulator's first 20,000 seeds passed too.
+
+| code | seed | seconds of faults | episodes | appends | changes done, aborted | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 83f0b8a | 611 | 120 | 12 | 501,574 | 148, 15 | passed |
+| 83f0b8a | 612 | 120 | 18 | 432,323 | 122, 6 | passed |
+| 83f0b8a | 614 | 120 | 17 | 467,031 | 137, 9 | passed |
+
+About 8,000 appends of each run were answered `NOT_STORED` or `UNKNOWN`, nearly all for the client that gives up early.
+
+The list above covers the four promises and [guarantees](../docs/guarantees.md), but for what it says is not checked. Only
+`7368fa8` had changed the product since `0efb642`. It added two tests and loosened none. It was read without a finding:
+
+- **Larger chunks after a slow round trip.** A pull that is sent again keeps its id and its cursor, and each answer says how
+  far it reaches, so it doesn't matter which one arrives. The taker cuts its log's entry after every large chunk, so even one
+  of 1 MB that ends in a topic of 10,000 producers fits. Neither the audit nor the random runs have enough topics to fill
+  such a chunk, so `SlowCopyTest.theLargestChunks…` now takes one through a hand-over and a replay.
+- **No brokers in an answer about the ring alone.** Stock clients name no ring version, and ours never reads that list.
+
+**Not measured:** a pull is sent again every 250 ms, and once its answer has left, the giver answers afresh. On a link too
+thin to carry a chunk in that time, copies of it would queue, and the slow round trip would make the next one larger. The
+link's queue is bounded, and that can cost only time.
 
 ## The report of two owners at scale
 

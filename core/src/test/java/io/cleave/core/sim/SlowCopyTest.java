@@ -47,7 +47,8 @@ class SlowCopyTest {
     @Test
     void theLargestChunksLoseNoTopicAndFitInTheTakersLog() {
         NodeSettings shipped = NodeSettings.of(Duration.ofMillis(1), Duration.ofHours(1));
-        Shape shape = new Shape(5, 5, 1, 5, 100, Duration.ZERO, shipped, Shape.plain().patience());
+        Shape shape =
+                new Shape(5, 5, 1, 5, 100, Duration.ZERO, shipped, Shape.plain().patience());
         Scenario.idle(shape, s -> {
             s.startSplit(0, true);
             s.runTo(Moment.CAUGHT_UP);
@@ -76,7 +77,8 @@ class SlowCopyTest {
             s.destination().start();
             s.runTo(Moment.INHERITED);
             s.awaitRest();
-            assertThat(manageAll(s, s.ownerOf(topics.get(0)), TopicAction.CHECK, topics)).containsOnly(Outcome.OK);
+            assertThat(manageAll(s, s.ownerOf(topics.get(0)), TopicAction.CHECK, topics))
+                    .containsOnly(Outcome.OK);
         });
     }
 
