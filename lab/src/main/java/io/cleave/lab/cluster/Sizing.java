@@ -18,13 +18,13 @@ record Sizing(int nodes, int cores, boolean inFleet) {
     /** Compiled code then has every branch, so a split's first refusal sends nothing back to the interpreter. */
     private static final String NO_TRAPS = " -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0";
 
-    /** Huge pages save a little CPU. And an heir has much to compile, but its waiting appends should get the cores first. */
-    private static final String ON_LINUX = Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage/shmem_enabled"))
-            ? " -XX:+UseTransparentHugePages -XX:CompilerThreadPriority=15"
+    /** They save a few percent of CPU. */
+    private static final String HUGE_PAGES = Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage/shmem_enabled"))
+            ? " -XX:+UseTransparentHugePages"
             : "";
 
     private static final String ROOMY_NODE = "-XX:+UseZGC -Xms512m -Xmx4g -XX:SoftMaxHeapSize=512m -XX:ConcGCThreads=2"
-            + " -XX:+AlwaysPreTouch -XX:MaxDirectMemorySize=2g -XX:ActiveProcessorCount=8" + NO_TRAPS + ON_LINUX;
+            + " -XX:+AlwaysPreTouch -XX:MaxDirectMemorySize=2g -XX:ActiveProcessorCount=8" + NO_TRAPS + HUGE_PAGES;
 
     /**
      * A fleet's machine with about a core for each node. Any of its nodes may get the hot partition, and then there is
@@ -33,7 +33,7 @@ record Sizing(int nodes, int cores, boolean inFleet) {
      */
     private static final String SNUG_NODE = "-XX:+UseG1GC -Xms1g -Xmx4g -Xmn512m -XX:ParallelGCThreads=2"
             + " -XX:+AlwaysPreTouch -XX:GCTimeRatio=1 -XX:MaxHeapFreeRatio=100 -XX:MaxDirectMemorySize=2g" + NO_TRAPS
-            + ON_LINUX;
+            + HUGE_PAGES;
 
     /** The caps are high and cost nothing until used: one of these nodes will own the hot partition. */
     private static final String SMALL =
