@@ -27,9 +27,27 @@ the wait before the next, until 20 calm seconds have passed.
 - A small bookie flushes every 10 s instead of every second, unless 2 MB have arrived.
 - The lab gives such crowded nodes a linger of 156 ms. The hot node waits a fifth of that.
 
-## Where it stands
+## A recovery that starved itself
 
-With these changes 400 nodes of 150 MiB each took 2 million topics, served the load, began the split and rode out the
-coordinator's pause. In the full restart, 324 had rejoined when the lab gave up starting the rest: it had waited 60 s
-for a killed process to exit. The likely cause is that it waited by process id, and that among 20,000 threads the id had
-been reused. That has been changed, but **the workload has not been run to a verdict.**
+The first run to reach a verdict kept every promise, but its split was aborted in the full restart, and waits never
+returned to normal. The lease holder shares its process with a node, and gets as little CPU as any. Its one network thread
+evidently fell half a minute behind: it evicted nodes that were alive, and admitted 137 at once just afterwards. Their
+partitions went to others, and the 1,019 moves that then evened things out took 11 of the 32 cores in gossip and in
+applying commits.
+
+- Heartbeats came every 200 ms whatever the timeout, which is 7 s here. They now come five times in a timeout, and at
+  least once a second. A node that is taking a copy keeps the old pace.
+- A node that asks to join is admitted before any failover is recorded, and its old self isn't evicted meanwhile.
+- After a few rumours in a row, the gap between them grows with the cluster. So does the gap between moves that only even
+  out the nodes: 400 nodes make one a second. The price is that filling 100 new nodes takes a quarter of an hour.
+- Repair waits while membership keeps changing, for 20 s at most. Every node had listed all logs at every change.
+
+We didn't lengthen the split's deadline or the grace for this machine, which would have hidden all that. The changes weren't timed
+apart, and the second run also had faster failover and was on another 32-core machine.
+
+| one run each | before | after |
+| --- | ---: | ---: |
+| the split | aborted | done |
+| `recovery_s`, limit 120 | never | 7.3 |
+| moves to even out the nodes | 1,019 | 67 |
+| the median node's memory, MiB, limit 250 | 149 | 157 |

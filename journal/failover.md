@@ -65,8 +65,8 @@ Every run kept every promise. In two of the runs before, the cutover came too la
 fault's worst second had a p99 of 0.9 to 1.4 s.
 
 The run that missed the limit had adopted 1.6 s after the last heartbeat. The rest was the heir falling further behind
-while it compiled. The last column has `-XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=15`. Only the second of those
-is a default on Linux, and [alone it has no effect](scale.md#the-compilers-low-priority-wasnt-on). **One shared core is not enough:** part-way
+while it compiled. The last column has `-XX:ThreadPriorityPolicy=1 -XX:CompilerThreadPriority=15`. Neither is a default,
+since [together they cost evictions in a cold start](scale.md#the-compilers-low-priority-wasnt-on). **One shared core is not enough:** part-way
 through these changes that gave 12.7 s, and 5.1 s with the low priority, though no heir was evicted any more.
 
 One run with 12 nodes, none held to any cores, also lost a machine of quiet nodes, and its longest wait was 1,614 ms. In

@@ -116,7 +116,7 @@ later runs had two. The other long pauses that we looked at were waits for a cor
 the compilers at 0. We had even made the second run without it, to see what it cost. One run had both. The destination's first
 seconds then had a p99 of 155 ms or less, against 549 and 569 in two runs without. But at least 17 nodes were evicted while the
 cold cluster wrote the topics' history, against 2 in a run that started about as late. One run can't settle that, so the
-lab's options stayed as they were.
+option was removed. We had believed that it worked because we saw niced compiler threads, which were another cluster's.
 
 ### The waits of just over a second
 
