@@ -66,5 +66,8 @@ seldom quiet for 5 ms. The gain comes from following the entries' size.
 These figures are from when the log wrote once more in a linger for every 3 KB in its entries. That has since become
 8 KB, so that the two halves of a split partition write less often, and the comparison wasn't repeated.
 
+At 150,000 appends a second the linger still decides the CPU. In two alternated pairs, 5 ms gave 17,300 and 20,000 appends a
+core-second, and 15 ms gave 25,000 and 27,000, for 2.4 ms more at the median. The default stays, since waits matter most.
+
 The fixed rule is in commit `bc911d9` and was removed in `09b0332`. To time it again, check out the first, build, and run
 `rivals/run.py lab-runs/run 801 cool:usual:5ms cool:fixed:1ms cool:fixed:5ms`, and the same with `hot` for `cool`.
