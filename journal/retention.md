@@ -10,16 +10,40 @@ topics' records and the checkpoints that an heir needs.
 
 Only whole ledgers, oldest first, and only if both of these hold.
 
-**All of it is old.** Retention dates a ledger when it first sees it ended. We could have read the time from its last
-entry, but then one writer with its clock in 1970 would lose everything at once. Dating takes the later of two clocks,
-the node's and the store's, and expiry takes the earlier. So it takes two wrong clocks to delete early. (A node that
-shares its machine with the store's leader has only one.)
+**All of it is old,** by [an age that is counted](#how-old-a-ledger-is).
 
 **No replay can need it.** A live log keeps everything from its last durable checkpoint on, and only its own writer says
 where that is. Any other log is kept whole until the table shows it buried, and named by no lineage and no open split
 (`Table.mayReplay`). That never turns true again, so a stale table only keeps things longer. Checkpoints used to follow
 the log's growth alone, which would have let an idle node hold its last records for ever. Now one is also written when
 the last is an eighth of the retention old, or an hour. Ledgers and bookies' files end at the same age.
+
+## How old a ledger is
+
+At first a ledger was dated by the later of two clocks, the node's and the store's, and expired by the earlier. We thought
+that it would take two wrong clocks to delete early. But a node on the machine of the store's leader has only one, and in
+the usual three-machine cluster there always is such a node. `RetentionTest` now gives the two one clock, and a jump of it
+lost a log that was a second old. A clock that was ahead when a ledger was dated also kept it for that much longer.
+
+| option | why not |
+| --- | --- |
+| the time of its last entry | One writer with its clock in 1970 would lose everything at once. |
+| a majority of machines' clocks | They often have one source, and a single machine has no majority. |
+| one running clock for the cluster, in the store | A node that wakes adds time from before a ledger ended, unless steps are capped and dates padded. |
+| **each ledger's age in its chain, raised by time that was seen to pass** | chosen |
+
+A keeper that saw a ledger at some age, and has since seen an hour pass, raises the age to an hour more. Each such figure
+is a lower bound by itself, so it doesn't matter how many keepers there are, or how late a write lands. Time has passed
+only as far as the node's monotonic clock and the store's wall clock have *both* advanced. No date is used, so wall clocks
+may be wrong or jump, all together and in either direction. To delete early, a monotonic clock must run ahead as well.
+
+The price is that time which nobody watched isn't counted, and records stay that much longer:
+
+- The time that the whole cluster is down. Nothing is written then, so the disks hold no more for it.
+- At each restart of a node or change of keeper, about a pass or two. Passes come after 1, 3, 7 and 15 minutes and then
+  every 15, or sooner with a retention under 8 hours. A node that never runs for 3 minutes ages nothing.
+
+Each pass now rewrites the chains, where it used to only if a ledger had come or gone.
 
 ## Record first, delete later
 
@@ -122,6 +146,8 @@ expired records for lost.
 
 ## Limits
 
+- A bookie also waits until a file's own date is a retention old, in case the file is damaged and lists too few ledgers.
+  So a file that was written under a clock that was ahead stays for that much longer.
 - There is one age for the cluster, and no limit by size. Each log goes by the setting of the node that keeps it.
 - A backup of the table that is older than the retention names checkpoints that have gone, and can't be recovered from.
 - A topic's metadata stays after its last record has gone, which is why offsets never restart. Deleting it frees that.

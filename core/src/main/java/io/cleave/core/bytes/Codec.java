@@ -37,17 +37,26 @@ public final class Codec {
     private Codec() {}
 
     public static <T> byte[] encode(Class<T> type, T value) {
-        ByteWriter out = new ByteWriter(128).int8(FORMAT);
+        return encode(type, FORMAT, value);
+    }
+
+    /** For a type whose format has changed by itself. */
+    public static <T> byte[] encode(Class<T> type, int format, T value) {
+        ByteWriter out = new ByteWriter(128).int8(format);
         SHAPES.get(type).write().accept(out, value);
         return out.toBytes();
     }
 
     public static <T> T decode(Class<T> type, byte[] bytes) {
+        return decode(type, FORMAT, bytes);
+    }
+
+    public static <T> T decode(Class<T> type, int knownFormat, byte[] bytes) {
         ByteReader in = new ByteReader(bytes);
         int format = in.int8();
-        if (format != FORMAT) {
+        if (format != knownFormat) {
             throw new MalformedException("%s is in format %d, and this version of Cleave reads only format %d"
-                    .formatted(type.getSimpleName(), format, FORMAT));
+                    .formatted(type.getSimpleName(), format, knownFormat));
         }
         T value = type.cast(SHAPES.get(type).read().apply(in));
         if (in.remaining() > 0) {

@@ -1,5 +1,6 @@
 package io.cleave.server.log;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -62,27 +63,17 @@ record Chain(State state, List<Ledger> ledgers, long end, long lastLedgerId) {
 
     /** Changes which copies an ended ledger has. */
     Chain repair(long ledgerId, UnaryOperator<Ledger> change) {
-        return new Chain(
-                state,
-                ledgers.stream()
-                        .map(each -> each.id() == ledgerId ? change.apply(each) : each)
-                        .toList(),
-                end,
-                lastLedgerId);
+        return withEach(each -> each.id() == ledgerId ? change.apply(each) : each);
     }
 
-    /** Starts the ageing of the ledgers that have ended since the last time. */
-    Chain dated(long nowMs) {
-        return new Chain(
-                state, ledgers.stream().map(ledger -> ledger.dated(nowMs)).toList(), end, lastLedgerId);
+    Chain withEach(UnaryOperator<Ledger> change) {
+        return new Chain(state, ledgers.stream().map(change).toList(), end, lastLedgerId);
     }
 
-    /** Drops the oldest ledgers, as long as they ended by the given time and hold no entry that a replay needs. */
-    Chain expire(long endedByMs, long replayFrom) {
+    /** Drops the oldest ledgers, as long as they are of that age and hold no entry that a replay needs. */
+    Chain expire(Duration age, long replayFrom) {
         List<Ledger> kept = ledgers.stream()
-                .dropWhile(ledger -> ledger.endedByMs() != Ledger.UNKNOWN
-                        && ledger.endedByMs() <= endedByMs
-                        && ledger.end() <= replayFrom)
+                .dropWhile(ledger -> !ledger.isOpen() && ledger.ageMs() >= age.toMillis() && ledger.end() <= replayFrom)
                 .toList();
         return new Chain(state, kept, end, lastLedgerId);
     }

@@ -21,6 +21,9 @@ import org.apache.zookeeper.ZooKeeper;
 
 /** Keeps each log's {@link Chain} in the store, and remembers the newest that it has seen. Safe for any thread. */
 final class ChainStore {
+    /** Format 1 had dates where this has ages. */
+    private static final int FORMAT = 2;
+
     private static final int ABSENT = -1;
     private static final int ATTEMPTS = 10;
     private static final long TIMEOUT_MILLIS = 2_000;
@@ -144,7 +147,7 @@ final class ChainStore {
     }
 
     private CompletableFuture<Stored> fetch(long logId) {
-        return get(path(logId), (bytes, version) -> new Stored(Codec.decode(Chain.class, bytes), version))
+        return get(path(logId), (bytes, version) -> new Stored(Codec.decode(Chain.class, FORMAT, bytes), version))
                 .thenCompose(found -> found.isPresent()
                         ? CompletableFuture.completedFuture(remember(logId, found.get()))
                         : fetchRemovals()
@@ -191,7 +194,7 @@ final class ChainStore {
     }
 
     private CompletableFuture<Code> write(long logId, Chain chain, int expectedVersion) {
-        byte[] bytes = Codec.encode(Chain.class, chain);
+        byte[] bytes = Codec.encode(Chain.class, FORMAT, chain);
         if (expectedVersion == ABSENT) {
             // Never creates the root: in a wiped store, a log must not pass for one that was never written.
             return createChain(logId, bytes)

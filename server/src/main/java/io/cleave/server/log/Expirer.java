@@ -10,23 +10,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 
 /**
  * Takes old ledgers out of the chains of the logs that this node keeps, and spent chains out of the store. It touches
  * no bookie: each {@link DiskSweeper} learns from the chains what it may delete.
- *
- * <p>Ages go by two clocks, this node's and the store's, and always by the one that keeps a ledger longer. So one wrong
- * clock deletes nothing early.
  */
 final class Expirer {
     private final int self;
     private final Retention retention;
     private final ChainStore chains;
-    private final Clock clock;
+    private final Ages ages;
     private final LongUnaryOperator replayFrom;
 
     /** @param replayFrom by log id, the first entry that an heir may need; 0 if unknown */
@@ -34,19 +29,14 @@ final class Expirer {
         this.self = self;
         this.retention = retention;
         this.chains = chains;
-        this.clock = clock;
+        this.ages = new Ages(clock);
         this.replayFrom = replayFrom;
     }
 
     /** Blocks. Returns the logs that the store had. */
     List<Long> expire(Table table) throws InterruptedException, ExecutionException, TimeoutException {
-        long askedAtNanos = clock.nanos();
         ChainStore.Survey survey = await(chains.survey());
-        LongSupplier latestNow = () -> Math.max(
-                clock.wallMillis(),
-                survey.storeMillis() + TimeUnit.NANOSECONDS.toMillis(clock.nanos() - askedAtNanos) + 1);
-        long endedBy = Math.min(clock.wallMillis(), survey.storeMillis())
-                - retention.age().toMillis();
+        ages.tick(survey);
         List<Integer> live =
                 table.members().stream().filter(Member::live).map(Member::id).toList();
 
@@ -57,8 +47,9 @@ final class Expirer {
             boolean removed = false;
             if (live.contains(self) && RepairPlan.keeperOf(logId, live) == self) {
                 long neededFrom = table.mayReplay(writer) ? replayFrom.applyAsLong(logId) : Long.MAX_VALUE;
-                Chain left = await(chains.update(
-                        logId, chain -> chain.dated(latestNow.getAsLong()).expire(endedBy, neededFrom)));
+                Chain left = await(
+                        chains.update(logId, chain -> ages.raise(logId, chain).expire(retention.age(), neededFrom)));
+                ages.note(logId, left);
                 removed = left.isSpent()
                         && !withOlderLogs.contains(writer.node())
                         && isForgotten(writer, table)

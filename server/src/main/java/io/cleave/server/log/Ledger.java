@@ -12,9 +12,9 @@ import java.util.stream.Stream;
  * its number in the log, and entry n has the same bytes in whichever ledger it turns up. Until the end is known the
  * ledger is open, and its copies are the fixed ensemble that the writer uses.
  *
- * @param endedByMs a wall-clock time that none of its entries is younger than, once retention has seen it ended
+ * @param ageMs it ended at least this long ago, as counted by {@link Ages}
  */
-record Ledger(long id, long first, long end, List<Copy> copies, long endedByMs) {
+record Ledger(long id, long first, long end, List<Copy> copies, long ageMs) {
     static final long UNKNOWN = -1;
     static final int COPIES = 3;
     static final int SERIALS = 1 << 15;
@@ -42,7 +42,7 @@ record Ledger(long id, long first, long end, List<Copy> copies, long endedByMs) 
         List<Copy> copies = ensemble.stream()
                 .map(node -> new Copy(node, 0, tableVersion(id), false))
                 .toList();
-        return new Ledger(id, UNKNOWN, UNKNOWN, copies, UNKNOWN);
+        return new Ledger(id, UNKNOWN, UNKNOWN, copies, 0);
     }
 
     /** Two, except in a cluster of one node. */
@@ -63,7 +63,7 @@ record Ledger(long id, long first, long end, List<Copy> copies, long endedByMs) 
     }
 
     Ledger startingAt(long entry) {
-        return new Ledger(id, entry, end, copies, endedByMs);
+        return new Ledger(id, entry, end, copies, ageMs);
     }
 
     /** Takes, for each place in the ensemble, the entry below which that bookie is known to have everything. */
@@ -73,11 +73,11 @@ record Ledger(long id, long first, long end, List<Copy> copies, long endedByMs) 
             long whole = Math.max(first, Math.min(entry, wholeAt.applyAsLong(known.size())));
             known.add(new Copy(copy.node(), whole, copy.asOf(), false));
         }
-        return new Ledger(id, first, entry, List.copyOf(known), UNKNOWN);
+        return new Ledger(id, first, entry, List.copyOf(known), 0);
     }
 
-    Ledger dated(long nowMs) {
-        return isOpen() || endedByMs != UNKNOWN ? this : new Ledger(id, first, end, copies, nowMs);
+    Ledger agedAtLeast(long millis) {
+        return isOpen() || millis <= ageMs ? this : new Ledger(id, first, end, copies, millis);
     }
 
     /** The first, second or third choice. Neighbouring entries go to the same bookie, whose disk has read ahead. */
@@ -92,7 +92,7 @@ record Ledger(long id, long first, long end, List<Copy> copies, long endedByMs) 
     Ledger with(Copy copy) {
         List<Copy> all = Stream.concat(without(copy.node()).copies.stream(), Stream.of(copy))
                 .toList();
-        return new Ledger(id, first, end, all, endedByMs);
+        return new Ledger(id, first, end, all, ageMs);
     }
 
     boolean vouchesFor(int node, long entry) {
@@ -112,6 +112,6 @@ record Ledger(long id, long first, long end, List<Copy> copies, long endedByMs) 
                 first,
                 end,
                 copies.stream().filter(copy -> copy.node() != node).toList(),
-                endedByMs);
+                ageMs);
     }
 }

@@ -47,10 +47,10 @@ final class Reaper implements AutoCloseable {
 
     private void run() {
         try {
-            Thread.sleep(Math.min(FIRST_PASS_MILLIS, pauseMillis));
-            while (true) {
+            // Ledgers age only between two passes of one process, so a short run needs short pauses.
+            for (long pause = Math.min(FIRST_PASS_MILLIS, pauseMillis); ; pause = Math.min(2 * pause, pauseMillis)) {
+                Thread.sleep(pause);
                 pass(tables.get());
-                Thread.sleep(pauseMillis);
             }
         } catch (InterruptedException closed) {
             LOG.debug("retention has stopped");

@@ -158,7 +158,7 @@ final class Repairer implements AutoCloseable {
             // Only if nobody has changed the copies since, or two repairers could each forget a different one.
             change(
                     job,
-                    ledger -> ledger.equals(job.ledger())
+                    ledger -> ledger.copies().equals(job.ledger().copies())
                             ? ledger.without(job.step().node())
                             : ledger);
             return true;

@@ -20,8 +20,8 @@
  *       {@code GuardedCache} until {@code SmoothStorage} flushes it.
  *   <li>Repair. {@code Repairer} follows a {@code RepairPlan}, with {@code Absences} and a {@code CopyFiller}.
  *       {@code CopyReport} says how things stand.
- *   <li>Expiry, as {@code Retention} times it. {@code Reaper} has {@code Expirer} shorten the chains, leaving
- *       {@code RemovedLogs}, and then {@code DiskSweeper} delete {@code EntryFiles}.
+ *   <li>Expiry, as {@code Retention} times it. {@code Reaper} has {@code Expirer} shorten the chains by their
+ *       {@code Ages}, leaving {@code RemovedLogs}, and then {@code DiskSweeper} delete {@code EntryFiles}.
  * </ol>
  */
 package io.cleave.server.log;

@@ -4,6 +4,7 @@ import io.cleave.core.log.Logs;
 import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
 import io.cleave.server.store.StoreSession;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -21,8 +22,11 @@ import java.util.Optional;
 import org.apache.commons.io.FileUtils;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.server.DataTree.ProcessTxnResult;
+import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.txn.TxnHeader;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 
@@ -31,6 +35,7 @@ final class LogCluster implements AutoCloseable {
     final Members members = new Members();
     final Gate storeGate = new Gate();
     final ChainStore chains;
+    volatile Duration storeClockError = Duration.ZERO;
 
     private final Path folder;
     private final ServerCnxnFactory store;
@@ -42,8 +47,18 @@ final class LogCluster implements AutoCloseable {
     LogCluster(Path folder, int nodes) throws Exception {
         this.folder = folder;
         store = ServerCnxnFactory.createFactory(new InetSocketAddress("127.0.0.1", 0), 0);
-        store.startup(new ZooKeeperServer(
-                folder.resolve("store").toFile(), folder.resolve("store").toFile(), 500));
+        File files = folder.resolve("store").toFile();
+        store.startup(new ZooKeeperServer(files, files, 500) {
+            @Override
+            public ProcessTxnResult processTxn(Request request) {
+                TxnHeader header = request.getHdr();
+                if (header != null) {
+                    header.setTime(header.getTime() + storeClockError.toMillis());
+                    request.setTxnDigest(null);
+                }
+                return super.processTxn(request);
+            }
+        });
         storeGate.leadTo(store.getLocalPort());
         session = new StoreSession(config(Map.of()));
         session.current().create(session.root(), new byte[0], ZooDefs.Ids.OPEN_ACL_UNSAFE, CreateMode.PERSISTENT);

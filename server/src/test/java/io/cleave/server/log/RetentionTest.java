@@ -26,6 +26,7 @@ class RetentionTest {
 
     private final LogCluster cluster;
     private final BookieLogs logs;
+    private Duration skipped = Duration.ZERO;
 
     RetentionTest(@TempDir Path folder) throws Exception {
         cluster = new LogCluster(folder, 3);
@@ -99,6 +100,55 @@ class RetentionTest {
 
         sweep(0, 1, 2);
         log.checkReadable(cluster.newLogs(), log.appended);
+    }
+
+    @Test
+    void rule6_youngRecordsStayWhileTheNodeAndTheStoreShareAClockThatJumps() throws Exception {
+        WrittenLog log = closedLog();
+        Expirer running = weekly();
+
+        for (int days : new int[] {-365, 0, 365, 730}) {
+            cluster.storeClockError = Duration.ofDays(days);
+            running.expire(cluster.members.table());
+            weekly().expire(cluster.members.table());
+        }
+        sweep(0, 1, 2);
+
+        log.checkReadable(cluster.newLogs(), log.appended);
+    }
+
+    @Test
+    void rule6_youngRecordsStayThoughTheMonotonicClockLeaps() throws Exception {
+        WrittenLog log = closedLog();
+        Expirer expirer = weekly();
+
+        expirer.expire(cluster.members.table());
+        skipped = Duration.ofDays(365);
+        expirer.expire(cluster.members.table());
+
+        assertThat(cluster.chain(log).firstKept()).isZero();
+    }
+
+    @Test
+    void agesAddUpAcrossRestartsButNotAcrossKeepersAndAClockThatWasAheadDelaysNothing() throws Exception {
+        WrittenLog log = closedLog();
+        cluster.storeClockError = Duration.ofDays(365);
+        weekly().expire(cluster.members.table());
+        cluster.storeClockError = Duration.ZERO;
+
+        for (int day = 0; day < 7; day++) {
+            assertThat(cluster.chain(log).firstKept()).isZero();
+            List<Expirer> restarted = List.of(weekly(), weekly());
+            for (int pass = 0; pass < 2; pass++) {
+                for (Expirer keeper : restarted) {
+                    keeper.expire(cluster.members.table());
+                }
+                skipped = skipped.plusHours(25);
+                cluster.storeClockError = skipped;
+            }
+        }
+
+        assertThat(cluster.chain(log)).isEqualTo(Chain.REMOVED);
     }
 
     @Test
@@ -208,6 +258,22 @@ class RetentionTest {
         eventually()
                 .untilAsserted(() -> assertThatThrownBy(reader.readEntry(log.id, entry)::join)
                         .hasCauseInstanceOf(Expired.class));
+    }
+
+    /** On the machine of the store's leader, so that the two have one wall clock. */
+    private Expirer weekly() {
+        Clock shared = new Clock() {
+            @Override
+            public long nanos() {
+                return System.nanoTime() + skipped.toNanos();
+            }
+
+            @Override
+            public long wallMillis() {
+                return System.currentTimeMillis() + cluster.storeClockError.toMillis();
+            }
+        };
+        return new Expirer(0, new Retention(Duration.ofDays(7)), cluster.chains, shared, logs::replayFrom);
     }
 
     private static Clock offBy(Duration error) {
