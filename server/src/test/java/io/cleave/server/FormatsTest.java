@@ -44,8 +44,8 @@ class FormatsTest {
     @Test
     void aDataFolder() throws IOException {
         ClusterIdentity.open(folder).close();
-        Files.move(folder.resolve("format-2"), folder.resolve("format-3"));
-        assertThatThrownBy(() -> ClusterIdentity.open(folder)).hasMessageContaining("format-3");
+        Files.move(folder.resolve("format-3"), folder.resolve("format-4"));
+        assertThatThrownBy(() -> ClusterIdentity.open(folder)).hasMessageContaining("format-4");
     }
 
     @Test

@@ -20,7 +20,7 @@ public final class Folders {
         }
     }
 
-    /** Keeps the holes in preallocated journals, which makes it quick enough to do while their writer is stopped. */
+    /** Quick enough to do while their writer is stopped. */
     public static void copy(Path from, Path to) {
         delete(to);
         Programs.run(List.of("cp", "-a", from.toString(), to.toString()), "");

@@ -26,7 +26,6 @@ public final class Soak {
     private static final Duration STEP = Duration.ofSeconds(5);
     private static final int SAMPLES = 60;
     private static final double MIB = 1 << 20;
-    private static final String LEDGERS = "bookie/ledgers/current";
 
     private final LocalCluster cluster;
     private final Duration length;
@@ -48,7 +47,7 @@ public final class Soak {
                 StoreSession store = new StoreSession(cluster.storeConfig());
                 SoakTraffic traffic = new SoakTraffic(client, rate, retention)) {
             out.println("seconds,appends,splits_and_merges,oldest_record_s,reader_lag,violations,"
-                    + "nodes_disk_mib,entries_mib,journals_mib,indexes_mib,node_heap_mib,node_rss_mib,"
+                    + "nodes_disk_mib,entries_mib,indexes_mib,node_heap_mib,node_rss_mib,"
                     + "coordinator_heap_mib,store_heap_mib,store_disk_mib,store_nodes,chains");
             int partitions = cluster.admin().partitions().size();
             long startNanos = System.nanoTime();
@@ -114,10 +113,9 @@ public final class Soak {
 
     private void sample(Duration elapsed, SoakTraffic traffic, StoreSession store) throws InterruptedException {
         List<ServerProcess> steady = cluster.nodes().subList(0, cluster.nodes().size() - 1);
-        double indexes = nodesMib(LEDGERS + "/locations") + nodesMib(LEDGERS + "/ledgers");
         out.printf(
                 Locale.ROOT,
-                "%d,%d,%d,%.0f,%d,%d,%.0f,%.0f,%.0f,%.1f,%.2f,%.0f,%.2f,%.2f,%.1f,%d,%d%n",
+                "%d,%d,%d,%.0f,%d,%d,%.0f,%.0f,%.1f,%.2f,%.0f,%.2f,%.2f,%.1f,%d,%d%n",
                 elapsed.toSeconds(),
                 traffic.acknowledged(),
                 splitsAndMerges,
@@ -125,9 +123,8 @@ public final class Soak {
                 traffic.readerLag(),
                 traffic.violations(),
                 nodesMib(""),
-                nodesMib(LEDGERS) - indexes,
-                nodesMib("bookie/journal"),
-                indexes,
+                nodesMib("bookie/entries"),
+                nodesMib("bookie/index"),
                 mean(steady, ServerProcess::liveHeapMib),
                 mean(steady, ServerProcess::rssMib),
                 mean(cluster.coordinators(), ServerProcess::liveHeapMib),

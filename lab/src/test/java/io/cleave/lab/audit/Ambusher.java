@@ -22,11 +22,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 
-/** Episodes aimed at shortcuts: an heir's head start, a resumed copy, the controller, and journal files that are reused. */
+/** Episodes aimed at shortcuts: an heir's head start, a resumed copy, the controller, and the bookies' files. */
 final class Ambusher {
     private static final int BULKY_BYTES = 100_000;
 
-    /** Over 40 MB for each of five bookies, which is more than the journal files that one keeps. */
+    /** Over 40 MB for each of five bookies, so that a start has much to scan, and every other flood moves its mark. */
     private static final int FLOOD_RECORDS = 800;
 
     private final LocalCluster cluster;
@@ -143,7 +143,7 @@ final class Ambusher {
         Crew.rest(3000);
     }
 
-    /** The fault comes with more of the flood in flight, so the journals hold much that isn't flushed. */
+    /** The fault comes with more of the flood in flight, so the files hold much that isn't synced. */
     private void floodAnd(Runnable fault) {
         evidence.tell("a flood begins");
         flood(FLOOD_RECORDS).forEach(CompletableFuture::join);
@@ -158,7 +158,7 @@ final class Ambusher {
                 .toList();
     }
 
-    /** The second time, they are replaying their journals or have just begun new files. */
+    /** The second time, they are scanning their files or have just begun new files. */
     private void killNodesTwice() {
         evidence.tell("all nodes are killed, and again as they start");
         cluster.nodes().forEach(ServerProcess::kill);

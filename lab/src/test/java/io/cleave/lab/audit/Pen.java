@@ -19,7 +19,7 @@ final class Pen {
     /** Written once at the start, and from then on only carried about. */
     static final List<String> COLD = names("cold-", 4000);
 
-    /** Written in floods, which take the bookies round their journal files. */
+    /** Written in floods, which give the bookies much to scan at their next start. */
     static final List<String> BULKY = names("bulky-", 16);
 
     record Letter(Sent sent, byte[] bytes) {}

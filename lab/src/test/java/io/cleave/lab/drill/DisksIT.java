@@ -172,7 +172,10 @@ class DisksIT {
         load.finishAndCheck();
 
         // First the records alone, so that the bookie starts with an index that leads to them.
-        await("node 0 has flushed its records", () -> hasFlushed(cluster.node(0)));
+        // Only a bookie that is told to stop writes out the newest part of its index.
+        cluster.node(0).stop();
+        cluster.node(0).start();
+        cluster.awaitServing();
         restartScribbled(cluster.node(0), DisksIT::isEntryFile);
         cluster.awaitServing();
         load.finishAndCheck();
@@ -215,18 +218,7 @@ class DisksIT {
     }
 
     private static boolean isEntryFile(Path file) {
-        return file.toString().matches(".*/ledgers/current/\\w+\\.log");
-    }
-
-    /** A small bookie keeps records in memory for 10 s. Its mark is written after them and after their index. */
-    private static boolean hasFlushed(ServerProcess node) throws IOException {
-        Path ledgers = node.folder().data().resolve("bookie/ledgers/current");
-        long markedAt = ledgers.resolve("lastMark").toFile().lastModified();
-        try (Stream<Path> files = Files.list(ledgers)) {
-            return files.filter(DisksIT::isEntryFile)
-                    .map(Path::toFile)
-                    .anyMatch(file -> file.length() > 4096 && file.lastModified() <= markedAt);
-        }
+        return file.toString().matches(".*/bookie/entries/[\\w-]+\\.log");
     }
 
     /** Overwrites a few bytes in each page of the start of every large file that is chosen. */

@@ -3,25 +3,17 @@ package io.cleave.server.log;
 import io.cleave.core.ring.Address;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
+import io.cleave.server.log.disk.EntryStore;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.UncleanShutdownDetection;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.proto.BookieServer;
 import org.apache.bookkeeper.stats.NullStatsLogger;
-import org.apache.bookkeeper.util.DiskChecker;
-import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The bookie inside a node's process. It needs no store, and serves reads and recovery from the moment it starts. */
 public final class BookieHost implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(BookieHost.class);
-
     private final BookieFolder folder;
     private final DistrustingBookie bookie;
     private final BookieServer server;
@@ -32,7 +24,7 @@ public final class BookieHost implements AutoCloseable {
         this.server = server;
     }
 
-    /** Starts with whatever the disk has, setting damaged files aside. Repair brings back what is missing. */
+    /** Starts with whatever is sound on the disk. Repair brings back what is missing. */
     public static BookieHost start(Config config) {
         Address address = config.address(Setting.BOOKIE_PORT);
         try {
@@ -69,78 +61,47 @@ public final class BookieHost implements AutoCloseable {
     @Override
     public void close() {
         server.shutdown();
-        try {
-            folder.close();
+        try (folder) {
+            bookie.store().close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     private static BookieHost start(BookieFolder folder, Address address, Config config) throws Exception {
+        folder.checkRoom();
         Budget budget = Budget.of(config);
-        for (int damagedParts = 0; damagedParts <= 2; damagedParts++) {
-            folder.checkRoom();
-            ServerConfiguration settings = folder.prepare(address, budget);
-            config.keys().ifPresent(keys -> BookieTls.require(settings, keys));
-            BookieHost host = tryToStart(folder, settings, budget);
-            if (host != null) {
-                return host;
-            }
-        }
-        throw new IOException("it fails even with its old files set aside");
-    }
-
-    /** Null if it found damage and has set it aside. */
-    private static @Nullable BookieHost tryToStart(BookieFolder folder, ServerConfiguration settings, Budget budget)
-            throws Exception {
-        LedgerDirsManager folders = new LedgerDirsManager(
-                settings,
-                settings.getLedgerDirs(),
-                new DiskChecker(settings.getDiskUsageThreshold(), settings.getDiskUsageWarnThreshold()));
+        ServerConfiguration settings = settings(address, budget);
+        config.keys().ifPresent(keys -> BookieTls.require(settings, keys));
         ByteBufAllocator allocator = budget.newAllocator();
-        SmoothStorage storage =
-                new SmoothStorage(folders.getAllLedgerDirs().get(0).toPath());
+        EntryStore store = EntryStore.open(folder.root(), allocator, budget.unsyncedBytes());
         try {
-            storage.initialize(settings, null, folders, folders, NullStatsLogger.INSTANCE, allocator);
-        } catch (IOException e) {
-            if (!isDamage(e)) {
-                throw e;
-            }
-            LOG.error(
-                    "the bookie's index is damaged, so it starts empty; its files are kept in {}",
-                    folder.setEverythingAside(),
-                    e);
-            return null;
-        }
-        DistrustingBookie bookie = new DistrustingBookie(settings, storage, folders, allocator, budget);
-        BookieServer server;
-        try {
-            server = new BookieServer(settings, bookie, NullStatsLogger.INSTANCE, allocator, new AlwaysUnclean());
+            DistrustingBookie bookie = new DistrustingBookie(store, folder, budget);
+            BookieServer server =
+                    new BookieServer(settings, bookie, NullStatsLogger.INSTANCE, allocator, new AlwaysUnclean());
+            server.start();
+            return new BookieHost(folder, bookie, server);
         } catch (Exception e) {
-            storage.shutdown();
+            store.close();
             throw e;
         }
-        server.start();
-        if (server.isRunning()) {
-            return new BookieHost(folder, bookie, server);
-        }
-        server.shutdown();
-        storage.shutdown();
-        folder.checkRoom();
-        LOG.error(
-                "the bookie's journal is damaged, so it starts without it; it is kept in {}", folder.setJournalAside());
-        return null;
     }
 
-    /** Anything else, such as a lack of memory or of file handles, passes, and must not cost the bookie its data. */
-    private static boolean isDamage(IOException failure) {
-        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-            if (cause instanceof RocksDBException rocks && rocks.getStatus() != null) {
-                return rocks.getStatus().getCode() == Status.Code.Corruption
-                        || String.valueOf(rocks.getMessage()).contains("No such file");
-            }
-        }
-        return false;
+    private static ServerConfiguration settings(Address address, Budget budget) {
+        ServerConfiguration settings = new ServerConfiguration();
+        settings.setAdvertisedAddress(address.host());
+        settings.setBookiePort(address.port());
+        // Naming any interface makes BookKeeper bind to the advertised address, rather than to all.
+        settings.setListeningInterface("advertised");
+        settings.setAllowLoopback(true);
+        settings.setServerNumIOThreads(budget.threads());
+        settings.setNumAddWorkerThreads(0);
+        settings.setNumReadWorkerThreads(budget.threads());
+        settings.setNumHighPriorityWorkerThreads(1);
+        settings.setNumLongPollWorkerThreads(0);
+        settings.setRequestTimerTickDurationMs(1_000);
+        settings.setStatisticsEnabled(false);
+        return settings;
     }
 
     /** Every start is distrusted, so there is nothing to detect. */

@@ -10,23 +10,22 @@ import io.netty.buffer.PooledByteBufAllocator;
  *
  * @param windowBytes how much may be on its way to one bookie
  * @param tailBytes how much of its own acknowledged log a node keeps, for live readers and for a bookie that lags
+ * @param unsyncedBytes how much may wait for a bookie's disk
  * @param checksumBytes how much heap a bookie may spend on {@link EntryBlocks}
- * @param idleFlushMillis how often a bookie flushes when too little arrives for {@link SmoothStorage} to do it
  */
 record Budget(
         int windowBytes,
         int tailBytes,
         int readsInFlight,
-        int writeCacheMb,
+        int unsyncedBytes,
         int checksumBytes,
-        int idleFlushMillis,
         int threads,
         int chunkOrder) {
 
     private static final int MB = 1 << 20;
     private static final int PAGE_BYTES = 8192;
-    private static final Budget SMALL = new Budget(4 * MB, 4 * MB, 64, 8, 4 * MB, 10_000, 1, 7);
-    private static final Budget NORMAL = new Budget(16 * MB, 64 * MB, 256, 64, 32 * MB, 1_000, 2, 9);
+    private static final Budget SMALL = new Budget(4 * MB, 4 * MB, 64, 8 * MB, 4 * MB, 1, 7);
+    private static final Budget NORMAL = new Budget(16 * MB, 64 * MB, 256, 64 * MB, 32 * MB, 2, 9);
 
     static Budget of(Config config) {
         return config.flag(Setting.SMALL) ? SMALL : NORMAL;

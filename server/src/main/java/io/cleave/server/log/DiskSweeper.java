@@ -3,6 +3,8 @@ package io.cleave.server.log;
 import static io.cleave.server.log.Blocking.await;
 
 import io.cleave.core.table.Incarnation;
+import io.cleave.server.log.disk.EntryStore;
+import io.cleave.server.log.disk.FileId;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,25 +24,24 @@ final class DiskSweeper {
     private final Retention retention;
     private final ChainStore chains;
     private final DistrustingBookie bookie;
-    private final EntryFiles files;
+    private final EntryStore store;
     private long fileBegunAtNanos = System.nanoTime();
 
     DiskSweeper(Retention retention, ChainStore chains, DistrustingBookie bookie) {
         this.retention = retention;
         this.chains = chains;
         this.bookie = bookie;
-        files = bookie.storage().files();
+        store = bookie.store();
     }
 
     /** Blocks. */
     void sweep(List<Long> logIds) throws IOException, InterruptedException, ExecutionException, TimeoutException {
         if (System.nanoTime() - fileBegunAtNanos >= retention.grain().toNanos()) {
             fileBegunAtNanos = System.nanoTime();
-            files.beginAnother();
+            store.beginAnotherFile();
         }
-        Set<Long> indexed = new HashSet<>();
-        bookie.storage().getActiveLedgersInRange(0, Long.MAX_VALUE).forEach(indexed::add);
-        Map<Long, Set<Long>> oldFiles = files.untouchedFor(retention.age());
+        Set<Long> indexed = store.ledgers();
+        Map<FileId, Set<Long>> oldFiles = store.filesUntouchedFor(retention.age());
         Set<Long> held = new HashSet<>(indexed);
         oldFiles.values().forEach(held::addAll);
 
@@ -50,9 +51,9 @@ final class DiskSweeper {
                 bookie.delete(ledgerId);
             }
         }
-        for (Map.Entry<Long, Set<Long>> file : oldFiles.entrySet()) {
+        for (Map.Entry<FileId, Set<Long>> file : oldFiles.entrySet()) {
             if (expired.containsAll(file.getValue())) {
-                files.delete(file.getKey());
+                store.delete(file.getKey());
             }
         }
     }

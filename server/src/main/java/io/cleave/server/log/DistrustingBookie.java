@@ -1,56 +1,45 @@
 package io.cleave.server.log;
 
+import io.cleave.server.log.disk.DamageException;
+import io.cleave.server.log.disk.EntryStore;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.apache.bookkeeper.bookie.BookieException;
-import org.apache.bookkeeper.bookie.BookieImpl;
-import org.apache.bookkeeper.bookie.LedgerDirsManager;
-import org.apache.bookkeeper.conf.ServerConfiguration;
-import org.apache.bookkeeper.discover.BookieServiceInfo;
+import org.apache.bookkeeper.proto.BookieProtocol;
+import org.apache.bookkeeper.proto.BookieRequestHandler;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
-import org.apache.bookkeeper.stats.NullStatsLogger;
 
 /**
- * A stock bookie that doesn't trust its own disk. Nothing on a disk can show that it wasn't rolled back, so for a
- * ledger that began before this process joined the cluster, the bookie may have forgotten both entries and fences. It
- * serves what it has of such a ledger, but takes nothing more from the writer, and never says "no such entry".
+ * A bookie that doesn't trust its own disk. Nothing on a disk can show that it wasn't rolled back, so for a ledger that
+ * began before this process joined the cluster, the bookie may have forgotten both entries and fences. It serves what it
+ * has of such a ledger, but takes nothing more from the writer, and never says "no such entry". That is a fence in
+ * itself, so fences are kept only in memory.
  */
-final class DistrustingBookie extends BookieImpl {
-    /** BookKeeper's private names for a file that doesn't hold what its index says. Other read errors may pass. */
-    private static final Set<String> DAMAGE = Set.of(
-            "EntryLookupException", "MissingEntryException", "InvalidEntryLengthException", "WrongEntryException");
-
+final class DistrustingBookie extends PlainBookie {
+    private final EntryStore store;
+    private final BookieFolder folder;
     private final RecordCutter records;
-    private final SmoothStorage storage;
+
+    /** Held from the look at a writer's fences until its entry is queued, so that no fence comes in between. */
+    private final Object door = new Object();
+
+    /** By ledger: how many entries the store had accepted when the fence came. */
+    private final Map<Long, Long> fencedAfter = new HashMap<>();
 
     /** By writer's node. A fence is deleted with its ledger, so this takes its place until a restart distrusts all. */
-    private final Map<Integer, Long> deletedThrough = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> deletedThrough = new HashMap<>();
 
     private volatile long admittedAt = Long.MAX_VALUE;
 
-    DistrustingBookie(
-            ServerConfiguration settings,
-            SmoothStorage storage,
-            LedgerDirsManager folders,
-            ByteBufAllocator allocator,
-            Budget budget)
-            throws IOException, InterruptedException, BookieException {
-        super(
-                settings,
-                null,
-                storage,
-                folders.getDiskChecker(),
-                folders,
-                folders,
-                NullStatsLogger.INSTANCE,
-                allocator,
-                BookieServiceInfo.NO_INFO);
-        this.storage = storage;
-        records = new RecordCutter(super::readEntry, storage, budget.checksumBytes());
+    DistrustingBookie(EntryStore store, BookieFolder folder, Budget budget) {
+        this.store = store;
+        this.folder = folder;
+        records = new RecordCutter(store, budget.checksumBytes());
     }
 
     void admit(long tableVersion) {
@@ -61,68 +50,131 @@ final class DistrustingBookie extends BookieImpl {
         return records;
     }
 
-    SmoothStorage storage() {
-        return storage;
+    EntryStore store() {
+        return store;
     }
 
     void delete(long ledgerId) throws IOException {
-        deletedThrough.merge(Ledger.writer(ledgerId), ledgerId, Math::max);
-        storage.deleteLedger(ledgerId);
+        synchronized (door) {
+            deletedThrough.merge(Ledger.writer(ledgerId), ledgerId, Math::max);
+            fencedAfter.keySet().removeIf(this::isDeleted);
+        }
+        store.forget(ledgerId);
     }
 
     @Override
     public void addEntry(ByteBuf entry, boolean ackBeforeSync, WriteCallback done, Object context, byte[] key)
-            throws IOException, BookieException, InterruptedException {
-        long ledgerId = Envelope.ledgerOf(entry);
-        refuseIf(
-                Ledger.tableVersion(ledgerId) < admittedAt
-                        || ledgerId <= deletedThrough.getOrDefault(Ledger.writer(ledgerId), -1L),
-                entry);
-        super.addEntry(entry, false, done, context, key);
+            throws BookieException, InterruptedException {
+        try {
+            long ledgerId = Envelope.ledgerOf(entry);
+            synchronized (door) {
+                refuseIf(isDistrusted(ledgerId) || isDeleted(ledgerId));
+                if (fencedAfter.containsKey(ledgerId)) {
+                    throw BookieException.create(BookieException.Code.LedgerFencedException);
+                }
+                queue(entry, done, context);
+            }
+        } finally {
+            entry.release();
+        }
     }
 
     /** A receipt is stamped with the table version at which its repair began, and a restart since then voids it. */
     @Override
     public void recoveryAddEntry(ByteBuf entry, WriteCallback done, Object context, byte[] key)
-            throws IOException, BookieException, InterruptedException {
-        if (EntryIds.isReceipt(Envelope.idOf(entry))) {
-            refuseIf(Envelope.stampOf(entry).everywhere() < admittedAt, entry);
+            throws BookieException, InterruptedException {
+        try {
+            refuseIf(EntryIds.isReceipt(Envelope.idOf(entry))
+                    && Envelope.stampOf(entry).everywhere() < admittedAt);
+            queue(entry, done, context);
+        } finally {
+            entry.release();
         }
-        super.recoveryAddEntry(entry, done, context, key);
+    }
+
+    /**
+     * BookKeeper reads as soon as this returns, without waiting for the future. So this blocks until every entry that the
+     * writer could still have acknowledged is readable.
+     */
+    @Override
+    public CompletableFuture<Boolean> fenceLedger(long ledgerId, byte[] key) throws IOException {
+        long accepted;
+        synchronized (door) {
+            accepted = fencedAfter.computeIfAbsent(ledgerId, id -> store.accepted());
+        }
+        try {
+            if (!store.awaitStored(accepted)) {
+                throw new IOException("the disk hasn't yet taken what came before the fence");
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException();
+        }
+        return CompletableFuture.completedFuture(true);
     }
 
     @Override
     public ByteBuf readEntry(long ledgerId, long id) throws IOException, BookieException {
         try {
-            return EntryIds.isRecord(id) ? records.cut(ledgerId, id) : super.readEntry(ledgerId, id);
-        } catch (NoEntryException | NoLedgerException absent) {
-            if (Ledger.tableVersion(ledgerId) < admittedAt) {
-                throw BookieException.create(BookieException.Code.DataUnknownException);
+            Optional<ByteBuf> found = find(ledgerId, id);
+            if (found.isEmpty() && !isDistrusted(ledgerId)) {
+                throw new NoEntryException(ledgerId, id);
             }
-            throw absent;
-        } catch (IOException e) {
-            if (e.getCause() != null && DAMAGE.contains(e.getCause().getClass().getSimpleName())) {
-                throw BookieException.create(BookieException.Code.DataUnknownException);
-            }
-            throw e;
+            return found.orElseThrow(DistrustingBookie::unknown);
+        } catch (DamageException e) {
+            throw unknown();
         }
     }
 
-    /** Keeps the journal's exit, during a shutdown, from starting a second one. */
     @Override
     public boolean isRunning() {
-        return super.isRunning() && !getStateManager().isShuttingDown();
+        return store.isRunning();
     }
 
-    /** BookKeeper looks this up for every read, and none of our readers wants it. */
+    /** With only the reserve left, the bookie turns writers away but still serves reads and recovery. */
     @Override
-    public long readLastAddConfirmed(long ledgerId) {
-        return -1;
+    public boolean isReadOnly() {
+        return !folder.hasMoreThanReserve();
     }
 
-    private static void refuseIf(boolean unwanted, ByteBuf entry) throws BookieException {
+    @Override
+    public boolean isAvailableForHighPriorityWrites() {
+        return folder.hasAnyRoom();
+    }
+
+    private Optional<ByteBuf> find(long ledgerId, long id) throws IOException {
+        if (EntryIds.isRecord(id)) {
+            return records.cut(ledgerId, id);
+        }
+        return id == EntryIds.LAST ? store.readLast(ledgerId, EntryIds.HIGHEST_ENTRY) : store.read(ledgerId, id);
+    }
+
+    private void queue(ByteBuf entry, WriteCallback done, Object context) throws BookieException, InterruptedException {
+        long ledgerId = Envelope.ledgerOf(entry);
+        long id = Envelope.idOf(entry);
+        refuseIf(!store.offer(entry, () -> {
+            done.writeComplete(BookieProtocol.EOK, ledgerId, id, null, context);
+            // The compact protocol holds its answers back until it is told to send them.
+            if (context instanceof BookieRequestHandler connection) {
+                connection.flushPendingResponse();
+            }
+        }));
+    }
+
+    private boolean isDistrusted(long ledgerId) {
+        return Ledger.tableVersion(ledgerId) < admittedAt;
+    }
+
+    private boolean isDeleted(long ledgerId) {
+        return ledgerId <= deletedThrough.getOrDefault(Ledger.writer(ledgerId), -1L);
+    }
+
+    private static BookieException unknown() {
+        return BookieException.create(BookieException.Code.DataUnknownException);
+    }
+
+    private static void refuseIf(boolean unwanted) throws BookieException {
         if (unwanted) {
-            entry.release();
             throw new BookieException.OperationRejectedException();
         }
     }

@@ -12,6 +12,9 @@ final class EntryIds {
     /** Leaves room for headers in the 4 MiB that a position can name and that a small bookie can cache. */
     static final int MAX_ENTRY_BYTES = (1 << POSITION_BITS) - 4096;
 
+    /** No log reaches this. */
+    static final long HIGHEST_ENTRY = RECEIPT - 1;
+
     private EntryIds() {}
 
     /** One record of an entry. The bookie cuts it out, so that replaying a topic doesn't ship everybody else's. */

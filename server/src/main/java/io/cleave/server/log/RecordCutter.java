@@ -2,10 +2,13 @@ package io.cleave.server.log;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.cleave.server.log.disk.DamageException;
+import io.cleave.server.log.disk.EntryStore;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import org.apache.bookkeeper.bookie.BookieException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,48 +18,48 @@ import org.jspecify.annotations.Nullable;
 final class RecordCutter {
     private static final int LEAST_BYTES_WORTH_BLOCKS = 8 * 1024;
 
-    interface Entries {
-        ByteBuf read(long ledgerId, long entry) throws IOException, BookieException;
-    }
-
     private record Key(long ledgerId, long entry) {}
 
-    private final Entries entries;
-    private final SmoothStorage storage;
+    private final EntryStore store;
     private final Cache<Key, EntryBlocks> checked;
 
-    RecordCutter(Entries entries, SmoothStorage storage, long heapBytes) {
-        this.entries = entries;
-        this.storage = storage;
+    RecordCutter(EntryStore store, long heapBytes) {
+        this.store = store;
         checked = CacheBuilder.newBuilder()
                 .maximumWeight(heapBytes)
                 .<Key, EntryBlocks>weigher((key, blocks) -> blocks.heapBytes())
                 .build();
     }
 
-    ByteBuf cut(long ledgerId, long recordId) throws IOException, BookieException {
+    /** Empty if the bookie lacks the entry. */
+    Optional<ByteBuf> cut(long ledgerId, long recordId) throws IOException {
         try (OpenFiles files = new OpenFiles()) {
-            return Envelope.stored(ledgerId).wrapFlat(recordId, cut(files, ledgerId, recordId));
+            return cut(files, ledgerId, recordId)
+                    .map(record -> Envelope.stored(ledgerId).wrapFlat(recordId, record));
         }
     }
 
     /** Whoever wants to know why a record can't be had must ask for it alone. */
     byte[] cutOrEmpty(OpenFiles files, long ledgerId, long recordId) {
         try {
-            ByteBuf record = cut(files, ledgerId, recordId);
+            ByteBuf record = cut(files, ledgerId, recordId).orElse(Unpooled.EMPTY_BUFFER);
             byte[] bytes = ByteBufUtil.getBytes(record);
             record.release();
             return bytes;
-        } catch (IOException | BookieException | RuntimeException e) {
+        } catch (IOException | RuntimeException e) {
             return new byte[0];
         }
     }
 
-    private ByteBuf cut(OpenFiles files, long ledgerId, long recordId) throws IOException, BookieException {
+    private Optional<ByteBuf> cut(OpenFiles files, long ledgerId, long recordId) throws IOException {
         Key key = new Key(ledgerId, EntryIds.entryOf(recordId));
         int position = EntryIds.positionOf(recordId);
         ByteBuf record = fromBlocks(files, key, position);
-        return record != null ? record : fromWholeEntry(key, position);
+        if (record != null) {
+            return Optional.of(record);
+        }
+        Optional<ByteBuf> stored = store.read(ledgerId, key.entry());
+        return stored.isEmpty() ? stored : Optional.of(fromWholeEntry(stored.get(), key, position));
     }
 
     private @Nullable ByteBuf fromBlocks(OpenFiles files, Key key, int position) {
@@ -69,15 +72,16 @@ final class RecordCutter {
         }
     }
 
-    private ByteBuf fromWholeEntry(Key key, int position) throws IOException, BookieException {
-        ByteBuf stored = entries.read(key.ledgerId(), key.entry());
+    private ByteBuf fromWholeEntry(ByteBuf stored, Key key, int position) throws IOException {
         try {
             ByteBuf payload = Envelope.stored(key.ledgerId()).unwrap(key.entry(), stored);
             if (payload == null) {
-                throw BookieException.create(BookieException.Code.DataUnknownException);
+                throw new DamageException("entry " + key.entry() + " was damaged before it was stored", null);
             }
             if (payload.readableBytes() >= LEAST_BYTES_WORTH_BLOCKS) {
-                storage.placeOf(key.ledgerId(), key.entry(), stored.readableBytes() - payload.readableBytes())
+                int header = stored.readableBytes() - payload.readableBytes();
+                store.locate(key.ledgerId(), key.entry())
+                        .map(entry -> new EntryBlocks.Place(entry.file(), entry.offset() + header))
                         .ifPresent(place -> checked.put(key, new EntryBlocks(place, payload)));
             }
             ByteBuf record = Envelope.recordAt(payload, position);

@@ -16,12 +16,11 @@
  *       {@code RecordCutter} and {@code EntryBlocks} cut each out of its entry, from {@code OpenFiles}.
  *       {@code DurableProbe} finds how far an heir may read ahead in a log that is still open.
  *   <li>The bookie. {@code BookieHost} starts it in a {@code BookieFolder}, with {@code BookieTls}, within a
- *       {@code Budget}. An entry is synced to a file of the package {@code journal}, and waits in a
- *       {@code GuardedCache} until {@code SmoothStorage} flushes it.
+ *       {@code Budget}. BookKeeper serves its port, and the package {@code disk} keeps its entries.
  *   <li>Repair. {@code Repairer} follows a {@code RepairPlan}, with {@code Absences} and a {@code CopyFiller}.
  *       {@code CopyReport} says how things stand.
  *   <li>Expiry, as {@code Retention} times it. {@code Reaper} has {@code Expirer} shorten the chains by their
- *       {@code Ages}, leaving {@code RemovedLogs}, and then {@code DiskSweeper} delete {@code EntryFiles}.
+ *       {@code Ages}, leaving {@code RemovedLogs}, and then {@code DiskSweeper} delete files.
  * </ol>
  */
 package io.cleave.server.log;

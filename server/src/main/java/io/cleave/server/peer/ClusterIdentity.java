@@ -19,7 +19,7 @@ public final class ClusterIdentity implements AutoCloseable {
     private static final String STAMP = "cluster-id";
 
     /** Says how the folder is laid out. A name, unlike a content, can't be left half written. */
-    private static final String FORMAT = "format-2";
+    private static final String FORMAT = "format-3";
 
     private final Path folder;
     private final FileChannel lock;

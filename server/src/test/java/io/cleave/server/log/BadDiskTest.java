@@ -124,38 +124,26 @@ class BadDiskTest {
     }
 
     @Test
-    void aDamagedIndexIsSetAsideAndKept() throws Exception {
-        try (LogCluster cluster = new LogCluster(folder, 3)) {
-            WrittenLog log = cluster.write(0).save(20);
-            cluster.stop(1);
-            damage(cluster.disk(1), "MANIFEST", 0, 3);
-            cluster.start(1);
-
-            assertThat(files(cluster.disk(1), ".log"))
-                    .anyMatch(file -> file.toString().contains("damaged-"));
-            assertThat(cluster.newLogs().close(log.id).join()).isEqualTo(20);
-        }
-    }
-
-    @Test
-    void aDamagedJournalCostsOnlyTheJournal() throws Exception {
+    void aDamagedIndexCostsNothing() throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
             WrittenLog log = cluster.write(0).save(20);
             long ledgerId = cluster.lastLedger(log).id();
             Bookies bookies = cluster.newBookies();
             eventually().until(() -> bookies.read(1, ledgerId, 19).join().has());
             cluster.stop(1);
-            for (Path journal : files(cluster.disk(1), ".txn")) {
-                Files.delete(journal);
-            }
+            damage(cluster.disk(1), "MANIFEST", 0, 3);
+
             cluster.start(1);
 
-            assertThat(bookies.read(1, ledgerId, 19).join().payload()).isEqualTo(log.entry(19));
+            for (int entry = 0; entry < 20; entry++) {
+                assertThat(bookies.read(1, ledgerId, entry).join().payload()).isEqualTo(log.entry(entry));
+            }
+            assertThat(cluster.newLogs().close(log.id).join()).isEqualTo(20);
         }
     }
 
     @Test
-    void aPortInUseIsAClearErrorAndSetsNothingAside() throws Exception {
+    void aPortInUseIsAClearError() throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 0);
                 ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             Config config = cluster.config(
@@ -163,14 +151,13 @@ class BadDiskTest {
 
             assertThatThrownBy(() -> BookieHost.start(config))
                     .hasMessageContaining("can't start the bookie on 127.0.0.1:" + taken.getLocalPort());
-            assertThat(cluster.disk(0).resolve("bookie")).isDirectoryNotContaining("glob:**/damaged-*");
         }
     }
 
     /** Flips one byte in every so many, in the files whose names contain the given text. */
     static void damage(Path disk, String name, int from, int every) throws IOException {
         for (Path path : files(disk, name)) {
-            if (name.equals(".log") && !path.endsWith("current/" + path.getFileName())) {
+            if (name.equals(".log") && !path.endsWith("entries/" + path.getFileName())) {
                 continue; // The index has files with that ending too.
             }
             try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
@@ -184,7 +171,7 @@ class BadDiskTest {
         }
     }
 
-    private static List<Path> files(Path disk, String name) throws IOException {
+    static List<Path> files(Path disk, String name) throws IOException {
         try (Stream<Path> all = Files.walk(disk)) {
             return all.filter(file -> file.getFileName().toString().contains(name))
                     .toList();

@@ -176,14 +176,11 @@ final class LogCluster implements AutoCloseable {
     /** Copies the disk of a quiet but running bookie, which has had no chance to tidy up. */
     Path snapshot(int node) throws IOException {
         Path copy = Files.createTempDirectory(folder, "snapshot");
-        // The mark goes first and the journal last, so that the journal covers whatever the ledgers lack.
-        FileUtils.copyDirectory(
-                disk(node).resolve("bookie/ledgers").toFile(),
-                copy.resolve("bookie/ledgers").toFile());
-        Files.deleteIfExists(copy.resolve("bookie/ledgers/current/lastMark"));
-        FileUtils.copyDirectory(
-                disk(node).resolve("bookie/journal").toFile(),
-                copy.resolve("bookie/journal").toFile());
+        // The index goes first, so that it knows of nothing which the files lack.
+        for (String part : List.of("bookie/index", "bookie/entries")) {
+            FileUtils.copyDirectory(
+                    disk(node).resolve(part).toFile(), copy.resolve(part).toFile());
+        }
         return copy;
     }
 

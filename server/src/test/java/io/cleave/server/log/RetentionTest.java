@@ -14,8 +14,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -157,6 +157,11 @@ class RetentionTest {
         BookieLogs early = cluster.newLogs();
         early.readEntry(log.id, 0).join();
         cluster.stop(2);
+        List<Path> files = new ArrayList<>();
+        for (int node = 0; node < 3; node++) {
+            files.addAll(BadDiskTest.files(cluster.disk(node).resolve("bookie/entries"), ".log"));
+        }
+        assertThat(files).isNotEmpty();
 
         expire(cluster.members.table());
         assertThat(cluster.chains.logIds().join()).isEmpty();
@@ -166,8 +171,7 @@ class RetentionTest {
         eventually().until(() -> {
             sweep(0, 1, 2);
             next.save(1);
-            return IntStream.range(0, 3)
-                    .noneMatch(node -> Files.exists(cluster.disk(node).resolve("bookie/ledgers/current/0.log")));
+            return files.stream().noneMatch(Files::exists);
         });
         next.checkReadable(cluster.newLogs(), next.appended);
         assertExpired(early, log, 0);

@@ -1,0 +1,9 @@
+/**
+ * What a bookie keeps on its disk. Each entry is written once: the file that is synced for its acknowledgement is the
+ * file that it is read from until it expires. The measurements are in the repository's {@code journal/engine.md}.
+ *
+ * <p>{@code EntryStore} is the way in. Its {@code Syncer} gathers entries, the {@code Appender} writes them as
+ * {@code Frames} to one of the {@code EntryFiles}, and the {@code Index} then learns each one's {@code Place}. The
+ * files are the truth. Whatever the index has lost, a {@code Scanner} finds in them again.
+ */
+package io.cleave.server.log.disk;
