@@ -1,5 +1,7 @@
 package io.cleave.client.append;
 
+import java.util.concurrent.TimeUnit;
+import io.cleave.core.topic.Append;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +22,11 @@ final class Batch {
 
     private static final int FULL_BYTES = 256 << 10;
 
+    /** The other half is for the attempt's way to the node. */
+    private static final long PROMPT_MILLIS = Append.SURELY_REMEMBERED.toMillis() / 2;
+
+    private static final long PROMPT_NANOS = TimeUnit.MILLISECONDS.toNanos(PROMPT_MILLIS);
+
     final Lane lane;
     final List<PendingAppend> appends = new ArrayList<>(2);
     private final long timestamp;
@@ -36,6 +43,12 @@ final class Batch {
 
     /** Whether an attempt has ended without saying if it stored the batch. */
     boolean doubted;
+
+    /** Whether that was so long before the latest attempt that the topic may have forgotten this producer since. */
+    private boolean late;
+
+    private long doubtedSinceNanos;
+    private long doubtedSinceMillis;
 
     /** Why it won't be tried again. */
     @Nullable
@@ -56,6 +69,23 @@ final class Batch {
         }
         maxBytes = grown;
         return appends.add(append);
+    }
+
+    /** Call it as each attempt begins. The wall clock is asked too, since the other stops while a machine sleeps. */
+    void noteTime(long nanos, long wallMillis) {
+        if (!doubted) {
+            doubtedSinceNanos = nanos;
+            doubtedSinceMillis = wallMillis;
+        }
+        late = nanos - doubtedSinceNanos > PROMPT_NANOS || wallMillis - doubtedSinceMillis > PROMPT_MILLIS;
+    }
+
+    /**
+     * Whether a topic that doesn't know the producer can't have stored it, and never will. A first batch is left out,
+     * because a straggler of one would be welcome in the topic's next life.
+     */
+    boolean needsAKnownProducer() {
+        return !late && position.sequence() > 0;
     }
 
     boolean isStored() {
@@ -86,7 +116,7 @@ final class Batch {
                 timestamp,
                 position.producer(),
                 position.epoch(),
-                position.sequence(),
+                late && position.sequence() == 0 ? Append.LATE_FIRST : position.sequence(),
                 false,
                 false,
                 false,

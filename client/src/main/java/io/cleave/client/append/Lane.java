@@ -28,6 +28,9 @@ final class Lane {
     /** The numbering can't go on. Nothing is sent until every attempt has ended, and then it starts afresh. */
     private boolean broken;
 
+    /** It is broken by a refusal which shows that none of the window is stored, whatever answers went missing. */
+    private boolean noneStored;
+
     // Where the Appender keeps the lane.
     int node;
 
@@ -81,6 +84,7 @@ final class Lane {
         Batch batch = window.get(place);
         batch.flight = flight;
         batch.sentAsFirst = place == 0;
+        batch.noteTime(flight.sentAtNanos(), wallMillis);
         return batch;
     }
 
@@ -131,8 +135,12 @@ final class Lane {
             case STORED -> batch.offset = offset;
             // With nothing missing before it, the node must have forgotten us: the topic was deleted.
             case OUT_OF_SEQUENCE -> broken |= batch.sentAsFirst;
+            case FORGOTTEN -> {
+                broken |= batch.sentAsFirst;
+                noneStored |= batch.sentAsFirst && batch.needsAKnownProducer();
+            }
             case REJECTED, UNTRACEABLE -> giveUp(batch, error.message());
-            case WRONG_NODE, UNKNOWN -> {}
+            case WRONG_NODE, CROWDED, UNKNOWN -> {}
         }
     }
 
@@ -182,6 +190,7 @@ final class Lane {
         next = positions.restart(next);
         for (Iterator<Batch> batches = window.iterator(); batches.hasNext(); ) {
             Batch batch = batches.next();
+            batch.doubted &= !noneStored;
             if (batch.isStored() || batch.doubted || batch.failure != null) {
                 batches.remove();
                 complete(batch);
@@ -190,6 +199,7 @@ final class Lane {
                 next = next.after(batch.appends.size());
             }
         }
+        noneStored = false;
     }
 
     private void complete(Batch batch) {

@@ -7,6 +7,10 @@ import org.apache.kafka.common.protocol.Errors;
 enum Verdict {
     STORED(Attempt.Result.STORED),
     WRONG_NODE(Attempt.Result.REFUSED),
+    /** The topic has no room for another producer just now. */
+    CROWDED(Attempt.Result.REFUSED),
+    /** The topic has forgotten producers, and doesn't know this one. */
+    FORGOTTEN(Attempt.Result.REFUSED),
     /** It doesn't follow on from what the node remembers of this producer. */
     OUT_OF_SEQUENCE(Attempt.Result.REFUSED),
     /** No node will ever take it. */
@@ -29,7 +33,9 @@ enum Verdict {
         return switch (error) {
             case NONE -> STORED;
             case NOT_LEADER_OR_FOLLOWER -> WRONG_NODE;
-            case OUT_OF_ORDER_SEQUENCE_NUMBER, UNKNOWN_PRODUCER_ID, INVALID_PRODUCER_EPOCH -> OUT_OF_SEQUENCE;
+            case NOT_ENOUGH_REPLICAS -> CROWDED;
+            case UNKNOWN_PRODUCER_ID -> FORGOTTEN;
+            case OUT_OF_ORDER_SEQUENCE_NUMBER, INVALID_PRODUCER_EPOCH -> OUT_OF_SEQUENCE;
             case INVALID_TOPIC_EXCEPTION, MESSAGE_TOO_LARGE, RECORD_LIST_TOO_LARGE, INVALID_RECORD, CORRUPT_MESSAGE ->
                 REJECTED;
             case DUPLICATE_SEQUENCE_NUMBER -> UNTRACEABLE;

@@ -1,5 +1,8 @@
 package io.cleave.client.append;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.cleave.core.topic.Append;
 import static io.cleave.client.Attempt.Result.REFUSED;
 import static io.cleave.client.Attempt.Result.STORED;
 import static io.cleave.client.Attempt.Result.UNKNOWN;
@@ -250,20 +253,67 @@ class AppenderTest {
     }
 
     @Test
-    void aForgottenWritersUnansweredAppendIsUnknownAndNotStoredAgain() {
+    void aForgottenWriterWhoseRefusalIsLostCarriesOn() {
         writer.append("a");
         network.heal();
+        writer.pass(Append.SURELY_REMEMBERED);
+        cluster.topic("a").forgetProducers(cluster.nanos());
+
         Written unanswered = writer.append("a");
         network.arrive(routeOf("a").node());
         network.disconnect(routeOf("a").node());
-        cluster.topic("a").forgetProducers();
         network.heal();
 
-        Written next = writer.append("a");
-        network.heal();
+        assertThat(unanswered.offset()).isCompletedWithValue(1L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aRetryAfterItsWriterWasForgottenIsUnknownAndNotStoredAgain(int earlierAppends) {
+        Writer patient = new Writer(Duration.ofDays(1));
+        IntStream.range(0, earlierAppends).forEach(i -> patient.append("a"));
+        patient.network.heal();
+        Written unanswered = appendAndHearNothingForLong(patient);
+        patient.cluster.topic("a").forgetProducers(patient.cluster.nanos());
+        patient.network.heal();
+
+        Written next = patient.append("a");
+        patient.network.heal();
 
         assertThat(unanswered.fate()).isEqualTo(Fate.UNKNOWN);
-        assertThat(next.offset()).isCompletedWithValue(2L);
+        assertThat(next.offset()).isCompletedWithValue(earlierAppends + 1L);
+    }
+
+    @Test
+    void aLateRetryOfAFirstBatchGetsItsOffsetIfItsWriterIsRemembered() {
+        Writer patient = new Writer(Duration.ofDays(1));
+        Written unanswered = appendAndHearNothingForLong(patient);
+
+        patient.network.heal();
+
+        assertThat(unanswered.offset()).isCompletedWithValue(0L);
+    }
+
+    private static Written appendAndHearNothingForLong(Writer patient) {
+        Written append = patient.append("a");
+        int node = patient.cluster.ring().routeOf(TopicNames.hash("a")).node();
+        patient.network.arrive(node);
+        assertThat(patient.cluster.topic("a").values()).endsWith(append.value());
+        patient.cluster.pass(Append.SURELY_REMEMBERED);
+        patient.network.disconnect(node);
+        return append;
+    }
+
+    @Test
+    void aNewcomerToACrowdedTopicWaitsForRoom() {
+        cluster.topic("a").setCrowded(true);
+        Written append = writer.append("a");
+        network.arrive(routeOf("a").node());
+
+        cluster.topic("a").setCrowded(false);
+        network.heal();
+
+        assertThat(append.attempts()).containsExactly(Attempt.Result.REFUSED, Attempt.Result.STORED);
     }
 
     @Test

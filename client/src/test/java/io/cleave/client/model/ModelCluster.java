@@ -109,7 +109,7 @@ public final class ModelCluster implements Clock {
                 result = topic(topic.name())
                         .append(((Records) topic.partitionData().get(0).records())
                                 .batchIterator()
-                                .next());
+                                .next(), nanos);
             }
             response.responses()
                     .add(new ProduceResponseData.TopicProduceResponse()

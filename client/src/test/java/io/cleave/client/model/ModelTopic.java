@@ -1,5 +1,6 @@
 package io.cleave.client.model;
 
+import io.cleave.core.topic.Append;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,35 +24,54 @@ public final class ModelTopic {
     private static final class Producer {
         int epoch;
         int next;
+        long wroteAtNanos;
         final ArrayDeque<Stored> recent = new ArrayDeque<>();
     }
 
     private final List<String> values = new ArrayList<>();
     private final Map<Long, Producer> producers = new HashMap<>();
+    private boolean hasForgotten;
+    private boolean crowded;
 
     public List<String> values() {
         return values;
     }
 
-    public void forgetProducers() {
-        producers.clear();
+    /** As early as a node may. */
+    public void forgetProducers(long nowNanos) {
+        hasForgotten |= producers
+                .values()
+                .removeIf(producer -> nowNanos - producer.wroteAtNanos >= Append.SURELY_REMEMBERED.toNanos());
     }
 
-    ProduceResponseData.PartitionProduceResponse append(RecordBatch batch) {
+    public void setCrowded(boolean noRoom) {
+        crowded = noRoom;
+    }
+
+    /** It takes no notice of timestamps, since a client's clock may be wrong. */
+    ProduceResponseData.PartitionProduceResponse append(RecordBatch batch, long nowNanos) {
         batch.ensureValid();
         var answer = new ProduceResponseData.PartitionProduceResponse();
-        Producer producer = producers.computeIfAbsent(batch.producerId(), id -> new Producer());
+        boolean stranger = !producers.containsKey(batch.producerId());
+        if (stranger && crowded) {
+            return answer.setErrorCode(Errors.NOT_ENOUGH_REPLICAS.code());
+        }
+        if (stranger && hasForgotten && batch.baseSequence() != 0) {
+            return answer.setErrorCode(Errors.UNKNOWN_PRODUCER_ID.code());
+        }
+        Producer producer = producers.getOrDefault(batch.producerId(), new Producer());
+        int sequence = batch.baseSequence() == Append.LATE_FIRST ? 0 : batch.baseSequence();
         int count = batch.lastSequence() - batch.baseSequence() + 1;
         if (batch.producerEpoch() < producer.epoch) {
             return answer.setErrorCode(Errors.INVALID_PRODUCER_EPOCH.code());
         }
         int expected = batch.producerEpoch() > producer.epoch ? 0 : producer.next;
-        if (batch.baseSequence() > expected) {
+        if (sequence > expected) {
             return answer.setErrorCode(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER.code());
         }
-        if (batch.baseSequence() < expected) {
+        if (sequence < expected) {
             return producer.recent.stream()
-                    .filter(stored -> stored.sequence == batch.baseSequence() && stored.count == count)
+                    .filter(stored -> stored.sequence == sequence && stored.count == count)
                     .findFirst()
                     .map(stored -> answer.setBaseOffset(stored.offset))
                     .orElseGet(() -> answer.setErrorCode(Errors.DUPLICATE_SEQUENCE_NUMBER.code()));
@@ -61,6 +81,8 @@ public final class ModelTopic {
         } else if (producer.recent.size() == REMEMBERED_BATCHES) {
             producer.recent.remove();
         }
+        producers.put(batch.producerId(), producer);
+        producer.wroteAtNanos = nowNanos;
         producer.epoch = batch.producerEpoch();
         producer.next = expected + count;
         producer.recent.add(new Stored(expected, count, values.size()));

@@ -150,6 +150,9 @@ final class Desk {
         }
         Appended instead = topic.answerWithoutStoring(append);
         if (instead != null) {
+            if (instead.outcome() == Outcome.CROWDED && topic.forgetIdleProducers(nowMillis, nowNanos)) {
+                replaceWith(topic);
+            }
             return instead;
         }
         if (found == null) {

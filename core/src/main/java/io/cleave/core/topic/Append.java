@@ -1,5 +1,6 @@
 package io.cleave.core.topic;
 
+import java.time.Duration;
 import java.nio.ByteBuffer;
 
 /**
@@ -19,4 +20,14 @@ public record Append(
         ByteBuffer batch) {
     public static final long NO_PRODUCER = -1;
     public static final int MAX_BATCH_BYTES = (1 << 20) + 1024;
+
+    /** However crowded a topic is, and whatever the wall clocks say, it remembers a producer this long after a write. */
+    public static final Duration SURELY_REMEMBERED = Duration.ofMinutes(10);
+
+    /** Stands for sequence 0 in a retry that comes so late that its producer may have been forgotten. */
+    public static final int LATE_FIRST = Integer.MIN_VALUE;
+
+    boolean isFirst() {
+        return sequence == 0 || sequence == LATE_FIRST;
+    }
 }

@@ -20,5 +20,7 @@ public enum Outcome {
     /** The producer has since written with a newer epoch. Nothing was stored. */
     STALE_PRODUCER,
     /** The topic may have forgotten this producer, so the batch could be a repeat. This attempt stored nothing. */
-    UNKNOWN_PRODUCER
+    UNKNOWN_PRODUCER,
+    /** The topic has no room for another producer until some have fallen silent. This attempt stored nothing. */
+    CROWDED
 }

@@ -15,7 +15,9 @@ final class ProducerState {
     private static final int SEQUENCE_MASK = Integer.MAX_VALUE;
 
     private static final long MEMORY_SECONDS = Duration.ofDays(1).toSeconds();
-    private static final long WATCH_NANOS = Duration.ofHours(1).toNanos();
+    private static final long MINUTE_NANOS = Duration.ofMinutes(1).toNanos();
+    private static final long WATCH_MINUTES = 60;
+    private static final long WATCH_MINUTES_IN_A_CROWD = Append.SURELY_REMEMBERED.toMinutes() + 1;
     private static final long UNWATCHED = Long.MIN_VALUE;
 
     final long id;
@@ -23,8 +25,8 @@ final class ProducerState {
     private long written;
     private long lastWriteSeconds;
 
-    /** Since when this owner has seen it look idle. Each owner watches afresh, so it is never written anywhere. */
-    private long watchedSinceNanos = UNWATCHED;
+    /** Since when this owner has watched it stay silent. Each owner watches afresh, so it is never written anywhere. */
+    private long watchedSinceMinute = UNWATCHED;
 
     /**
      * Pairs of (records written before, offset), one for each stretch that no other producer interrupted. A topic's
@@ -59,18 +61,20 @@ final class ProducerState {
     }
 
     /**
-     * Whether its last write is a day off by the wall clock, and it has then stayed silent for an hour by the monotonic
-     * one. Without that hour, an heir with a wrong clock would forget it just as its retries arrive.
+     * Whether it may be forgotten. The wall clock only says when to start watching it, and the silence that follows is
+     * timed by the monotonic one. Otherwise an heir with a wrong clock would forget it just as its retries arrive.
      */
-    boolean hasExpired(long wallSeconds, long nowNanos) {
-        if (Math.abs(wallSeconds - lastWriteSeconds) <= MEMORY_SECONDS) {
-            watchedSinceNanos = UNWATCHED;
+    boolean hasExpired(long wallSeconds, long nowNanos, boolean crowded) {
+        if (!crowded && Math.abs(wallSeconds - lastWriteSeconds) <= MEMORY_SECONDS) {
+            watchedSinceMinute = UNWATCHED;
             return false;
         }
-        if (watchedSinceNanos == UNWATCHED) {
-            watchedSinceNanos = nowNanos;
+        // In whole minutes, so that a crowd expires in batches, each of which costs a rewrite of the topic.
+        long minute = Math.floorDiv(nowNanos, MINUTE_NANOS);
+        if (watchedSinceMinute == UNWATCHED) {
+            watchedSinceMinute = minute;
         }
-        return nowNanos - watchedSinceNanos >= WATCH_NANOS;
+        return minute - watchedSinceMinute >= (crowded ? WATCH_MINUTES_IN_A_CROWD : WATCH_MINUTES);
     }
 
     /** Null if the batch is this producer's next; otherwise the answer that it gets instead of being stored. */
@@ -105,6 +109,6 @@ final class ProducerState {
         }
         written += records;
         lastWriteSeconds = seconds;
-        watchedSinceNanos = UNWATCHED;
+        watchedSinceMinute = UNWATCHED;
     }
 }

@@ -24,6 +24,9 @@ public final class Topic {
     /** Keeps one topic's metadata well inside a log entry. */
     private static final int MAX_PRODUCERS = 10_000;
 
+    /** From here on silent producers are forgotten sooner, so that there is room before newcomers need it. */
+    private static final int CROWD = MAX_PRODUCERS / 2;
+
     private static final double LOAD_MEMORY_SECONDS = 5;
 
     private final String name;
@@ -119,12 +122,16 @@ public final class Topic {
             return null;
         }
         int known = indexOfProducer(append.producer());
+        if (known < 0 && producers.length >= MAX_PRODUCERS) {
+            // Whoever was pushed out for it might be about to retry.
+            return Appended.without(Outcome.CROWDED);
+        }
         if (known < 0 && mayBeFromForgottenProducer(append)) {
             return Appended.without(Outcome.UNKNOWN_PRODUCER);
         }
         if (known < 0 || producers[known].epoch < append.producerEpoch()) {
             // Otherwise a refused first batch could be overtaken by the one behind it.
-            return append.sequence() == 0 ? null : Appended.without(Outcome.OUT_OF_SEQUENCE);
+            return append.isFirst() ? null : Appended.without(Outcome.OUT_OF_SEQUENCE);
         }
         return producers[known].epoch > append.producerEpoch()
                 ? Appended.without(Outcome.STALE_PRODUCER)
@@ -165,19 +172,21 @@ public final class Topic {
         index.fold(position);
     }
 
-    /** Call it just before the topic is written whole, so that a replay forgets the same producers. */
-    public void forgetIdleProducers(long wallMillis, long nowNanos) {
+    /** Says whether it forgot any. The topic must then be written whole, so that a replay forgets the same ones. */
+    public boolean forgetIdleProducers(long wallMillis, long nowNanos) {
+        int before = producers.length;
         int kept = 0;
         for (ProducerState producer : producers) {
-            if (producer.hasExpired(wallMillis / 1000, nowNanos)) {
-                forget(producer);
+            if (producer.hasExpired(wallMillis / 1000, nowNanos, before >= CROWD)) {
+                forgottenThroughSeconds = Math.max(forgottenThroughSeconds, producer.lastWriteSeconds());
             } else {
                 producers[kept++] = producer;
             }
         }
-        if (kept < producers.length) {
+        if (kept < before) {
             producers = kept == 0 ? NO_PRODUCERS : Arrays.copyOf(producers, kept);
         }
+        return kept < before;
     }
 
     public void countLoad(int records, long nowNanos) {
@@ -199,13 +208,9 @@ public final class Topic {
         return forgottenThroughSeconds >= 0;
     }
 
-    private void forget(ProducerState producer) {
-        forgottenThroughSeconds = Math.max(forgottenThroughSeconds, producer.lastWriteSeconds());
-    }
-
     /**
-     * Only its age tells a retried first batch from a newcomer's. A newcomer with old timestamps is refused too, and
-     * gets in by raising its epoch, as clients do after this refusal.
+     * Cleave's client marks a late retry of a first batch, and only its age tells a stock client's from a newcomer's.
+     * A newcomer with old timestamps is refused too, and gets in by raising its epoch, as clients do after this refusal.
      */
     private boolean mayBeFromForgottenProducer(Append append) {
         if (!hasForgotten()) {
@@ -229,21 +234,11 @@ public final class Topic {
         if (slot >= 0 && producers[slot].epoch == record.producerEpoch()) {
             return producers[slot];
         }
-        slot = slot >= 0 ? slot : slotForNewProducer();
+        if (slot < 0) {
+            slot = producers.length;
+            producers = Arrays.copyOf(producers, slot + 1);
+        }
         producers[slot] = new ProducerState(record.producer(), record.producerEpoch());
         return producers[slot];
-    }
-
-    private int slotForNewProducer() {
-        if (producers.length < MAX_PRODUCERS) {
-            producers = Arrays.copyOf(producers, producers.length + 1);
-            return producers.length - 1;
-        }
-        int idlest = 0;
-        for (int i = 1; i < producers.length; i++) {
-            idlest = producers[i].lastWriteSeconds() < producers[idlest].lastWriteSeconds() ? i : idlest;
-        }
-        forget(producers[idlest]);
-        return idlest;
     }
 }

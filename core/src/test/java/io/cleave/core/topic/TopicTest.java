@@ -151,15 +151,46 @@ class TopicTest {
     }
 
     @Test
-    void aCrowdPushesOutTheIdlestProducerWhoseRetryIsThenRefused() {
+    void aCrowdPushesOutNobodyWhoMayStillRetryWhateverTheWallClockSays() {
         long written = wallMillis;
-        append(0, 0, 0, 1, written);
-        wallMillis += Duration.ofMinutes(2).toMillis();
-        for (long producer = 1; producer <= 10_000; producer++) {
-            append(producer, 0, 0, 1, wallMillis);
+        for (long producer = 0; producer < 10_000; producer++) {
+            append(producer, 1, 0, 1, written);
         }
-        assertThat(append(0, 0, 0, 1, written).outcome()).isEqualTo(Outcome.UNKNOWN_PRODUCER);
-        assertThat(append(1, 0, 0, 1, wallMillis)).isEqualTo(new Appended(Outcome.OK, 1));
+        handOver();
+        wallMillis += Duration.ofDays(365).toMillis();
+        checkpointAfter(Duration.ofSeconds(59));
+        checkpointAfter(Append.SURELY_REMEMBERED);
+
+        assertThat(append(10_000, 1, 0, 1, wallMillis).outcome()).isEqualTo(Outcome.CROWDED);
+        assertThat(append(0, 1, 0, 1, written)).isEqualTo(new Appended(Outcome.OK, 0));
+    }
+
+    @Test
+    void aSteadyStreamOfNewcomersFindsRoomThroughHandOvers() {
+        for (int minute = 0; minute < 100; minute++) {
+            for (int i = 0; i < 200; i++) {
+                assertThat(append(minute * 200L + i + 1, 0, 0, 1, wallMillis).outcome())
+                        .isEqualTo(Outcome.OK);
+            }
+            assertThat(append(0, 0, minute, 1, wallMillis).outcome()).isEqualTo(Outcome.OK);
+            if (minute % 15 == 0) {
+                handOver();
+            }
+            checkpointAfter(Duration.ofMinutes(1));
+        }
+    }
+
+    @Test
+    void aFirstBatchThatIsMarkedAsLateIsNeverStoredTwiceAtAnyEpochOrTimestamp() {
+        long future = wallMillis + Duration.ofDays(365).toMillis();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(append(1, 3, Append.LATE_FIRST, 1, future)).isEqualTo(new Appended(Outcome.OK, 0));
+        }
+
+        checkpointAfter(Duration.ofHours(25));
+        checkpointAfter(Duration.ofHours(1));
+
+        assertThat(append(1, 3, Append.LATE_FIRST, 1, future).outcome()).isEqualTo(Outcome.UNKNOWN_PRODUCER);
     }
 
     private void checkpointAfter(Duration time) {

@@ -112,7 +112,7 @@ final class BatchChecker {
         int epoch = batch.getShort(Batches.PRODUCER_EPOCH);
         int sequence = batch.getInt(Batches.SEQUENCE);
         Batches.require(
-                producer == Append.NO_PRODUCER || (epoch >= 0 && sequence >= 0),
+                producer == Append.NO_PRODUCER || (epoch >= 0 && (sequence >= 0 || sequence == Append.LATE_FIRST)),
                 "an idempotent batch needs an epoch and a sequence number");
         return new Append(
                 topic, TopicNames.hash(topic), producer, epoch, sequence, count, Math.max(-1, maxTimestamp), batch);

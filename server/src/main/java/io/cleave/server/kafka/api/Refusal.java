@@ -23,6 +23,11 @@ public record Refusal(Errors error, String message) {
             new Refusal(Errors.INVALID_PRODUCER_EPOCH, "the producer has since written with a newer epoch");
     private static final Refusal UNKNOWN_PRODUCER =
             new Refusal(Errors.UNKNOWN_PRODUCER_ID, "the topic doesn't remember this producer; raise its epoch");
+
+    /** Kafka has no word for this. Every client takes this one to mean "not stored, so try again". */
+    private static final Refusal CROWDED =
+            new Refusal(Errors.NOT_ENOUGH_REPLICAS, "too many producers have written to the topic lately");
+
     private static final Refusal ILLEGAL_NAME = new Refusal(Errors.INVALID_TOPIC_EXCEPTION, TopicNames.RULE);
     private static final Refusal NO_SUCH_PARTITION =
             new Refusal(Errors.UNKNOWN_TOPIC_OR_PARTITION, "every topic has one Kafka partition, number 0");
@@ -40,6 +45,7 @@ public record Refusal(Errors error, String message) {
             case OLD_DUPLICATE -> OLD_DUPLICATE;
             case STALE_PRODUCER -> STALE_PRODUCER;
             case UNKNOWN_PRODUCER -> UNKNOWN_PRODUCER;
+            case CROWDED -> CROWDED;
         };
     }
 
