@@ -217,6 +217,10 @@ public final class Appender implements Activity {
                 lane.resting = true;
                 resting.add(lane, clock.nanos() + Backoff.nanos(lane.setbacks++));
             }
+            if (Verdict.of(error) == Verdict.CROWDED) {
+                // It may wait for minutes, and an heir's other topics mustn't wait behind it.
+                admitAfter(lane);
+            }
             advance(lane, !batch.isStored());
         }
     }
@@ -241,15 +245,19 @@ public final class Appender implements Activity {
         int unsettled = lane.window().size();
         lane.settle();
         if (lane.window().size() < unsettled || lane.isIdle()) {
-            for (Lane next : recoveries.admitAfter(lane)) {
-                enqueue(next, true);
-            }
+            admitAfter(lane);
         }
         if (lane.isIdle()) {
             lanes.remove(lane.topic);
             lane.retire();
         } else {
             enqueue(lane, urgent);
+        }
+    }
+
+    private void admitAfter(Lane lane) {
+        for (Lane next : recoveries.admitAfter(lane)) {
+            enqueue(next, true);
         }
     }
 

@@ -22,7 +22,8 @@ class AppenderModelTest {
     enum Hardship {
         NETWORK_ONLY,
         TIMEOUTS,
-        DELETIONS
+        DELETIONS,
+        FORGETTING
     }
 
     @ParameterizedTest
@@ -38,7 +39,7 @@ class AppenderModelTest {
     }
 
     private static void run(RandomGenerator random, Hardship hardship) {
-        Writer writer = new Writer(hardship == Hardship.TIMEOUTS ? Duration.ofMillis(30) : Duration.ofHours(1));
+        Writer writer = new Writer(hardship == Hardship.TIMEOUTS ? Duration.ofMillis(30) : Duration.ofDays(1));
         List<List<String>> logs = new ArrayList<>();
         for (int step = 0; step < 1500; step++) {
             String topic = TOPICS.get(random.nextInt(TOPICS.size()));
@@ -50,9 +51,17 @@ class AppenderModelTest {
             } else if (draw == 43 && hardship == Hardship.DELETIONS) {
                 logs.add(writer.cluster.topic(topic).values());
                 writer.cluster.delete(topic);
+            } else if (draw < 46 && hardship == Hardship.FORGETTING) {
+                writer.network.deliverAllRequests();
+                writer.cluster.pass(Duration.ofMinutes(random.nextInt(12)));
+                TOPICS.forEach(each -> writer.cluster.topic(each).forgetProducers(writer.cluster.nanos()));
             } else {
                 writer.network.misbehave(random);
             }
+        }
+        // After minutes without a success the client is sparing with its requests.
+        for (int second = 0; hardship == Hardship.FORGETTING && writer.unfinished > 0 && second < 60; second++) {
+            writer.network.heal();
         }
         writer.network.heal();
         writer.network.deliverStragglers();

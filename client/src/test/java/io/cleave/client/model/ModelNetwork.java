@@ -173,6 +173,16 @@ public final class ModelNetwork {
         }
     }
 
+    /** Leaves only answers on their way. */
+    public void deliverAllRequests() {
+        for (int link = 0; link < LINKS; link++) {
+            while (!links.get(link).outward.isEmpty()) {
+                arrive(link);
+            }
+        }
+        deliverStragglers();
+    }
+
     public void deliverStragglers() {
         stragglers.forEach(late -> cluster.answer(late.node, late.request));
         stragglers.clear();

@@ -122,12 +122,12 @@ public final class Topic {
             return null;
         }
         int known = indexOfProducer(append.producer());
+        if (known < 0 && mayBeFromForgottenProducer(append)) {
+            return Appended.without(Outcome.UNKNOWN_PRODUCER);
+        }
         if (known < 0 && producers.length >= MAX_PRODUCERS) {
             // Whoever was pushed out for it might be about to retry.
             return Appended.without(Outcome.CROWDED);
-        }
-        if (known < 0 && mayBeFromForgottenProducer(append)) {
-            return Appended.without(Outcome.UNKNOWN_PRODUCER);
         }
         if (known < 0 || producers[known].epoch < append.producerEpoch()) {
             // Otherwise a refused first batch could be overtaken by the one behind it.

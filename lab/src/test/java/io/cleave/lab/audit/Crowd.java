@@ -29,12 +29,10 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 
 /**
- * Has a topic forget two producers, ours and Kafka's, again and again. They have no append open meanwhile, so each of
- * theirs must still be stored once and in order, unless ours says that it can't tell.
+ * Tries again and again to push two producers, ours and Kafka's, out of a topic. Each of their appends must be
+ * acknowledged all the same, and stored once and in order. Nothing that the topic turns away may be stored.
  */
 final class Crowd {
-    static final String FORGOTTEN = "forgotten";
-
     private static final String TOPIC = "crowded";
     private static final int REMEMBERED = 10_000;
     private static final int AT_ONCE = 100;
@@ -60,8 +58,8 @@ final class Crowd {
     void start(Crew crew) throws IOException {
         CleaveClient ours = own.connect("regular", OwnClients.PATIENT);
         KafkaProducer<byte[], byte[]> kafkas = stock.producer("none");
-        Pen ourPen = new Pen(FORGOTTEN, evidence, seed);
-        Pen kafkasPen = new Pen("kafka-forgotten", evidence, seed);
+        Pen ourPen = new Pen("regular", evidence, seed);
+        Pen kafkasPen = new Pen("kafka-regular", evidence, seed);
         crew.repeat("crowd", 20, () -> {
             if (sinceRegulars < REMEMBERED) {
                 pushAtNextNode();
@@ -77,7 +75,7 @@ final class Crowd {
                 append.get();
             }
             sinceRegulars = 0;
-            // A topic knows to the second who wrote last.
+            // A topic that went by who wrote last would know it to the second.
             Crew.rest(1100);
         });
     }
@@ -114,6 +112,11 @@ final class Crowd {
         var answer = RawClient.onlyAnswer(response);
         if (answer.errorCode() == Errors.NONE.code()) {
             evidence.answer(letter.sent(), Fate.ACKNOWLEDGED, answer.baseOffset());
+            sinceRegulars++;
+            return true;
+        }
+        if (answer.errorCode() == Errors.NOT_ENOUGH_REPLICAS.code()) {
+            evidence.answer(letter.sent(), Fate.NOT_STORED, Evidence.NO_OFFSET);
             sinceRegulars++;
             return true;
         }

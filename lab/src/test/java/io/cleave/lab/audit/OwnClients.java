@@ -105,19 +105,13 @@ final class OwnClients {
             if (failure == null) {
                 evidence.answer(letter.sent(), Fate.ACKNOWLEDGED, offset);
             } else if (failure instanceof AppendException failed
-                    && mayFail(letter.sent().writer(), failed)) {
+                    && letter.sent().writer().equals("impatient")) {
                 evidence.answer(letter.sent(), Fate.valueOf(failed.fate().name()), Evidence.NO_OFFSET);
             } else {
                 evidence.answer(letter.sent(), Fate.UNKNOWN, Evidence.NO_OFFSET);
                 evidence.complaints.add("append failed: " + failure);
             }
         });
-    }
-
-    /** A writer that its topic has forgotten can't find out what became of an attempt that went unanswered. */
-    private static boolean mayFail(String writer, AppendException failure) {
-        return writer.equals("impatient")
-                || (writer.equals(Crowd.FORGOTTEN) && failure.fate() == AppendException.Fate.UNKNOWN);
     }
 
     void startReaders(Crew crew) {

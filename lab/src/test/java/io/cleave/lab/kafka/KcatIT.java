@@ -80,25 +80,6 @@ class KcatIT {
         }
     }
 
-    @Test
-    void aForgottenProducerCarriesOn() throws Exception {
-        Process writer = kcat("crowded.in", "-P", "-t", "crowded", "-X", "enable.idempotence=true");
-        List<String> written = new ArrayList<>();
-        write(List.of(writer), written);
-        await().atMost(Stock.PATIENCE).until(() -> finish("-L").contains("\"crowded\""));
-        await().atMost(Stock.PATIENCE)
-                .until(() -> !finish("-Q", "-t", "crowded:0:-1").contains("offset 0\n"));
-        stock.crowd("crowded");
-        write(List.of(writer), written);
-        writer.outputWriter().close();
-
-        assertThat(writer.waitFor()).isZero();
-        assertThat(consume("crowded", "-e").waitFor()).isZero();
-        assertThat(Files.readAllLines(folder.resolve("crowded")))
-                .filteredOn(line -> !line.equals("-"))
-                .isEqualTo(written);
-    }
-
     /** librdkafka sends plain batches, without a word, if it doubts that the broker knows a codec. */
     private static List<CompressionType> storedCodecs(String topic) throws IOException {
         try (RawClient client = RawClient.toOwner(stock, topic)) {

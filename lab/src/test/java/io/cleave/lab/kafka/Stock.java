@@ -35,8 +35,6 @@ import org.apache.kafka.common.serialization.StringSerializer;
 /** A small cluster, and Kafka's own Java clients for it with their default settings. */
 record Stock(LocalCluster cluster) implements AutoCloseable {
     static final Duration PATIENCE = Duration.ofSeconds(60);
-    static final int CROWD = 10_000;
-    private static final int AT_ONCE = 100;
 
     static Stock start(Path folder) {
         return new Stock(LocalCluster.start(
@@ -100,24 +98,6 @@ record Stock(LocalCluster cluster) implements AutoCloseable {
                 .filter(name -> range.contains(TopicNames.hash(name)))
                 .limit(count)
                 .toList();
-    }
-
-    /** Writes one record each from as many producers as a topic remembers, so that it forgets all earlier ones. */
-    void crowd(String topic) throws IOException {
-        try (RawClient client = RawClient.toOwner(this, topic)) {
-            for (int round = 0; round < CROWD / AT_ONCE; round++) {
-                for (int i = 0; i < AT_ONCE; i++) {
-                    MemoryRecords records = MemoryRecords.withIdempotentRecords(
-                            Compression.NONE, round * AT_ONCE + i, (short) 1, 0, new SimpleRecord(new byte[] {'-'}));
-                    client.send(RawClient.frame(RawClient.produceRequest(topic, records)));
-                }
-                for (int i = 0; i < AT_ONCE; i++) {
-                    assertThat(RawClient.onlyAnswer(client.receive(new ProduceResponseData()))
-                                    .errorCode())
-                            .isZero();
-                }
-            }
-        }
     }
 
     int ownerOf(String topic) {

@@ -87,22 +87,6 @@ class StockJavaIT {
     }
 
     @Test
-    void aForgottenProducerCarriesOnAndSoDoesANewOneWithOldTimestamps() throws Exception {
-        try (var forgotten = stock.producer(Map.of());
-                var backfill = stock.producer(Map.of())) {
-            forgotten.send(new ProducerRecord<>("crowded", "before")).get();
-            stock.crowd("crowded");
-
-            var after = forgotten.send(new ProducerRecord<>("crowded", "after")).get();
-            var old = backfill.send(new ProducerRecord<>("crowded", 0, 1L, "key", "old"))
-                    .get();
-
-            assertThat(after.offset()).isEqualTo(Stock.CROWD + 1);
-            assertThat(old.offset()).isEqualTo(Stock.CROWD + 2);
-        }
-    }
-
-    @Test
     void topicsDeletedInMidSplitStayDeleted() throws Exception {
         List<String> topics = stock.topicsBeside("doomed", "doomed-", 40);
         List<String> deleted =

@@ -1,0 +1,159 @@
+package io.cleave.lab.kafka;
+
+import io.cleave.lab.cluster.Host;
+import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import io.cleave.core.Clock;
+import io.cleave.core.node.Broker;
+import io.cleave.core.node.MemoryLogs;
+import io.cleave.core.node.Node;
+import io.cleave.core.node.NodeSettings;
+import io.cleave.core.node.Surroundings;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Commit;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Leader;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.NodeInfo;
+import io.cleave.core.table.Partition;
+import io.cleave.core.topic.Sighting;
+import io.cleave.core.topic.StoredBatch;
+import io.cleave.core.topic.TopicView;
+import io.cleave.server.kafka.api.CoordinatorApis;
+import io.cleave.server.kafka.api.ProduceApi;
+import io.cleave.server.kafka.api.RingUpdates;
+import io.cleave.server.kafka.fetch.Watches;
+import io.cleave.server.kafka.wire.Budgets;
+import io.cleave.server.kafka.wire.Conversation;
+import io.cleave.server.kafka.wire.KafkaPort;
+import io.cleave.server.kafka.wire.Limits;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import io.cleave.core.table.Change;
+import io.cleave.core.table.Table;
+import io.cleave.core.ring.Address;
+import io.cleave.core.protocol.Network;
+import io.cleave.lab.cluster.LoopbackHosts;
+import io.cleave.server.kafka.wire.Request;
+import java.net.ServerSocket;
+import java.util.concurrent.ScheduledExecutorService;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+
+/** The real node and its port for producers, in this process, on a clock that a test can put forward. */
+final class HurriedNode implements Clock, Conversation, AutoCloseable {
+    final Address address;
+
+    private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
+    private final LoopbackHosts hosts = new LoopbackHosts();
+    private final MemoryLogs logs = new MemoryLogs();
+    private final KafkaPort port = new KafkaPort(Limits.SMALL, Budgets.of(Limits.SMALL), Optional.empty(), () -> this);
+    private final Node node;
+    private final ProduceApi produce;
+    private volatile Duration skipped;
+
+    /** @param behind how far in the past its wall clock starts, since the clients' clocks can't be put forward */
+    HurriedNode(Duration behind) {
+        skipped = behind.negated();
+        Host host = hosts.claim("node");
+        address = new Address(host.address(), host.kafkaPort());
+        NodeInfo info = new NodeInfo(0, "", address, address, address);
+        Table table = ownedBy(info);
+        node = new Node(
+                info,
+                NodeSettings.of(Duration.ZERO, Duration.ofHours(1)),
+                new Surroundings((to, message) -> {}, logs, this, () -> 0, thread, thread, new Watches(), line -> {}));
+        produce = new ProduceApi(0, node, () -> table, new RingUpdates(() -> table), thread);
+        thread.execute(() -> node.tableChanged(table));
+        var unused = thread.scheduleWithFixedDelay(node::tick, 0, 1, TimeUnit.MILLISECONDS);
+        port.listen(address);
+    }
+
+    void skip(Duration time) {
+        skipped = skipped.plus(time);
+    }
+
+    List<String> values(String topic) {
+        CompletableFuture<Sighting> seen = new CompletableFuture<>();
+        thread.execute(() -> node.look(Broker.NO_RING, nanos(), List.of(topic), all -> seen.complete(all.get(0))));
+        return seen.thenApplyAsync(sighting -> valuesIn(sighting.view()), thread).join();
+    }
+
+    private List<String> valuesIn(@Nullable TopicView view) {
+        List<String> values = new ArrayList<>();
+        while (view != null && values.size() < view.end()) {
+            for (StoredBatch stored : view.read(logs, values.size(), 1 << 20).join()) {
+                MemoryRecords.readableRecords(ByteBuffer.wrap(stored.batch()))
+                        .records()
+                        .forEach(record -> values.add(Utils.utf8(record.value())));
+            }
+        }
+        return values;
+    }
+
+    @Override
+    public void handle(Request request) {
+        switch (request.api()) {
+            case API_VERSIONS -> request.answerWithVersions();
+            case METADATA -> request.answer(describe(request.parse(new MetadataRequestData())));
+            case INIT_PRODUCER_ID -> CoordinatorApis.initProducerId(request);
+            case PRODUCE -> request.on(thread, () -> produce.handle(request));
+            default -> request.hangUp("only producers are served");
+        }
+    }
+
+    @Override
+    public void end() {}
+
+    @Override
+    public long nanos() {
+        return System.nanoTime() + skipped.toNanos();
+    }
+
+    @Override
+    public long wallMillis() {
+        return System.currentTimeMillis() + skipped.toMillis();
+    }
+
+    @Override
+    public void close() {
+        port.close();
+        thread.shutdownNow();
+        hosts.close();
+    }
+
+    private MetadataResponseData describe(MetadataRequestData asked) {
+        MetadataResponseData response = new MetadataResponseData();
+        response.brokers().add(new MetadataResponseBroker().setHost(address.host()).setPort(address.port()));
+        var partitions = List.of(new MetadataResponsePartition().setReplicaNodes(List.of(0)).setIsrNodes(List.of(0)));
+        if (asked.topics() != null) {
+            asked.topics()
+                    .forEach(topic -> response.topics()
+                            .add(new MetadataResponseTopic().setName(topic.name()).setPartitions(partitions)));
+        }
+        return response;
+    }
+
+    private static Table ownedBy(NodeInfo info) {
+        Incarnation self = new Incarnation(0, 2);
+        List<Change> founding =
+                List.of(new Change.Seed("hurried", 1), new Change.Lead(new Leader(1, "", info.kafka(), info.kafka())));
+        List<Change> joining = List.of(
+                new Change.PutMember(new Member(info, 0, self, true, false)),
+                new Change.PutPartition(new Partition(0, HashRange.ALL, self, 2, List.of())));
+        return Table.UNSEEDED
+                .apply(new Commit(1, 1, 1, 1, 0, "", "", founding))
+                .apply(new Commit(2, 2, 1, 2, 0, "", "", joining));
+    }
+}
