@@ -31,14 +31,14 @@ so no two runs are alike. `AuditIT` runs a few episodes in the build. It needs n
 | 16 | Once a deletion is confirmed, no earlier attempt hits the new topic, whichever client made the retry | kafka-protocol | lost, replaced |
 | 17 | A tail never gives up, and gets every record; one sent with no word about the end is durable all the same | java-client, architecture | left behind, replaced, lost |
 | 18 | A tail is told that its topic was deleted, and then gets nothing of that life | java-client | tail misled |
-| 19 | A forgotten producer carries on, and what it sends next is stored once, in order | kafka-protocol | append failed, duplicated, reordered |
+| 19 | No crowd pushes out a producer that has just written, and what is turned away isn't stored | kafka-protocol | append failed, duplicated, reordered |
 | 20 | A wrong suspicion fences nothing and loses nothing; the heir of a taker resumes its copy; a backlog keeps its order | architecture | lost, replaced, reordered, revived |
 | 21 | A bookie's journal gives back all that it acknowledged and nothing older, though its files are used again | guarantees | lost, replaced, read failed |
 
 **Promised, but not checked here:** the times in [guarantees](../docs/guarantees.md), other than that of a split; fsync,
 which takes a real power loss; full and corrupted disks; a wiped store; backup and restore; that outsiders are kept out;
 a node's limits on hostile input; look-ups by timestamp; the policy; that disk space comes back; that producers are
-forgotten after 25 to 27 hours; that a list of topics says when it is incomplete; the way past a machine lost in a full
+forgotten, which takes longer than a run, and then carry on; that a list of topics says when it is incomplete; the way past a machine lost in a full
 restart; that a refusal names the best route known. The documents name the tests for those.
 Ownership (4) is judged only between two looks at the table that agree, so not during a hand-over itself.
 
@@ -109,18 +109,17 @@ forgot no producer, wrote too little to fill a journal file between restarts, an
   struck once it has read ahead. A taker is killed at cutover, and half the time its heir is struck too. The controller is
   frozen, wakes, and its successor is struck. Or 90 MB are written at full speed, and in mid-flood everything is killed, or all
   nodes are, and again as they start. Three bookies that were looked at had two journal files each, so they were reusing them.
-- `Crowd` has a topic forget our client and Kafka's producer again and again, with 10,000 producers each time.
+- `Crowd` sends 10,000 new producers at a topic between the writes of our client and Kafka's, which used to make it forget them.
 - `Mourner` tails four names through life after life. It must hear each record and each deletion, and nothing else.
 
 **3. A reader that was sent nothing passed.** Neither the lab nor the audit demanded that a tail reach the end, and a silent
 tail has no waits to spoil the figures. The lab only counted `tail_missed`. So they could hide a broken promise 17, and [once did](readers.md#figures) in a
 measurement. Both now report `left behind` (`RecordChecksTest`, `RulesTest`). No run of the real code has drawn it.
 
-**4. A forgotten writer could get an error, where the documents promised none.** Our client's attempt went unanswered in a
-failover, and the retry met a topic that had forgotten it. It failed the append as `UNKNOWN`. That is the only true answer:
-to send it under a new number could store it twice. So the documents and the error's text were wrong, and were changed, and
-the client wasn't (`AppenderTest.aForgottenWriters…`). The audit allows that one writer `UNKNOWN`, and checks that such an
-append is stored once at most. It takes a crowd, since the client becomes a new producer long before it is forgotten by age.
+**4. A forgotten writer could get an error, where the documents promised none. Now mended.** Our client's attempt went
+unanswered in a failover, and the retry met a topic that a crowd had made forget it. It failed the append as `UNKNOWN`, the
+only true answer then. At first the documents were changed, and the audit allowed that one writer `UNKNOWN`. Since then
+[no crowd can push out a recent writer](producers.md#a-crowd), and the audit again allows it no error at all.
 
 **5. A list of all topics could be short without saying so.** Found by reading. The mark was added only for too many topics,
 and not for a node that was silent or a partition that was changing owner. It now is (`FrozenOwnerIT.aListThatLacks…`).
@@ -227,6 +226,9 @@ on one machine have one clock, and allow none. Recording each machine's offset i
 
 ## Changed fault tests
 
+- **Forgotten producers.** No real process forgets one within 10 minutes any more. So the two tests of that in `KcatIT` and
+  `StockJavaIT` became `CrowdedTopicIT`, whose node has a clock that can be put forward, and `Crowd` now tests that nobody is
+  pushed out. Forgetting amid lost answers is left to `AppenderModelTest`, which has gained it.
 - **`WireIT.connectionsThatStall…`** first demanded that one given connection of ten be dropped, then any one, and now all
   ten, as well as an append of 1 MB meanwhile. The wait is the same. It is stricter than it ever was. No version tells the
   2 s limit under pressure from the ordinary 30 s, since it waits for 60.

@@ -19,6 +19,27 @@ before it writes: no timer and no new kind of record, and an heir's replay comes
 
 A topic that changes owner every hour therefore forgets nobody by age. The cap of 10,000 still holds for it.
 
+## A crowd
+
+At the cap, a newcomer used to push out whoever had been silent longest, even if that was for a second. So 10,000 producers
+could make a retry be stored twice, and [the audit](audit.md#the-second-round) met one that could only be answered `UNKNOWN`.
+At first we changed the documents. Now **nobody is forgotten within 10 minutes of a write**, which is twice librdkafka's
+default patience and five times Java's and ours. A newcomer that finds no room is told to try again.
+
+| option | why not |
+| --- | --- |
+| no cap | A topic's metadata must fit in a log entry. |
+| push out the idlest if its last write is 10 minutes old | That goes by the wall clocks of two owners. |
+| the same by the owner's monotonic clock | A topic that stays at the cap would turn newcomers away for 10 minutes after every split. |
+| **from 5,000 on, forget whoever this owner has seen silent for 10 minutes** | chosen: there is room before it is needed |
+
+Nothing is added to a topic's metadata, and a known producer's append does what it did. Silence is checked at checkpoints, and
+whenever a newcomer is turned away. The price is that one topic can't have more than 10,000 producers writing at once, and by
+arithmetic takes about 450 new ones a minute without ever holding one back. Each change of owner starts the wait again.
+
+The guarantee also turns a refusal into knowledge. If a topic doesn't know the producer within minutes of an unanswered
+attempt, that attempt stored nothing. So our client sends the batch again under a new epoch, where it used to fail it.
+
 ## What a forgotten producer hears
 
 Kafka accepts any sequence number from a producer that it doesn't know. We can't: that would store a retry twice, and let
@@ -28,7 +49,9 @@ batches at once, which is unsafe if this one had merely overtaken another; witho
 out. It handles `OUT_OF_ORDER_SEQUENCE_NUMBER` with care. So a batch gets the first error, and the second if it comes
 again (`Strangers`). A topic that has never forgotten anybody answers as it always did.
 
-`KcatIT` and `StockJavaIT` have a real producer forgotten, by crowding it out, and see it carry on.
+librdkafka 2.0.2 takes `UNKNOWN_PRODUCER_ID` as fatal for a batch that it has retried. We found that by answering "no room"
+first, so a topic that is full says "forgotten" first. `CrowdedTopicIT` has real producers forgotten and held back, by a node
+whose clock it puts forward, and sees them carry on.
 
 ## The first batch
 
@@ -36,7 +59,17 @@ A retried first batch has sequence 0, like any newcomer's. A topic keeps one num
 of their last write, and refuses a stranger's first batch whose timestamps are no later than a minute after that. A
 newcomer that writes old timestamps is refused too, so the rule covers only epoch 0, and raising the epoch gets past it.
 
-That leaves a gap: a first batch, retried after its producer was forgotten, at a later epoch or with timestamps from the
-future, is stored again. Closing it would take a trace of every producer for ever. And Kafka's Java producer answers any
-of these refusals by sending the records again under a new epoch. So the real protection is that a day is far longer than
-any client's default patience.
+That misses a first batch at a later epoch, or with timestamps from the future. Our client closes the gap by itself: a first
+batch that it retries more than 5 minutes after an unanswered attempt gets a sequence number that says so. A topic that knows
+the producer answers as ever, one that has never forgotten anybody stores it, and any other refuses it, which makes it
+`UNKNOWN`. `AppenderModelTest` forgets producers as early as a node may, and ignores timestamps.
+
+## What can't be closed
+
+Once a producer is forgotten, its first batch and a newcomer's are the same bytes. Telling them apart would take a trace of
+every producer for ever, or a round trip before every first batch. So a batch can still be stored twice:
+
+- **if a stock client retries for longer than its topic remembers it**, which is 10 minutes in a crowd and otherwise a day.
+  Kafka's Java producer answers any refusal by sending the records again under a new epoch, so no server could prevent it.
+- **if a request with a first batch is itself under way for over 5 minutes**, during which its topic forgets the producer, and
+  the timestamps don't give it away. That holds for our client too, since it can't mark what it has already sent.

@@ -1,10 +1,10 @@
 package io.cleave.client.append;
 
-import java.util.concurrent.TimeUnit;
 import io.cleave.core.topic.Append;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;

@@ -1,8 +1,5 @@
 package io.cleave.client.append;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.cleave.core.topic.Append;
 import static io.cleave.client.Attempt.Result.REFUSED;
 import static io.cleave.client.Attempt.Result.STORED;
 import static io.cleave.client.Attempt.Result.UNKNOWN;
@@ -16,11 +13,14 @@ import io.cleave.client.model.ModelCluster;
 import io.cleave.client.model.ModelNetwork;
 import io.cleave.core.ring.Route;
 import io.cleave.core.ring.TopicNames;
+import io.cleave.core.topic.Append;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AppenderTest {
     private static final Duration LINGER = ClientOptions.DEFAULTS.linger();

@@ -107,9 +107,11 @@ public final class ModelCluster implements Clock {
                 result.setErrorCode(Errors.INVALID_TOPIC_EXCEPTION.code());
             } else {
                 result = topic(topic.name())
-                        .append(((Records) topic.partitionData().get(0).records())
-                                .batchIterator()
-                                .next(), nanos);
+                        .append(
+                                ((Records) topic.partitionData().get(0).records())
+                                        .batchIterator()
+                                        .next(),
+                                nanos);
             }
             response.responses()
                     .add(new ProduceResponseData.TopicProduceResponse()

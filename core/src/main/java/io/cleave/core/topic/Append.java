@@ -1,7 +1,7 @@
 package io.cleave.core.topic;
 
-import java.time.Duration;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 
 /**
  * One batch of records for one topic, which is created if need be.

@@ -1,24 +1,26 @@
 package io.cleave.lab.kafka;
 
-import io.cleave.lab.cluster.Host;
-import org.apache.kafka.common.utils.Utils;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import io.cleave.core.Clock;
 import io.cleave.core.node.Broker;
 import io.cleave.core.node.MemoryLogs;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.NodeSettings;
 import io.cleave.core.node.Surroundings;
+import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Leader;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Partition;
+import io.cleave.core.table.Table;
 import io.cleave.core.topic.Sighting;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.TopicView;
+import io.cleave.lab.cluster.Host;
+import io.cleave.lab.cluster.LoopbackHosts;
 import io.cleave.server.kafka.api.CoordinatorApis;
 import io.cleave.server.kafka.api.ProduceApi;
 import io.cleave.server.kafka.api.RingUpdates;
@@ -27,7 +29,7 @@ import io.cleave.server.kafka.wire.Budgets;
 import io.cleave.server.kafka.wire.Conversation;
 import io.cleave.server.kafka.wire.KafkaPort;
 import io.cleave.server.kafka.wire.Limits;
-import java.io.IOException;
+import io.cleave.server.kafka.wire.Request;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,21 +37,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
-import io.cleave.core.table.Change;
-import io.cleave.core.table.Table;
-import io.cleave.core.ring.Address;
-import io.cleave.core.protocol.Network;
-import io.cleave.lab.cluster.LoopbackHosts;
-import io.cleave.server.kafka.wire.Request;
-import java.net.ServerSocket;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
 
 /** The real node and its port for producers, in this process, on a clock that a test can put forward. */
 final class HurriedNode implements Clock, Conversation, AutoCloseable {
@@ -87,7 +84,8 @@ final class HurriedNode implements Clock, Conversation, AutoCloseable {
     List<String> values(String topic) {
         CompletableFuture<Sighting> seen = new CompletableFuture<>();
         thread.execute(() -> node.look(Broker.NO_RING, nanos(), List.of(topic), all -> seen.complete(all.get(0))));
-        return seen.thenApplyAsync(sighting -> valuesIn(sighting.view()), thread).join();
+        return seen.thenApplyAsync(sighting -> valuesIn(sighting.view()), thread)
+                .join();
     }
 
     private List<String> valuesIn(@Nullable TopicView view) {
@@ -135,12 +133,16 @@ final class HurriedNode implements Clock, Conversation, AutoCloseable {
 
     private MetadataResponseData describe(MetadataRequestData asked) {
         MetadataResponseData response = new MetadataResponseData();
-        response.brokers().add(new MetadataResponseBroker().setHost(address.host()).setPort(address.port()));
-        var partitions = List.of(new MetadataResponsePartition().setReplicaNodes(List.of(0)).setIsrNodes(List.of(0)));
+        response.brokers()
+                .add(new MetadataResponseBroker().setHost(address.host()).setPort(address.port()));
+        var partitions = List.of(
+                new MetadataResponsePartition().setReplicaNodes(List.of(0)).setIsrNodes(List.of(0)));
         if (asked.topics() != null) {
             asked.topics()
                     .forEach(topic -> response.topics()
-                            .add(new MetadataResponseTopic().setName(topic.name()).setPartitions(partitions)));
+                            .add(new MetadataResponseTopic()
+                                    .setName(topic.name())
+                                    .setPartitions(partitions)));
         }
         return response;
     }

@@ -121,7 +121,8 @@ public final class ProduceApi {
         private void answer(List<Appended> results) {
             for (int i = 0; i < results.size(); i++) {
                 Appended result = results.get(i);
-                Refusal refusal = result.outcome() == Outcome.UNKNOWN_PRODUCER && request.ringVersion().isEmpty()
+                Refusal refusal = result.outcome() == Outcome.UNKNOWN_PRODUCER
+                                && request.ringVersion().isEmpty()
                         ? strangers.refuse(checker.accepted().get(i))
                         : Refusal.of(result.outcome());
                 if (refusal == null) {
