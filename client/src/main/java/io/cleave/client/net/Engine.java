@@ -144,10 +144,13 @@ public final class Engine {
     void learn(RingUpdate update) {
         Ring newer = ring.apply(update);
         if (newer.version() > ring.version()) {
+            boolean addressesChanged = !newer.endpoints().equals(ring.endpoints());
             ring = newer;
             listener.ringChanged(newer);
             for (Running each : running) {
-                each.links.ringChanged();
+                if (addressesChanged) {
+                    each.links.addressesChanged();
+                }
                 each.activity.ringChanged();
             }
         }

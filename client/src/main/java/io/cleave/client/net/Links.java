@@ -86,9 +86,9 @@ final class Links implements Transport {
     }
 
     /** Drops the connections to addresses that nodes have left. */
-    void ringChanged() {
+    void addressesChanged() {
         if (aside != null) {
-            aside.ringChanged();
+            aside.addressesChanged();
         }
         byNode.int2ObjectEntrySet().removeIf(link -> {
             boolean left = !link.getValue().address().equals(ring().endpoints().get(link.getIntKey()));

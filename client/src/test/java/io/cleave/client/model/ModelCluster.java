@@ -35,7 +35,7 @@ public final class ModelCluster implements Clock {
     private final Map<String, ModelTopic> topics = new HashMap<>();
     private final Map<Integer, Map<String, Long>> sessions = new HashMap<>();
     private final Set<String> rejected = new HashSet<>();
-    private Ring ring = new Ring(
+    private Ring ring = Ring.of(
             1,
             IntStream.range(0, PARTITIONS)
                     .mapToObj(i -> new Route(HashRange.evenShare(i, PARTITIONS), 0, 1))

@@ -51,7 +51,7 @@ final class Estate {
             return;
         }
         List<Holding> next = new ArrayList<>();
-        for (Partition partition : newer.partitions()) {
+        for (Partition partition : newer.partitionsConcerning(self.node())) {
             if (partition.owner().equals(self) || partition.isGivenBy(self)) {
                 Holding known = holdingOf(partition.range().first());
                 boolean same = known != null && known.partition().id() == partition.id();

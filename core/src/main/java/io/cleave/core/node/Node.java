@@ -33,11 +33,11 @@ public final class Node implements Broker {
     private static final long SLOWEST_HEARTBEAT_NANOS = Duration.ofSeconds(1).toNanos();
     private static final int HEARTBEATS_PER_TIMEOUT = 5;
     private static final int OUT_OF_TOUCH_HEARTBEATS = 3;
-    private static final long CATCH_UP_GAP_NANOS = Duration.ofMillis(20).toNanos();
 
     private final NodeInfo info;
     private final NodeSettings settings;
     private final Surroundings world;
+    private final CatchUp catchUp;
     private Table table = Table.UNSEEDED;
     private @Nullable Owner owner;
     private long run;
@@ -45,7 +45,6 @@ public final class Node implements Broker {
     private long heartbeatNanos = BRISK_HEARTBEAT_NANOS;
     private long nextHeartbeatNanos;
     private long heardFromCoordinatorNanos;
-    private long nextCatchUpNanos;
     private boolean leaving;
     private boolean toldOfNoTakers;
 
@@ -53,9 +52,9 @@ public final class Node implements Broker {
         this.info = info;
         this.settings = settings;
         this.world = world;
+        catchUp = new CatchUp(world);
         run = world.random().nextLong();
         nextHeartbeatNanos = world.clock().nanos();
-        nextCatchUpNanos = nextHeartbeatNanos;
         heardFromCoordinatorNanos = nextHeartbeatNanos;
     }
 
@@ -135,7 +134,7 @@ public final class Node implements Broker {
                 report(current);
             }
         }
-        return Math.min(wakeAt, nextHeartbeatNanos);
+        return Math.min(Math.min(wakeAt, catchUp.step(table)), nextHeartbeatNanos);
     }
 
     @Override
@@ -176,22 +175,10 @@ public final class Node implements Broker {
 
     private @Nullable Desk deskFor(long ringVersion) {
         if (ringVersion > table.ringVersion()) {
-            catchUp();
+            catchUp.shown(ringVersion);
         }
         Owner current = owner();
         return current == null ? null : current.desk;
-    }
-
-    /** A client knows a newer ring. A peer is asked as well as the coordinator, which may be away. */
-    private void catchUp() {
-        long now = world.clock().nanos();
-        if (now >= nextCatchUpNanos && !table.members().isEmpty()) {
-            nextCatchUpNanos = now + CATCH_UP_GAP_NANOS;
-            Member peer =
-                    table.members().get(world.random().nextInt(table.members().size()));
-            world.network().send(table.leader().peer(), new Gossip.Behind(table.version()));
-            world.network().send(peer.info().peer(), new Gossip.Behind(table.version()));
-        }
     }
 
     private @Nullable Owner owner() {

@@ -10,6 +10,7 @@ import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.RingUpdate;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Child;
@@ -99,7 +100,7 @@ public final class Rehearsal implements Clock, Broker.Watcher {
         carried(new Gossip.Rumour(commit.version(), List.of(commit)));
         carried(new Gossip.Commits(List.of(commit)));
         table = table.apply(commit);
-        table.ring().updateSince(0);
+        carried(RingUpdate.class, table.ringSince(0));
         owners.values().forEach(owner -> owner.tableChanged(table));
         for (int step = 0; step < STEPS_PER_ACT; step++) {
             for (Owner owner : owners.values()) {
@@ -177,9 +178,13 @@ public final class Rehearsal implements Clock, Broker.Watcher {
     }
 
     private static Message carried(Message message) {
-        Message copy = message;
+        return carried(Message.class, message);
+    }
+
+    private static <T> T carried(Class<T> type, T value) {
+        T copy = value;
         for (int i = 0; i < CODEC_ROUND_TRIPS; i++) {
-            copy = Codec.decode(Message.class, Codec.encode(Message.class, copy));
+            copy = Codec.decode(type, Codec.encode(type, copy));
         }
         return copy;
     }

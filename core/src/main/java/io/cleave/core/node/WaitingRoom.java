@@ -12,7 +12,7 @@ import java.util.Deque;
  */
 final class WaitingRoom {
     /** Far longer than a hand-over takes, and short enough not to hold up the rest of a connection for a failover. */
-    private static final long HOLD_NANOS = Duration.ofMillis(250).toNanos();
+    static final long HOLD_NANOS = Duration.ofMillis(250).toNanos();
 
     private record Held(Request<?, ?> request, long untilNanos) {}
 

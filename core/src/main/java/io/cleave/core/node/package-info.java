@@ -5,8 +5,8 @@
  *   <li>The outline. {@code Node} joins the cluster and has an {@code Owner} for each incarnation, whose state is an
  *       {@code Estate}. {@code Broker} is what clients ask of it, and {@code Surroundings} is all that it can reach.
  *   <li>Serving. {@code Desk} takes each {@code Request} to its topics, by way of the {@code WaitingRoom}.
- *       {@code Holding} says who may serve a range on which ring, which is the first promise. {@code News} shows
- *       live readers what has become durable.
+ *       {@code Holding} says who may serve a range on which ring, which is the first promise, and {@code CatchUp}
+ *       fetches a ring that a client is ahead with. {@code News} shows live readers what has become durable.
  *   <li>A hand-over. {@code Giver} answers pulls. {@code Taker} runs an {@code Intake} for each range that is on its
  *       way in, whose {@code Copy} moves a {@code Cursor} along and fills a {@code Stage}.
  *   <li>A failover. The same {@code Intake} gets a {@code Replay} of the closed log from {@code Archives}, which

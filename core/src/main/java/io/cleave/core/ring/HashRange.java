@@ -44,14 +44,37 @@ public record HashRange(long first, long last) {
 
     /** Checks that {@code ranges}, in order, cover every hash exactly once. */
     public static <T> void checkCoverage(List<T> ranges, Function<T, HashRange> rangeOf) {
-        long next = Long.MIN_VALUE;
         for (int i = 0; i < ranges.size(); i++) {
-            HashRange range = rangeOf.apply(ranges.get(i));
-            Invariant.check(range.first == next, "the ring has a gap or an overlap");
-            Invariant.check((range.last == Long.MAX_VALUE) == (i == ranges.size() - 1), "the ring ends badly");
-            next = range.last + 1;
+            checkSeams(ranges, rangeOf, i);
         }
         Invariant.check(!ranges.isEmpty(), "the ring is empty");
+    }
+
+    /** Checks that the range at {@code index} meets its neighbours, or the ring's ends, exactly. */
+    public static <T> void checkSeams(List<T> ranges, Function<T, HashRange> rangeOf, int index) {
+        HashRange range = rangeOf.apply(ranges.get(index));
+        boolean meetsBelow = index == 0
+                ? range.first == Long.MIN_VALUE
+                : rangeOf.apply(ranges.get(index - 1)).last + 1 == range.first;
+        boolean meetsAbove = index == ranges.size() - 1
+                ? range.last == Long.MAX_VALUE
+                : range.last < Long.MAX_VALUE && range.last + 1 == rangeOf.apply(ranges.get(index + 1)).first;
+        Invariant.check(meetsBelow && meetsAbove, "the ring has a gap or an overlap");
+    }
+
+    /** The index of the last of the ascending {@code ranges} that starts at or below {@code hash}, or -1. */
+    public static <T> int floorIndex(List<T> ranges, Function<T, HashRange> rangeOf, long hash) {
+        int low = 0;
+        int high = ranges.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            if (rangeOf.apply(ranges.get(middle)).first <= hash) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low - 1;
     }
 
     /** The index of the last of the ascending {@code firsts} that is at most {@code hash}, or -1. */

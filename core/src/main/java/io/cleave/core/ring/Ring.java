@@ -1,30 +1,35 @@
 package io.cleave.core.ring;
 
+import io.cleave.core.Invariant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 
-/** One immutable version of the routes, as clients hold it. It covers every hash exactly once. */
+/**
+ * One immutable version of the routes, as clients hold it. It covers every hash exactly once.
+ *
+ * <p>Appends wait while a client applies a split. So that visits only what changed, and copies the rest in blocks.
+ */
 public final class Ring {
     /** What a client has before it has heard from a node. */
-    public static final Ring UNKNOWN = new Ring(0, List.of(new Route(HashRange.ALL, -1, 0)), Map.of());
+    public static final Ring UNKNOWN = of(0, List.of(new Route(HashRange.ALL, -1, 0)), Map.of());
 
     private final long version;
     private final List<Route> routes;
-    private final long[] firsts;
     private final SortedMap<Integer, Address> endpoints;
 
-    public Ring(long version, List<Route> routes, Map<Integer, Address> endpoints) {
-        HashRange.checkCoverage(routes, Route::range);
+    private Ring(long version, List<Route> routes, SortedMap<Integer, Address> endpoints) {
         this.version = version;
-        this.routes = List.copyOf(routes);
-        this.firsts = routes.stream().mapToLong(route -> route.range().first()).toArray();
-        this.endpoints = Collections.unmodifiableSortedMap(new TreeMap<>(endpoints));
+        this.routes = routes;
+        this.endpoints = endpoints;
+    }
+
+    public static Ring of(long version, List<Route> routes, Map<Integer, Address> endpoints) {
+        HashRange.checkCoverage(routes, Route::range);
+        return new Ring(version, List.copyOf(routes), Collections.unmodifiableSortedMap(new TreeMap<>(endpoints)));
     }
 
     public long version() {
@@ -44,17 +49,6 @@ public final class Ring {
         return routes.get(indexOf(hash));
     }
 
-    public RingUpdate updateSince(long since) {
-        List<Route> changed =
-                routes.stream().filter(route -> route.epoch() > since).toList();
-        Set<Integer> named = changed.stream().map(Route::node).collect(Collectors.toSet());
-        List<RingUpdate.Endpoint> addresses = endpoints.entrySet().stream()
-                .filter(endpoint -> named.contains(endpoint.getKey()))
-                .map(endpoint -> new RingUpdate.Endpoint(endpoint.getKey(), endpoint.getValue()))
-                .toList();
-        return new RingUpdate(since, version, changed, addresses);
-    }
-
     /** The newer ring, or this one if the update is stale or starts from a version that this one hasn't reached. */
     public Ring apply(RingUpdate update) {
         if (update.version() <= version || update.since() > version) {
@@ -63,32 +57,36 @@ public final class Ring {
         return new Ring(update.version(), overlaidWith(update.routes()), endpointsWith(update.endpoints()));
     }
 
-    /** Appends wait while a client applies a split, so the stretches between the changes are copied whole. */
     private List<Route> overlaidWith(List<Route> changes) {
         List<Route> merged = new ArrayList<>(routes.size() + 2 * changes.size());
         long next = Long.MIN_VALUE;
+        boolean ended = false;
         for (Route change : changes) {
+            Invariant.check(!ended && change.range().first() >= next, "an update's routes overlap or are out of order");
             if (change.range().first() > next) {
                 copyRoutes(next, change.range().first() - 1, merged);
             }
             merged.add(change);
             next = change.range().last() + 1;
+            ended = change.range().last() == Long.MAX_VALUE;
         }
-        // After a change that reaches the ring's end, next has wrapped around.
-        if (changes.isEmpty() || next != Long.MIN_VALUE) {
+        if (!ended) {
             copyRoutes(next, Long.MAX_VALUE, merged);
         }
-        return merged;
+        return Collections.unmodifiableList(merged);
     }
 
-    private Map<Integer, Address> endpointsWith(List<RingUpdate.Endpoint> changes) {
+    private SortedMap<Integer, Address> endpointsWith(List<RingUpdate.Endpoint> named) {
+        if (named.stream().allMatch(endpoint -> endpoint.address().equals(endpoints.get(endpoint.node())))) {
+            return endpoints;
+        }
         SortedMap<Integer, Address> merged = new TreeMap<>(endpoints);
-        changes.forEach(endpoint -> merged.put(endpoint.node(), endpoint.address()));
-        return merged;
+        named.forEach(endpoint -> merged.put(endpoint.node(), endpoint.address()));
+        return Collections.unmodifiableSortedMap(merged);
     }
 
     private int indexOf(long hash) {
-        return HashRange.floorIndex(firsts, hash);
+        return HashRange.floorIndex(routes, Route::range, hash);
     }
 
     /** Adds this ring's routes for the hashes from {@code first} to {@code last}, trimming those at either end. */

@@ -1,6 +1,7 @@
 package io.cleave.core.table;
 
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.Route;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,6 +18,10 @@ import java.util.List;
 public record Partition(long id, HashRange range, Incarnation owner, long epoch, List<Tenure> lineage) {
     public Partition {
         lineage = List.copyOf(lineage);
+    }
+
+    public Route route() {
+        return new Route(range, owner.node(), epoch);
     }
 
     public boolean isSettled() {

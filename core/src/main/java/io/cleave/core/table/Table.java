@@ -3,13 +3,14 @@ package io.cleave.core.table;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.Ring;
+import io.cleave.core.ring.RingUpdate;
 import io.cleave.core.ring.Route;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One immutable version of the routing table: the ring, the nodes' incarnations and the splits. */
@@ -31,33 +32,30 @@ public final class Table {
             Policy.OFF));
 
     private final Snapshot state;
-    private final Map<Integer, Member> members = new HashMap<>();
-    private final long[] firsts;
-    private volatile @Nullable Ring ring;
+    private final Map<Integer, Member> members;
 
     public Table(Snapshot state) {
-        this(state, checkedFirsts(state));
-    }
-
-    private Table(Snapshot state, long[] firsts) {
-        this.state = state;
-        this.firsts = firsts;
-        state.members().forEach(member -> members.put(member.id(), member));
-    }
-
-    private static long[] checkedFirsts(Snapshot state) {
+        this(state, byId(state.members()));
         if (state.version() > 0) {
             HashRange.checkCoverage(state.partitions(), Partition::range);
         }
-        long[] firsts = new long[state.partitions().size()];
-        Arrays.setAll(firsts, i -> state.partitions().get(i).range().first());
-        return firsts;
+    }
+
+    private Table(Snapshot state, Map<Integer, Member> members) {
+        this.state = state;
+        this.members = members;
+    }
+
+    private static Map<Integer, Member> byId(List<Member> members) {
+        Map<Integer, Member> byId = new HashMap<>();
+        members.forEach(member -> byId.put(member.id(), member));
+        return byId;
     }
 
     /** The next version. Throws {@link IllegalStateException} if the commit breaks a rule of the table. */
     public Table apply(Commit commit) {
         Snapshot next = new TableEditor(this, commit).edit();
-        return version() > 0 && next.partitions() == partitions() ? new Table(next, firsts) : new Table(next);
+        return new Table(next, next.members() == members() ? members : byId(next.members()));
     }
 
     public Snapshot snapshot() {
@@ -128,7 +126,18 @@ public final class Table {
     }
 
     public Partition partitionOf(long hash) {
-        return state.partitions().get(HashRange.floorIndex(firsts, hash));
+        return partitions().get(HashRange.floorIndex(partitions(), Partition::range, hash));
+    }
+
+    /** In hash order: those that a node's incarnations own, or may be giving away. */
+    public List<Partition> partitionsConcerning(int node) {
+        List<Partition> found = new ArrayList<>();
+        for (Partition partition : partitions()) {
+            if (partition.owner().node() == node || !partition.isSettled()) {
+                found.add(partition);
+            }
+        }
+        return found;
     }
 
     public Optional<Partition> partition(long id) {
@@ -150,25 +159,27 @@ public final class Table {
         return state.splits().stream().filter(split -> split.id() == id).findFirst();
     }
 
-    /** The part of the table that clients hold. */
-    public Ring ring() {
-        Ring known = ring;
-        if (known == null) {
-            known = version() == 0 ? Ring.UNKNOWN : buildRing();
-            ring = known;
-        }
-        return known;
+    /** Where a client on this table's ring would send a hash. Before seeding, to no node. */
+    public Route routeOf(long hash) {
+        return version() == 0 ? Ring.UNKNOWN.routeOf(hash) : partitionOf(hash).route();
     }
 
-    private Ring buildRing() {
-        List<Route> routes = partitions().stream()
-                .map(partition -> new Route(partition.range(), partition.owner().node(), partition.epoch()))
+    /** What a client needs whose ring is at version {@code since}. */
+    public RingUpdate ringSince(long since) {
+        List<Route> routes = new ArrayList<>();
+        for (Partition partition : partitions()) {
+            if (partition.epoch() > since) {
+                routes.add(partition.route());
+            }
+        }
+        List<RingUpdate.Endpoint> endpoints = routes.stream()
+                .map(Route::node)
+                .distinct()
+                .map(members::get)
+                .filter(Objects::nonNull)
+                .map(member ->
+                        new RingUpdate.Endpoint(member.id(), member.info().kafka()))
                 .toList();
-        return new Ring(
-                ringVersion(),
-                routes,
-                members().stream()
-                        .collect(Collectors.toMap(
-                                Member::id, member -> member.info().kafka())));
+        return new RingUpdate(since, ringVersion(), routes, endpoints);
     }
 }

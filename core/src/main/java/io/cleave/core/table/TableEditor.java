@@ -8,7 +8,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 
-/** Applies one commit to a table, and checks the rules that no coordinator may break. */
+/**
+ * Applies one commit to a table, and checks the rules that no coordinator may break.
+ *
+ * <p>Every node does this at the same moment, in code that has seldom run. So it visits only what the commit changes,
+ * and shares the rest or copies it in blocks.
+ */
 final class TableEditor {
     private static final int MAX_SEEDED_PARTITIONS = 1 << 16;
     private static final int ENDED_SPLITS_KEPT = 64;
@@ -16,10 +21,12 @@ final class TableEditor {
 
     private final Table before;
     private final Commit commit;
-    private final TreeMap<Integer, Member> members = new TreeMap<>();
+    private final List<Member> members;
     private final List<Incarnation> evicted;
     private final List<Partition> partitions;
     private final TreeMap<Long, Split> splits = new TreeMap<>();
+    private final boolean editsMembers;
+    private final boolean editsRing;
     private String clusterId;
     private Leader leader;
     private long nextId;
@@ -29,12 +36,11 @@ final class TableEditor {
     TableEditor(Table before, Commit commit) {
         this.before = before;
         this.commit = commit;
-        before.members().forEach(member -> members.put(member.id(), member));
         before.splits().forEach(split -> splits.put(split.id(), split));
         evicted = new ArrayList<>(before.evicted());
-        // Most commits only note a split's progress, and every node applies every commit.
-        boolean editsRing = commit.changes().stream()
-                .anyMatch(change -> change instanceof Change.Seed || change instanceof Change.PutPartition);
+        editsMembers = has(Change.PutMember.class);
+        editsRing = has(Change.Seed.class) || has(Change.PutPartition.class);
+        members = editsMembers ? new ArrayList<>(before.members()) : before.members();
         partitions = editsRing ? new ArrayList<>(before.partitions()) : before.partitions();
         clusterId = before.clusterId();
         leader = before.leader();
@@ -48,6 +54,7 @@ final class TableEditor {
         Invariant.check(commit.fence() >= before.leader().fence(), "the fence went backwards");
         Invariant.check(commit.ringVersion() >= before.ringVersion(), "the ring version went backwards");
         commit.changes().forEach(this::apply);
+        checkCoverage();
         forgetOldSplits(false, ENDED_SPLITS_KEPT);
         forgetOldSplits(true, ENDED_REBALANCES_KEPT);
         return new Snapshot(
@@ -55,13 +62,32 @@ final class TableEditor {
                 commit.version(),
                 commit.ringVersion(),
                 leader,
-                List.copyOf(members.values()),
+                editsMembers ? Collections.unmodifiableList(members) : members,
                 List.copyOf(evicted),
-                List.copyOf(partitions),
+                editsRing ? Collections.unmodifiableList(partitions) : partitions,
                 List.copyOf(splits.values()),
                 nextId,
                 seededPartitions,
                 policy);
+    }
+
+    private boolean has(Class<? extends Change> kind) {
+        return commit.changes().stream().anyMatch(kind::isInstance);
+    }
+
+    /** A partition displaces those that it overlaps, so any gap borders on one that the commit has put. */
+    private void checkCoverage() {
+        Invariant.check(!partitions.isEmpty(), "the ring is empty");
+        for (Change change : commit.changes()) {
+            if (change instanceof Change.PutPartition put) {
+                int index = indexOf(put.partition().range().first());
+                HashRange.checkSeams(partitions, Partition::range, Math.max(0, index));
+            }
+        }
+    }
+
+    private int indexOf(long hash) {
+        return HashRange.floorIndex(partitions, Partition::range, hash);
     }
 
     private void apply(Change change) {
@@ -97,7 +123,11 @@ final class TableEditor {
     }
 
     private void putMember(Member member) {
-        Member old = members.put(member.id(), member);
+        int found = Collections.binarySearch(members, member, Comparator.comparingInt(Member::id));
+        Member old = found >= 0 ? members.set(found, member) : null;
+        if (old == null) {
+            members.add(-found - 1, member);
+        }
         boolean wasLive = old != null && old.live() && old.incarnation().equals(member.incarnation());
         Invariant.check(
                 !member.live() || wasLive || member.incarnation().joinedAt() == commit.version(),
@@ -116,13 +146,9 @@ final class TableEditor {
                     "a route changed without a new ring version");
         }
         Invariant.check(partition.epoch() >= was.epoch(), "an epoch went backwards");
-        int found = Collections.binarySearch(
-                partitions,
-                partition,
-                Comparator.comparingLong(each -> each.range().first()));
-        int from = found >= 0 ? found : -found - 1;
-        if (from > 0 && partitions.get(from - 1).range().overlaps(partition.range())) {
-            from--;
+        int from = indexOf(partition.range().first());
+        if (from < 0 || !partitions.get(from).range().overlaps(partition.range())) {
+            from++;
         }
         int to = from;
         while (to < partitions.size() && partitions.get(to).range().overlaps(partition.range())) {

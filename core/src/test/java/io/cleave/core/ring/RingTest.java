@@ -3,7 +3,6 @@ package io.cleave.core.ring;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cleave.core.bytes.Codec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,25 +14,36 @@ class RingTest {
     private static final Map<Integer, Address> NODES = Map.of(0, new Address("a", 1), 1, new Address("b", 1));
     private static final HashRange LOW = HashRange.evenShare(0, 2);
     private static final HashRange HIGH = HashRange.evenShare(1, 2);
-    private final Ring before = new Ring(1, List.of(new Route(HashRange.ALL, 0, 1)), NODES);
-    private final Ring after = new Ring(2, List.of(new Route(LOW, 0, 1), new Route(HIGH, 1, 2)), NODES);
+    private final Ring before = Ring.of(1, List.of(new Route(HashRange.ALL, 0, 1)), NODES);
+    private final Ring after = Ring.of(2, List.of(new Route(LOW, 0, 1), new Route(HIGH, 1, 2)), NODES);
 
     @Test
-    void anUpdateCarriesOnlyWhatMoved() {
-        RingUpdate update = Codec.decode(RingUpdate.class, Codec.encode(RingUpdate.class, after.updateSince(1)));
-        assertThat(update.routes()).containsExactly(new Route(HIGH, 1, 2));
+    void anUpdateNeedsOnlyWhatMoved() {
+        RingUpdate update = new RingUpdate(1, 2, List.of(new Route(HIGH, 1, 2)), List.of());
         assertThat(before.apply(update).routes()).isEqualTo(after.routes());
     }
 
     @Test
     void aRingNeverGoesBackOrSkipsWhatItHasNotSeen() {
-        assertThat(after.apply(before.updateSince(0))).isSameAs(after);
-        assertThat(Ring.UNKNOWN.apply(after.updateSince(1))).isSameAs(Ring.UNKNOWN);
+        assertThat(after.apply(new RingUpdate(0, 1, before.routes(), List.of())))
+                .isSameAs(after);
+        assertThat(Ring.UNKNOWN.apply(new RingUpdate(1, 2, after.routes(), List.of())))
+                .isSameAs(Ring.UNKNOWN);
+    }
+
+    @Test
+    void anUpdateWhoseRoutesOverlapOrAreOutOfOrderIsRefused() {
+        for (List<HashRange> ranges : List.of(List.of(HIGH, LOW), List.of(LOW, HashRange.ALL))) {
+            List<Route> routes =
+                    ranges.stream().map(range -> new Route(range, 1, 2)).toList();
+            assertThatThrownBy(() -> before.apply(new RingUpdate(1, 2, routes, List.of())))
+                    .hasMessageContaining("overlap");
+        }
     }
 
     @Test
     void aRingWithAGapIsRefused() {
-        assertThatThrownBy(() -> new Ring(1, List.of(new Route(HIGH, 0, 1)), NODES))
+        assertThatThrownBy(() -> Ring.of(1, List.of(new Route(HIGH, 0, 1)), NODES))
                 .hasMessageContaining("gap");
     }
 

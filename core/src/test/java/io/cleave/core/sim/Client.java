@@ -42,10 +42,7 @@ final class Client {
     }
 
     void refreshRing() {
-        Ring theirs = world.any(cluster.nodes).table().ring();
-        if (theirs.version() > ring.version()) {
-            ring = theirs;
-        }
+        ring = ring.apply(world.any(cluster.nodes).table().ringSince(ring.version()));
     }
 
     long ringVersion() {

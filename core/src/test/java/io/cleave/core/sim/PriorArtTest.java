@@ -188,11 +188,11 @@ class PriorArtTest {
                     s.split().children().get(1).partition());
             s.awaitPhase(Phase.DONE);
 
-            Ring last = s.table().ring();
+            Ring last = Ring.UNKNOWN.apply(s.table().ringSince(0));
             assertThat(last.routes()).hasSize(s.cluster.shape.partitions());
             for (long version = 1; version <= s.table().version(); version++) {
-                Ring old = s.cluster.store.tableAt(version).ring();
-                Ring updated = old.apply(last.updateSince(old.version()));
+                Ring old = Ring.UNKNOWN.apply(s.cluster.store.tableAt(version).ringSince(0));
+                Ring updated = old.apply(s.table().ringSince(old.version()));
                 HashRange.checkCoverage(updated.routes(), Route::range);
                 assertThat(updated.routes())
                         .allMatch(route -> route.node()

@@ -27,8 +27,8 @@ class TableRecordFuzzTest extends FuzzTarget {
                         .map(commit -> Codec.encode(Commit.class, commit)),
                 Stream.of(
                         Codec.encode(Snapshot.class, RUN.table().snapshot()),
-                        Codec.encode(RingUpdate.class, RUN.table().ring().updateSince(0)),
-                        Codec.encode(RingUpdate.class, RUN.table().ring().updateSince(2))));
+                        Codec.encode(RingUpdate.class, RUN.table().ringSince(0)),
+                        Codec.encode(RingUpdate.class, RUN.table().ringSince(2))));
     }
 
     @Override
@@ -42,10 +42,8 @@ class TableRecordFuzzTest extends FuzzTarget {
         orRefused(() -> use(new Table(Codec.decode(Snapshot.class, bytes))));
         orRefused(
                 () -> Ring.UNKNOWN.apply(Codec.decode(RingUpdate.class, bytes)).routeOf(0));
-        orRefused(() -> RUN.cluster
-                .store
-                .tableAt(3)
-                .ring()
+        orRefused(() -> Ring.UNKNOWN
+                .apply(RUN.cluster.store.tableAt(3).ringSince(0))
                 .apply(Codec.decode(RingUpdate.class, bytes))
                 .routeOf(0));
     }
@@ -53,7 +51,7 @@ class TableRecordFuzzTest extends FuzzTarget {
     private static void use(Table table) {
         if (table.version() > 0) {
             assertThat(table.partitionOf(0).range().contains(0)).isTrue();
-            table.ring().updateSince(1);
+            table.ringSince(1);
             table.mayReplay(new Incarnation(0, 2));
             Codec.encode(Snapshot.class, table.snapshot());
         }

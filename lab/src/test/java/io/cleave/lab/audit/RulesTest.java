@@ -114,7 +114,7 @@ class RulesTest {
     }
 
     private static Ring ringOwnedBy(int node) {
-        return new Ring(5, List.of(new Route(HashRange.ALL, node, 5)), Map.of());
+        return Ring.of(5, List.of(new Route(HashRange.ALL, node, 5)), Map.of());
     }
 
     /** One partition, which node 3 serves, and one split. Looks are a hundred apart. */

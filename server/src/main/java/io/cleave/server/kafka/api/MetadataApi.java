@@ -136,7 +136,7 @@ public final class MetadataApi {
     }
 
     private static MetadataResponsePartition onlyPartition(Table table, String topic) {
-        Route route = table.ring().routeOf(TopicNames.hash(topic));
+        Route route = table.routeOf(TopicNames.hash(topic));
         Member owner = table.member(route.node());
         MetadataResponsePartition partition = new MetadataResponsePartition().setLeaderEpoch((int) route.epoch());
         if (owner == null || !owner.live()) {

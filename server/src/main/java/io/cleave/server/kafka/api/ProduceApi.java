@@ -2,8 +2,8 @@ package io.cleave.server.kafka.api;
 
 import io.cleave.core.node.Broker;
 import io.cleave.core.ring.Address;
-import io.cleave.core.ring.Ring;
 import io.cleave.core.ring.Route;
+import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
@@ -161,12 +161,13 @@ public final class ProduceApi {
 
         /** KIP-951, which spares a stock producer a round of metadata. */
         private void hintAtLeader(PartitionProduceResponse answer, long hash) {
-            Ring ring = tables.get().ring();
-            Route route = ring.routeOf(hash);
-            Address address = ring.endpoints().get(route.node());
-            if (request.version() < 10 || route.node() == self || address == null) {
+            Table table = tables.get();
+            Route route = table.routeOf(hash);
+            Member owner = table.member(route.node());
+            if (request.version() < 10 || route.node() == self || owner == null) {
                 return;
             }
+            Address address = owner.info().kafka();
             answer.currentLeader().setLeaderId(route.node()).setLeaderEpoch((int) route.epoch());
             if (response.nodeEndpoints().find(route.node()) == null) {
                 response.nodeEndpoints()

@@ -2,7 +2,6 @@ package io.cleave.server.kafka.api;
 
 import io.cleave.client.wire.Tags;
 import io.cleave.core.bytes.Codec;
-import io.cleave.core.ring.Ring;
 import io.cleave.core.ring.RingUpdate;
 import io.cleave.core.table.Table;
 import io.cleave.server.kafka.wire.Request;
@@ -29,19 +28,18 @@ public final class RingUpdates {
         Table table = tables.get();
         boolean behind = request.ringVersion().isPresent() && request.ring() < table.ringVersion();
         if (behind) {
-            response.unknownTaggedFields().add(update(table.ring(), request.ring()));
+            response.unknownTaggedFields().add(update(table, request.ring()));
         }
         return behind;
     }
 
-    private synchronized RawTaggedField update(Ring ring, long since) {
-        if (ring.version() != cachedVersion || bySince.size() > MAX_CACHED) {
+    private synchronized RawTaggedField update(Table table, long since) {
+        if (table.ringVersion() != cachedVersion || bySince.size() > MAX_CACHED) {
             bySince.clear();
-            cachedVersion = ring.version();
+            cachedVersion = table.ringVersion();
         }
         return bySince.computeIfAbsent(
                 since,
-                absent ->
-                        new RawTaggedField(Tags.RING_UPDATE, Codec.encode(RingUpdate.class, ring.updateSince(since))));
+                absent -> new RawTaggedField(Tags.RING_UPDATE, Codec.encode(RingUpdate.class, table.ringSince(since))));
     }
 }

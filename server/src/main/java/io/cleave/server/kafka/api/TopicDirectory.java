@@ -138,7 +138,7 @@ public final class TopicDirectory {
         Table table = tables.get();
         Map<Integer, List<String>> byOwner = topics.stream()
                 .collect(Collectors.groupingBy(
-                        topic -> table.ring().routeOf(TopicNames.hash(topic)).node()));
+                        topic -> table.routeOf(TopicNames.hash(topic)).node()));
         List<CompletableFuture<Void>> questions = new ArrayList<>();
         byOwner.forEach((node, owned) -> {
             Member owner = table.member(node);

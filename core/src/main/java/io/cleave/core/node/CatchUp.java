@@ -1,0 +1,58 @@
+package io.cleave.core.node;
+
+import io.cleave.core.protocol.Gossip;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.Table;
+import java.time.Duration;
+
+/**
+ * Fetches a ring that a client has shown to exist, while that client's request is held.
+ *
+ * <p>After a split every node does this in the same instant. The coordinator has a link to each and is sure to know, so
+ * it is asked first. A peer costs two new connections and is likely to be behind too, so one is asked only if the
+ * coordinator seems to be away.
+ */
+final class CatchUp {
+    private static final long COORDINATORS_TURN_NANOS = Duration.ofMillis(50).toNanos();
+    private static final long PEERS_TURN_NANOS = Duration.ofMillis(20).toNanos();
+
+    private final Surroundings world;
+    private long wantedRing;
+    private long wantedUntilNanos;
+    private long nextAskNanos;
+    private boolean asked;
+
+    CatchUp(Surroundings world) {
+        this.world = world;
+    }
+
+    void shown(long ringVersion) {
+        wantedRing = Math.max(wantedRing, ringVersion);
+        wantedUntilNanos = world.clock().nanos() + WaitingRoom.HOLD_NANOS;
+    }
+
+    /** Asks if it is time to, and returns when to be called again. */
+    long step(Table table) {
+        long now = world.clock().nanos();
+        // A client may name a ring that never was.
+        if (wantedRing <= table.ringVersion()
+                || now >= wantedUntilNanos
+                || table.members().isEmpty()) {
+            wantedRing = 0;
+            asked = false;
+            return Long.MAX_VALUE;
+        }
+        if (!asked || now >= nextAskNanos) {
+            Gossip.Behind behind = new Gossip.Behind(table.version());
+            world.network().send(table.leader().peer(), behind);
+            if (asked) {
+                Member peer = table.members()
+                        .get(world.random().nextInt(table.members().size()));
+                world.network().send(peer.info().peer(), behind);
+            }
+            nextAskNanos = now + (asked ? PEERS_TURN_NANOS : COORDINATORS_TURN_NANOS);
+            asked = true;
+        }
+        return nextAskNanos;
+    }
+}

@@ -1,0 +1,72 @@
+package io.cleave.core.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.Route;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class TableTest {
+    private static final int SHARES = 8;
+    private static final Table SEEDED =
+            Table.UNSEEDED.apply(commitAfter(Table.UNSEEDED, List.of(new Change.Seed("test", SHARES))));
+
+    @Test
+    void aClientIsSentOnlyTheRoutesThatChangedSinceItsRing() {
+        Partition moved = SEEDED.partitions().get(3).passedTo(new Incarnation(7, 1), 2);
+        Table table = SEEDED.apply(commitAfter(SEEDED, List.of(new Change.PutPartition(moved))));
+
+        assertThat(table.ringSince(1).routes()).containsExactly(new Route(moved.range(), 7, 2));
+        assertThat(table.ringSince(0).routes()).hasSize(SHARES);
+    }
+
+    /** A commit is checked only around what it puts. That must come to the same as looking at the whole ring. */
+    @Test
+    void aCommitIsRefusedJustWhenItLeavesAGap() {
+        Random random = new Random(1);
+        Table table = SEEDED;
+        for (int trial = 0; trial < 20_000; trial++) {
+            List<Partition> expected = new ArrayList<>(table.partitions());
+            List<Change> puts = new ArrayList<>();
+            for (int left = random.nextInt(4); left >= 0; left--) {
+                Partition put = new Partition(trial, anyRange(random), Incarnation.NONE, 1, List.of());
+                puts.add(new Change.PutPartition(put));
+                expected.removeIf(partition -> partition.range().overlaps(put.range()));
+                expected.add(put);
+            }
+            expected.sort(
+                    Comparator.comparingLong(partition -> partition.range().first()));
+
+            Table before = table;
+            Commit commit = commitAfter(before, puts);
+            if (expected.stream().mapToInt(TableTest::sharesIn).sum() == SHARES) {
+                table = before.apply(commit);
+                assertThat(table.partitions()).isEqualTo(expected);
+            } else {
+                assertThatThrownBy(() -> before.apply(commit)).isInstanceOf(IllegalStateException.class);
+            }
+        }
+    }
+
+    private static HashRange anyRange(Random random) {
+        int first = random.nextInt(SHARES);
+        int last = Math.min(SHARES - 1, first + random.nextInt(3));
+        return new HashRange(
+                HashRange.evenShare(first, SHARES).first(),
+                HashRange.evenShare(last, SHARES).last());
+    }
+
+    private static int sharesIn(Partition partition) {
+        HashRange range = partition.range();
+        return 1 + HashRange.evenShareOf(range.last(), SHARES) - HashRange.evenShareOf(range.first(), SHARES);
+    }
+
+    private static Commit commitAfter(Table table, List<Change> changes) {
+        return new Commit(table.version() + 1, table.ringVersion() + 1, 0, 0, 0, "", "", changes);
+    }
+}
