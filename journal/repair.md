@@ -30,7 +30,23 @@ id, and that becomes the one to ask for. A bookie refuses a receipt if it has re
 Otherwise one that lost its disk in mid-stretch would get a receipt for entries that it no longer has.
 
 This doesn't find damage in the middle of a file. A reader that meets some tells the chain, and repair then goes through
-that whole copy. Damage that nobody reads stays unnoticed: there is no background scrub yet.
+that whole copy. So does the scrub.
+
+## The scrub
+
+Damage that nobody read used to stay unnoticed, so three copies could rot one after another. Now each node reads back its own
+copies, checks their checksums, and reports a bad one as a reader would. It reads through the bookie's ordinary lookup, so it
+finds a wrong index or a missing file too, which a walk through the files wouldn't. Having each log's keeper do it would have
+sent every byte over the network, and through the heap.
+
+A copy is due when its ledger has [aged](retention.md#how-old-a-ledger-is) two days since it was last read through. That is kept
+in the chain, so restarts lose one ledger's progress at most, and the lease holder can tell how far behind the scrub is without
+asking any node. A node does nothing for 15 to 45 minutes after a start or a round. It reads at half of `repair.rate`, off the
+heap, sleeping after every 32 KiB, and counts an entry as 2 KiB at least. By arithmetic that covers some 700 GB or 350 million
+entries in two days. A bookie with more is scrubbed more slowly, longest wait first. We haven't timed what writers see of it.
+
+An entry that is still in the page cache is checked there and not on the disk. That matters only if all of a bookie's data fits
+in memory, and then damage is found after the machine's next restart.
 
 ## Moving copies
 

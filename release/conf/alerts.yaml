@@ -35,6 +35,13 @@ groups:
           summary: "{{ $value }} ledgers are short of copies, and repair hasn't caught up."
           runbook: docs/operations.md#a-lost-machine
 
+      - alert: CleaveScrubIsBehind
+        expr: cleave_longest_unscrubbed_seconds > 5 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: A copy hasn't been read back from its disk for {{ $value | humanizeDuration }}.
+          runbook: docs/operations.md#a-rotting-disk
+
       - alert: CleaveNodeIsDown
         expr: cleave_node_live == 0 and cleave_node_draining == 0
         for: 5m

@@ -107,7 +107,7 @@ final class PaperCluster implements Candidate, Clock, Logs {
 
     @Override
     public CompletableFuture<CopyReport> copies() {
-        return CompletableFuture.completedFuture(new CopyReport(NODES, 0, 0, 3, List.of(), Map.of()));
+        return CompletableFuture.completedFuture(new CopyReport(NODES, 0, 0, 3, 0, List.of(), Map.of()));
     }
 
     @Override

@@ -85,6 +85,10 @@ final class Metrics {
     private void copies(CopyReport copies) {
         gauge("ledgers_short_of_copies", "Ledgers with fewer than three checked copies.", copies.shortLedgers());
         gauge("fewest_copies", "The fewest checked copies that any ledger has.", copies.fewestCopies());
+        gauge(
+                "longest_unscrubbed_seconds",
+                "The longest that any copy has gone without being read back from its disk.",
+                copies.longestUnscrubbedMs() / 1000);
     }
 
     private void nodes(List<NodeView> nodes) {

@@ -23,7 +23,11 @@ public enum Setting {
             "the time between small log writes, of which a busy log waits a fifth; more saves CPU"),
     RETENTION("retention", Kind.DURATION, "7d", "how long records are kept at least; give every node the same"),
     REPAIR_DELAY("repair.delay", Kind.DURATION, "60s", "how long a node may be away before its copies are made again"),
-    REPAIR_RATE("repair.rate", Kind.NUMBER, "8", "the most MiB a second that one node copies or checks for repair"),
+    REPAIR_RATE(
+            "repair.rate",
+            Kind.NUMBER,
+            "8",
+            "the most MiB a second that one node copies or checks for repair; it scrubs at half that"),
     STOP_PATIENCE("stop.patience", Kind.DURATION, "30s", "how long a node that is told to stop may spend handing over"),
     GOSSIP_DELAY(
             "gossip.delay", Kind.DURATION, "0s", "holds gossip back for up to this long, to rehearse a slow network"),

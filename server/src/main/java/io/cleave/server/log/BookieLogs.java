@@ -39,6 +39,7 @@ public final class BookieLogs implements Logs, AutoCloseable {
     private volatile @Nullable LogWriter newestWriter;
     private volatile @Nullable Repairer repairer;
     private volatile @Nullable Reaper reaper;
+    private volatile @Nullable Scrubber scrubber;
     private volatile @Nullable BulkReader bulkReader;
     private volatile @Nullable RecordServer recordServer;
 
@@ -140,12 +141,18 @@ public final class BookieLogs implements Logs, AutoCloseable {
 
     /** Starts this node's share of restoring missing copies, which goes on until {@link #close()}. */
     public void startRepair() {
-        CopyFiller filler =
-                new CopyFiller(reading, reader, (long) Math.max(1, config.number(Setting.REPAIR_RATE)) << 20);
+        CopyFiller filler = new CopyFiller(reading, reader, repairBytesPerSecond());
         Absences absences = new Absences(config.duration(Setting.REPAIR_DELAY));
         Repairer started = new Repairer(config.number(Setting.NODE_ID), tables, chains, filler, absences);
         started.start();
         repairer = started;
+    }
+
+    /** Starts looking for damage on this node's own disk, which goes on until {@link #close()}. */
+    public void startScrub(BookieHost bookie) {
+        Scrubber started = bookie.scrubber(config.number(Setting.NODE_ID), tables, chains, repairBytesPerSecond() / 2);
+        started.start();
+        scrubber = started;
     }
 
     /** Reads every chain from the store, so it is for an operator's question rather than for a tight loop. */
@@ -160,6 +167,10 @@ public final class BookieLogs implements Logs, AutoCloseable {
         Reaper reaping = reaper;
         if (reaping != null) {
             reaping.close();
+        }
+        Scrubber scrubbing = scrubber;
+        if (scrubbing != null) {
+            scrubbing.close();
         }
         Repairer running = repairer;
         if (running != null) {
@@ -181,6 +192,10 @@ public final class BookieLogs implements Logs, AutoCloseable {
     long replayFrom(long logId) {
         LogWriter writer = newestWriter;
         return writer != null && writer.logId() == logId ? writer.replayFrom() : 0;
+    }
+
+    private long repairBytesPerSecond() {
+        return (long) Math.max(1, config.number(Setting.REPAIR_RATE)) << 20;
     }
 
     private CompletableFuture<byte[]> read(long logId, long id) {

@@ -8,8 +8,13 @@ import io.cleave.core.table.Member;
  * @param whole it held every entry of the ledger below this one
  * @param asOf a table version. A bookie that has restarted since may have lost any of them
  * @param receipted whether repair left a receipt for {@code whole} on that bookie
+ * @param scrubbedAtAgeMs how old the ledger was when this copy was last made or read through
  */
-record Copy(int node, long whole, long asOf, boolean receipted) {
+record Copy(int node, long whole, long asOf, boolean receipted, long scrubbedAtAgeMs) {
+    Copy scrubbedAt(long ageMs) {
+        return new Copy(node, whole, asOf, receipted, ageMs);
+    }
+
     boolean predates(Member member) {
         return asOf < member.incarnation().joinedAt();
     }

@@ -60,7 +60,11 @@ final class CopyFiller {
         Envelope.Stamp beganAt = new Envelope.Stamp(0, table.version());
         boolean receipted =
                 await(bookies.restore(target.id(), ledger.id(), EntryIds.receipt(whole), beganAt, new byte[0], false));
-        return receipted ? Optional.of(new Copy(target.id(), whole, table.version(), true)) : Optional.empty();
+        // The check after a restart reads one entry, which is no scrub.
+        long scrubbedAt = ledger.copyOn(target.id()).map(Copy::scrubbedAtAgeMs).orElse(ledger.ageMs());
+        return receipted
+                ? Optional.of(new Copy(target.id(), whole, table.version(), true, scrubbedAt))
+                : Optional.empty();
     }
 
     /** Whether the node answers, and no longer has what the chain says that it had. */

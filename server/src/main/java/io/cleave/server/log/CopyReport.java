@@ -14,6 +14,7 @@ import java.util.TreeMap;
  *     node last joined
  * @param shortEntries how many entries those hold, not counting ledgers that are still being written
  * @param fewestCopies the fewest such copies that any ledger has
+ * @param longestUnscrubbedMs the longest that any such copy has gone without being read through
  * @param awaited the nodes that are down and hold a copy of a short ledger
  * @param draining for each draining node, how many ledgers still count on it. At 0 it can be switched off
  */
@@ -22,6 +23,7 @@ public record CopyReport(
         int shortLedgers,
         long shortEntries,
         int fewestCopies,
+        long longestUnscrubbedMs,
         List<Integer> awaited,
         Map<Integer, Integer> draining) {
     static CopyReport of(List<Ledger> ledgers, Table table) {
@@ -50,6 +52,7 @@ public record CopyReport(
                         .mapToInt(ledger -> RepairPlan.soundCopies(ledger, table))
                         .min()
                         .orElse(wanted),
+                longestUnscrubbedMs(ledgers, table),
                 awaited,
                 draining);
     }
@@ -75,6 +78,15 @@ public record CopyReport(
             }
         });
         return problems;
+    }
+
+    private static long longestUnscrubbedMs(List<Ledger> ledgers, Table table) {
+        return ledgers.stream()
+                .flatMapToLong(ledger -> ledger.copies().stream()
+                        .filter(copy -> RepairPlan.isSound(copy, ledger, table))
+                        .mapToLong(ledger::unscrubbedMs))
+                .max()
+                .orElse(0);
     }
 
     private static int countOn(Member member, List<Ledger> ledgers) {

@@ -40,7 +40,7 @@ record Ledger(long id, long first, long end, List<Copy> copies, long ageMs) {
 
     static Ledger on(long id, List<Integer> ensemble) {
         List<Copy> copies = ensemble.stream()
-                .map(node -> new Copy(node, 0, tableVersion(id), false))
+                .map(node -> new Copy(node, 0, tableVersion(id), false, 0))
                 .toList();
         return new Ledger(id, UNKNOWN, UNKNOWN, copies, 0);
     }
@@ -71,7 +71,7 @@ record Ledger(long id, long first, long end, List<Copy> copies, long ageMs) {
         List<Copy> known = new ArrayList<>();
         for (Copy copy : copies) {
             long whole = Math.max(first, Math.min(entry, wholeAt.applyAsLong(known.size())));
-            known.add(new Copy(copy.node(), whole, copy.asOf(), false));
+            known.add(new Copy(copy.node(), whole, copy.asOf(), false, 0));
         }
         return new Ledger(id, first, entry, List.copyOf(known), 0);
     }
@@ -102,8 +102,16 @@ record Ledger(long id, long first, long end, List<Copy> copies, long ageMs) {
     /** Takes back what was known of a copy, so that repair goes through all of it. */
     Ledger doubting(int node) {
         return copyOn(node)
-                .map(copy -> with(new Copy(node, first, copy.asOf(), false)))
+                .map(copy -> with(new Copy(node, first, copy.asOf(), false, copy.scrubbedAtAgeMs())))
                 .orElse(this);
+    }
+
+    Ledger scrubbedOn(int node) {
+        return copyOn(node).map(copy -> with(copy.scrubbedAt(ageMs))).orElse(this);
+    }
+
+    long unscrubbedMs(Copy copy) {
+        return ageMs - copy.scrubbedAtAgeMs();
     }
 
     Ledger without(int node) {

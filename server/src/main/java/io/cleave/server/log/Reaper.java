@@ -37,12 +37,7 @@ final class Reaper implements AutoCloseable {
     /** Waits, because the bookie's index must not be closed under a pass. */
     @Override
     public void close() {
-        thread.interrupt();
-        try {
-            thread.join(5_000);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
+        Blocking.stop(thread);
     }
 
     private void run() {

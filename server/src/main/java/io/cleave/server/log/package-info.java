@@ -18,7 +18,7 @@
  *   <li>The bookie. {@code BookieHost} starts it in a {@code BookieFolder}, with {@code BookieTls}, within a
  *       {@code Budget}. BookKeeper serves its port, and the package {@code disk} keeps its entries.
  *   <li>Repair. {@code Repairer} follows a {@code RepairPlan}, with {@code Absences} and a {@code CopyFiller}.
- *       {@code CopyReport} says how things stand.
+ *       {@code Scrubber} looks for damage that no reader has met, and {@code CopyReport} says how things stand.
  *   <li>Expiry, as {@code Retention} times it. {@code Reaper} has {@code Expirer} shorten the chains by their
  *       {@code Ages}, leaving {@code RemovedLogs}, and then {@code DiskSweeper} delete files.
  * </ol>

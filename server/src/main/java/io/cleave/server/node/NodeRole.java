@@ -88,6 +88,7 @@ public final class NodeRole implements AutoCloseable {
         process.tables().onChange(role.logs::prepareForReaders);
         role.front.start();
         role.logs.startRepair();
+        role.logs.startScrub(role.bookie);
         role.logs.startRetention(role.bookie);
         role.thread.start(role.node, role::afterTick);
         if (!process.config().flag(Setting.SMALL)) {

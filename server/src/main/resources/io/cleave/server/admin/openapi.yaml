@@ -299,6 +299,7 @@ components:
         short_ledgers: {type: integer}
         short_entries: {type: integer}
         fewest_copies: {type: integer}
+        longest_unscrubbed_ms: {type: integer, description: "the longest that any copy has gone without being read back"}
         awaited: {type: array, items: {type: integer}, description: "nodes that are down and hold a copy of a short ledger"}
         draining: {type: object, additionalProperties: {type: integer}, description: "by draining node, the ledgers that still count on it"}
     SplitOrder:

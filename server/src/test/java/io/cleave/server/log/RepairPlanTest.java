@@ -34,11 +34,11 @@ class RepairPlanTest {
     void aCopyIsForgottenOnlyOnceThreeOthersAreSound() {
         members.drain(2);
         long now = members.table().version();
-        assertThat(next(whole.with(new Copy(3, 9, now, true)), 2)).contains(new Step.Fill(3));
-        assertThat(next(whole.with(new Copy(3, 10, now, true)), 2)).contains(new Step.Forget(2));
+        assertThat(next(whole.with(new Copy(3, 9, now, true, 0)), 2)).contains(new Step.Fill(3));
+        assertThat(next(whole.with(new Copy(3, 10, now, true, 0)), 2)).contains(new Step.Forget(2));
 
         members.evict(0);
-        assertThat(next(whole.with(new Copy(3, 10, now, true)), 2)).isEmpty();
+        assertThat(next(whole.with(new Copy(3, 10, now, true, 0)), 2)).isEmpty();
     }
 
     @Test
@@ -50,7 +50,7 @@ class RepairPlanTest {
         many.rejoin(2);
         members.rejoin(2);
         RepairPlan large = new RepairPlan(many.table(), Set.of());
-        Ledger begun = ledger.with(new Copy(5, 4, many.table().version(), true));
+        Ledger begun = ledger.with(new Copy(5, 4, many.table().version(), true, 0));
         Random random = new Random(1);
 
         assertThat(Stream.generate(() -> large.homeForVanishedCopy(ledger, 2, random))

@@ -108,6 +108,62 @@ class RepairTest {
         }
     }
 
+    @Test
+    void copiesThatRotUnreadOneAfterAnotherAreFoundByTheScrub() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(200, 3_000).save(1);
+            BookieLogs logs = cluster.repairing(0);
+            logs.close(log.id).join();
+            awaitThreeCopies(cluster, log);
+
+            for (int node = 0; node < 3; node++) {
+                BadDiskTest.damage(cluster.disk(node), ".log", 2_000, 50_021);
+                growOlder(cluster, log);
+                scrub(cluster, 0, 1, 2);
+                eventually().until(() -> logs.copies().join().shortLedgers() == 0);
+            }
+
+            awaitThreeCopies(cluster, log);
+        }
+    }
+
+    @Test
+    void theScrubLeavesSoundCopiesAloneAndARestartNeitherCountsAsOneNorUndoesOne() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(100);
+            BookieLogs logs = cluster.repairing(0);
+            logs.close(log.id).join();
+            awaitThreeCopies(cluster, log);
+            growOlder(cluster, log);
+            scrub(cluster, 0, 1);
+
+            cluster.restart(1);
+            cluster.restart(2);
+            awaitThreeCopies(cluster, log);
+            assertThat(logs.copies().join().longestUnscrubbedMs()).isEqualTo(Scrubber.PERIOD.toMillis());
+            Ledger before = cluster.lastLedger(log);
+            scrub(cluster, 2);
+
+            assertThat(cluster.lastLedger(log)).isEqualTo(before.scrubbedOn(2));
+            assertThat(logs.copies().join().longestUnscrubbedMs()).isZero();
+        }
+    }
+
+    private static void growOlder(LogCluster cluster, WrittenLog log) {
+        long age = cluster.lastLedger(log).ageMs() + Scrubber.PERIOD.toMillis();
+        cluster.chains
+                .update(log.id, chain -> chain.withEach(ledger -> ledger.agedAtLeast(age)))
+                .join();
+    }
+
+    private static void scrub(LogCluster cluster, int... nodes) throws Exception {
+        for (int node : nodes) {
+            cluster.bookie(node)
+                    .scrubber(node, cluster.members::table, cluster.newChains(), 64 << 20)
+                    .round();
+        }
+    }
+
     private static void awaitThreeCopies(LogCluster cluster, WrittenLog log) {
         eventually().until(() -> {
             Ledger ledger = cluster.chain(log).ledgers().get(0);
