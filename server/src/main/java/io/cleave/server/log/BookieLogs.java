@@ -2,6 +2,9 @@ package io.cleave.server.log;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Sets;
+import java.util.Set;
+import java.util.HashSet;
 import io.cleave.client.net.SystemClock;
 import io.cleave.core.log.Logs;
 import io.cleave.core.protocol.Network;
@@ -42,6 +45,7 @@ public final class BookieLogs implements Logs, AutoCloseable {
     private volatile @Nullable Scrubber scrubber;
     private volatile @Nullable BulkReader bulkReader;
     private volatile @Nullable RecordServer recordServer;
+    private Set<Long> preparedLogs = Set.of();
 
     public BookieLogs(Config config, StoreSession store, Supplier<Table> tables) {
         this.config = config;
@@ -116,17 +120,20 @@ public final class BookieLogs implements Logs, AutoCloseable {
     }
 
     /** Readers who follow their topics to this node may be a few records behind, and those are in the giver's log. */
-    public void prepareForReaders(Table table) {
+    public synchronized void prepareForReaders(Table table) {
         BulkReader bulk = bulkReader;
         if (bulk == null) {
             return;
         }
         int self = config.number(Setting.NODE_ID);
+        Set<Long> givers = new HashSet<>();
         for (Split split : table.openSplits()) {
             if (split.moving().stream().anyMatch(child -> child.destination().node() == self)) {
-                bulk.prepare(split.source().logId());
+                givers.add(split.source().logId());
             }
         }
+        Sets.difference(givers, preparedLogs).forEach(bulk::prepare);
+        preparedLogs = givers;
     }
 
     /** Starts this node's share of expiring old ledgers, and the clearing of its own bookie, until {@link #close()}. */

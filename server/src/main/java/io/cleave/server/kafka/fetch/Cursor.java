@@ -127,9 +127,9 @@ final class Cursor {
         return unread;
     }
 
-    /** Whether the client would learn anything from this. */
+    /** Whether the client would learn anything from this. A live reader has no use for the end of a quiet topic. */
     boolean isNews(Finding finding) {
-        return finding.error() != Errors.NONE || finding.hasBacklog() || finding.end() != reportedEnd;
+        return finding.error() != Errors.NONE || finding.hasBacklog() || (!isLive() && finding.end() != reportedEnd);
     }
 
     /**

@@ -76,6 +76,10 @@ final class Finding {
         return error == Errors.NONE && cursor.offset() < end();
     }
 
+    boolean isElsewhere() {
+        return error == Errors.NOT_LEADER_OR_FOLLOWER;
+    }
+
     boolean hasRecords() {
         return records.sizeInBytes() > 0;
     }

@@ -75,7 +75,7 @@ final class Poll {
     }
 
     private void advance() {
-        boolean coversEnough = incremental || findings.size() >= session.size();
+        boolean coversEnough = incremental || session.isLive() || findings.size() >= session.size();
         List<Cursor> due = worthAnswering && coversEnough ? List.of() : session.takeDue(TOPICS_PER_LOOK);
         long nanosLeft = request.arrivedAtNanos() + waitNanos - System.nanoTime();
         if (!due.isEmpty()) {
@@ -137,6 +137,8 @@ final class Poll {
             if (cursor.isNews(finding)) {
                 findings.put(cursor, finding);
                 worthAnswering |= finding.hasBacklog() || finding.error() != Errors.NONE;
+            } else {
+                cursor.reported(finding);
             }
         }
         advance();
@@ -161,25 +163,33 @@ final class Poll {
     }
 
     private void answer() {
-        boolean refused = false;
+        boolean redirected = anyIsElsewhere() && api.ringUpdates().attach(request, response);
         for (Finding finding : findings.values()) {
-            refused |= finding.error() == Errors.NOT_LEADER_OR_FOLLOWER;
             finding.cursor().reported(finding);
-            response.responses()
-                    .add(new FetchableTopicResponse()
-                            .setTopic(finding.cursor().topic())
-                            .setPartitions(List.of(finding.describe(request.version()))));
+            // A live reader moves its topics by the new ring, and hundreds of refusals would only delay that.
+            if (!(redirected && session.isLive() && finding.isElsewhere())) {
+                response.responses()
+                        .add(new FetchableTopicResponse()
+                                .setTopic(finding.cursor().topic())
+                                .setPartitions(List.of(finding.describe(request.version()))));
+            }
         }
         requeue(false);
         requeue(true);
-        if (refused) {
-            api.ringUpdates().attach(request, response);
-        }
         if (session.isLive()) {
             api.takers().attach(response);
         }
         request.answer(response);
         finish();
+    }
+
+    private boolean anyIsElsewhere() {
+        for (Finding finding : findings.values()) {
+            if (finding.isElsewhere()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Topics that didn't fit into this response go ahead of those that did. */

@@ -59,6 +59,15 @@ class LiveSessionTest {
     }
 
     @Test
+    void theEndOfAQuietTopicIsNotWorthTellingButItsNextRecordNeedsNoLook() {
+        session.follow(TOPIC, 2, 1);
+        assertThat(poll(endingAt(2))).isEqualTo("nothing");
+
+        show(endingAt(3));
+        assertThat(poll(endingAt(4))).isEqualTo("records up to 3, end -1");
+    }
+
+    @Test
     void aTopicThatLeavesHandsOutItsLastRecordsOnce() {
         Sighting gone = new Sighting(Outcome.NOT_OWNER, null);
         caughtUpAt(2);
@@ -109,7 +118,11 @@ class LiveSessionTest {
         for (Cursor cursor : session.takeDue(1)) {
             TopicView unread = cursor.unread();
             Finding finding = unread == null ? new Finding(cursor, ifLookedAt) : new Finding(cursor, unread);
+            boolean news = cursor.isNews(finding);
             cursor.reported(finding);
+            if (!news) {
+                break;
+            }
             session.enqueue(cursor);
             return finding.hasBacklog()
                     ? "records up to " + finding.end() + ", end "
