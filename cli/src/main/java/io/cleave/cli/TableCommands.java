@@ -1,6 +1,7 @@
 package io.cleave.cli;
 
 import io.cleave.core.table.Snapshot;
+import io.cleave.server.Disk;
 import io.cleave.server.config.Config;
 import io.cleave.server.store.Backup;
 import io.cleave.server.store.Restoration;
@@ -46,7 +47,7 @@ final class TableCommands {
             @Option(names = "--config", required = true, paramLabel = "FILE", description = CONFIG) Path config) {
         try (StoreSession store = connect(config)) {
             Backup backup = Backup.take(store);
-            backup.writeTo(file);
+            Disk.save(file, Backup.class, backup);
             return done("Saved table version %d of cluster %s. %s"
                     .formatted(
                             backup.table().version(),
@@ -69,7 +70,7 @@ final class TableCommands {
             @Option(names = "--config", required = true, paramLabel = "FILE", description = CONFIG) Path config,
             @ArgGroup(multiplicity = "1") Since since) {
         try {
-            Backup backup = Backup.readFrom(file);
+            Backup backup = Disk.load(file, Backup.class);
             Instant taken = Instant.ofEpochMilli(backup.takenAtMs());
             if (since.stayedStopped && backup.running()) {
                 return refused(

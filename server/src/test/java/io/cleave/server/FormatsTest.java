@@ -53,7 +53,8 @@ class FormatsTest {
         try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(folder.resolve("backup")))) {
             out.write(OF_FORMAT_2);
         }
-        assertThatThrownBy(() -> Backup.readFrom(folder.resolve("backup"))).hasMessageContaining("format 2");
+        assertThatThrownBy(() -> Disk.load(folder.resolve("backup"), Backup.class))
+                .hasMessageContaining("format 2");
     }
 
     @Test

@@ -12,7 +12,7 @@ public final class Tags {
 
     /**
      * In a response to such a request: an encoded {@link RingUpdate} since that version. It comes when the node's ring
-     * is newer and the request was for Metadata or had a topic refused.
+     * is newer and the request was for Metadata or had a topic refused. A live reader gets it in place of those refusals.
      */
     public static final int RING_UPDATE = 10_001;
 

@@ -53,10 +53,11 @@ final class ColdNeighbours {
             Partition upper = table.partitions().get(i);
             if (seededRange(lower.range().first(), table)
                     == seededRange(upper.range().last(), table)) {
-                boolean cold = rateOf(lower) + rateOf(upper) < table.policy().mergeBelow();
+                boolean cold = loads.rateOf(lower) + loads.rateOf(upper)
+                        < table.policy().mergeBelow();
                 // A merge is never urgent, so any warmth starts the wait again.
                 streaks.add(lower, cold ? passedMs : -streaks.of(lower), patienceMs(lower, table));
-                if (cold && !taken.contains(lower.id()) && isFree(lower, holdings) && isFree(upper, holdings)) {
+                if (cold && !taken.contains(lower.id()) && holdings.isFree(lower) && holdings.isFree(upper)) {
                     verdicts.add(judge(lower, upper, table));
                     taken.add(upper.id());
                 }
@@ -83,7 +84,7 @@ final class ColdNeighbours {
 
     private Verdict judge(Partition lower, Partition upper, Table table) {
         String pair = "partitions %d and %d have %s together"
-                .formatted(lower.id(), upper.id(), Verdict.rate(rateOf(lower) + rateOf(upper)));
+                .formatted(lower.id(), upper.id(), Verdict.rate(loads.rateOf(lower) + loads.rateOf(upper)));
         long patienceMs = patienceMs(lower, table);
         if (streaks.of(lower) < patienceMs) {
             return Verdict.nothing("%s, but have been cold for only %d s of %d"
@@ -100,14 +101,6 @@ final class ColdNeighbours {
     private long patienceMs(Partition partition, Table table) {
         Past past = pasts.get(seededRange(partition.range().first(), table));
         return table.policy().cooldownMs() << (past == null ? 0 : past.regrets());
-    }
-
-    private double rateOf(Partition partition) {
-        return loads.of(partition).appendsPerSecond();
-    }
-
-    private static boolean isFree(Partition partition, Holdings holdings) {
-        return partition.isSettled() && holdings.busyWith(partition.id()) == null;
     }
 
     private static int seededRange(long hash, Table table) {

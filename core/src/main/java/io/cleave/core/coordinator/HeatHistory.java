@@ -40,7 +40,7 @@ public final class HeatHistory {
         sampledAt = time.now();
         int[] bands = new int[BANDS];
         for (Partition partition : table.partitions()) {
-            int rate = (int) Math.round(loads.of(partition).appendsPerSecond());
+            int rate = (int) Math.round(loads.rateOf(partition));
             // Rounded inwards where it can be, since seeded ranges overhang a band's edge by a few hashes.
             long trim = (partition.range().last() - partition.range().first()) >>> 16;
             int last = HashRange.evenShareOf(partition.range().last() - trim, BANDS);

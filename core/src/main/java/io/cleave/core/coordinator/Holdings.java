@@ -35,7 +35,7 @@ final class Holdings {
         for (Split split : open) {
             busyWith.put(split.parent(), split);
             split.children().forEach(child -> busyWith.put(child.partition(), split));
-            if (split.terms().mergeWith() >= 0) {
+            if (split.terms().isMerge()) {
                 busyWith.put(split.terms().mergeWith(), split);
             }
         }
@@ -69,6 +69,11 @@ final class Holdings {
 
     List<Split> openSplits() {
         return open;
+    }
+
+    /** Whether a split, move or merge could begin on it. */
+    boolean isFree(Partition partition) {
+        return partition.isSettled() && busyWith(partition.id()) == null;
     }
 
     /** The open split that has this partition as its parent, as a child or as the neighbour to merge with. */

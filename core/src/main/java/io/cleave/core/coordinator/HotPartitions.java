@@ -18,7 +18,7 @@ final class HotPartitions {
     private static final double WORTH_FREEING = 0.2;
 
     private static final int MOST_WAYS = 8;
-    private static final Split.Terms TERMS = new Split.Terms(0, false, -1, Policy.NAME, "");
+    private static final Split.Terms TERMS = new Split.Terms(0, false, Split.Terms.NO_NEIGHBOUR, Policy.NAME, "");
 
     private final Liveness liveness;
     private final Loads loads;
@@ -39,7 +39,7 @@ final class HotPartitions {
                 .forEach(each -> streaks.add(each, isHot(each, policy) ? passedMs : -2 * passedMs, policy.windowMs()));
         List<Partition> hot = table.partitions().stream()
                 .filter(each -> isHot(each, policy))
-                .sorted(Comparator.comparingDouble(this::rateOf).reversed())
+                .sorted(Comparator.comparingDouble(loads::rateOf).reversed())
                 .toList();
         if (hot.isEmpty()) {
             Partition busiest = loads.busiest(table);
@@ -49,7 +49,7 @@ final class HotPartitions {
                             : "nothing to split: the busiest partition, %d, has %s, and the limit is %s"
                                     .formatted(
                                             busiest.id(),
-                                            Verdict.rate(rateOf(busiest)),
+                                            Verdict.rate(loads.rateOf(busiest)),
                                             Verdict.rate(policy.splitAbove()))));
         }
         Placement placement = new Placement(holdings, liveness, loads);
@@ -105,10 +105,6 @@ final class HotPartitions {
     }
 
     private boolean isHot(Partition partition, Policy policy) {
-        return policy.splitAbove() > 0 && rateOf(partition) > policy.splitAbove();
-    }
-
-    private double rateOf(Partition partition) {
-        return loads.of(partition).appendsPerSecond();
+        return policy.splitAbove() > 0 && loads.rateOf(partition) > policy.splitAbove();
     }
 }

@@ -79,6 +79,10 @@ final class Loads {
         return load != null ? load : new PartitionLoad(partition.id(), 0, 0, 0, NO_TOPIC);
     }
 
+    double rateOf(Partition partition) {
+        return of(partition).appendsPerSecond();
+    }
+
     double weightOf(Partition partition) {
         PartitionLoad load = of(partition);
         return weight(load.appendsPerSecond(), load.topics());
@@ -96,8 +100,7 @@ final class Loads {
     Partition busiest(Table table) {
         return Collections.max(
                 table.partitions(),
-                Comparator.comparingDouble(
-                                (Partition partition) -> of(partition).appendsPerSecond())
+                Comparator.comparingDouble(this::rateOf)
                         .thenComparingLong(partition -> of(partition).topics()));
     }
 

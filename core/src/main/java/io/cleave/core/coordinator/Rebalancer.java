@@ -29,7 +29,8 @@ final class Rebalancer {
 
     private static final int TOPICS_PER_SECOND = 20_000;
     private static final int MOST_AT_ONCE = 16;
-    private static final Split.Terms TERMS = new Split.Terms(TOPICS_PER_SECOND, false, -1, Split.REBALANCER, "");
+    private static final Split.Terms TERMS =
+            new Split.Terms(TOPICS_PER_SECOND, false, Split.Terms.NO_NEIGHBOUR, Split.REBALANCER, "");
 
     private final long fillAfterMs;
     private final Attention time;
@@ -160,8 +161,7 @@ final class Rebalancer {
     }
 
     private static Stream<Partition> movable(Member member, Holdings holdings) {
-        return holdings.ownedBy(member.incarnation()).stream()
-                .filter(partition -> partition.isSettled() && holdings.busyWith(partition.id()) == null);
+        return holdings.ownedBy(member.incarnation()).stream().filter(holdings::isFree);
     }
 
     private static boolean wasEmptiedOnPurpose(Incarnation incarnation, Table table) {

@@ -122,7 +122,7 @@ final class Requests {
                 : known(request.partition(), holdings);
         Set<Split> inTheWay = new LinkedHashSet<>();
         claim(parent, holdings).ifPresent(inTheWay::add);
-        if (request.terms().mergeWith() >= 0) {
+        if (request.terms().isMerge()) {
             claim(neighbour(parent, request, holdings), holdings).ifPresent(inTheWay::add);
         }
         waiting.surveying = parent;

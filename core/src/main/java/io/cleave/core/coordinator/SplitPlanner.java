@@ -71,7 +71,7 @@ final class SplitPlanner {
     }
 
     private Map<Slice, Incarnation> destinations(List<Slice> moving) {
-        if (request.terms().mergeWith() >= 0) {
+        if (request.terms().isMerge()) {
             Incarnation host = holdings.existing(request.terms().mergeWith()).owner();
             return host.equals(parent.owner()) ? Map.of() : Map.of(moving.get(0), named(host.node()));
         }

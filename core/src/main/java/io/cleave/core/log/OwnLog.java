@@ -94,7 +94,7 @@ public final class OwnLog {
     public void replayMayStartAt(long entry) {
         replayFrom = entry;
         wanted = true;
-        afterDurable(() -> writer.checkpointed(entry), () -> {});
+        afterDurable(() -> writer.checkpointed(entry));
     }
 
     /** Runs one of the two, once everything added so far is durable or never will be known to be. */
@@ -105,6 +105,11 @@ public final class OwnLog {
         } else {
             waiters.add(new Waiter(entries, durable, lost));
         }
+    }
+
+    /** For what nobody waits for if the log is lost. */
+    public void afterDurable(Runnable durable) {
+        afterDurable(durable, () -> {});
     }
 
     /**

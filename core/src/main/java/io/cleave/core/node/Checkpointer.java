@@ -67,8 +67,13 @@ final class Checkpointer {
         return dueAtNanos;
     }
 
-    /** Adds this entry's share. Called just before each entry is cut. */
-    void step() {
+    /** The only way to cut an entry, so that each carries its share. */
+    void cutEntry() {
+        addShare();
+        log.cut();
+    }
+
+    private void addShare() {
         long now = clock.nanos();
         boolean overdue = now >= dueAtNanos;
         if (size() < restUntilSize && !overdue) {

@@ -156,12 +156,10 @@ final class Copy {
         // One chunk at a time in our own log, so that a copy never crowds out this node's appends.
         writing = true;
         long copied = cursor.copied();
-        estate.log.afterDurable(
-                () -> {
-                    writing = false;
-                    durablyCopied = copied;
-                },
-                () -> {});
+        estate.log.afterDurable(() -> {
+            writing = false;
+            durablyCopied = copied;
+        });
     }
 
     /** A chunk that makes no sense counts as lost, and is asked for again. */

@@ -55,11 +55,11 @@ final class Giver {
             holding.seal();
             // Live readers get the last records first, so the taker needn't fetch those from our log.
             HashRange range = holding.partition().range();
-            estate.log.afterDurable(() -> world.watcher().left(range), () -> {});
+            estate.log.afterDurable(() -> world.watcher().left(range));
         }
         Handover.Chunk chunk = gather(pull);
         // Only durable metadata may leave: an heir would never hear of the rest, and would reuse its offsets.
-        estate.log.afterDurable(() -> answer(from, pull, chunk), () -> {});
+        estate.log.afterDurable(() -> answer(from, pull, chunk));
     }
 
     void tableChanged() {

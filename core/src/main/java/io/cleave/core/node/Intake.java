@@ -116,6 +116,10 @@ final class Intake {
         return inherited ? unwritten == null : copy != null && copy.isComplete();
     }
 
+    boolean isCaughtUp() {
+        return copy != null && copy.progress().caughtUp();
+    }
+
     long pauseMicros() {
         return copy == null ? 0 : copy.pauseMicros();
     }
@@ -173,7 +177,7 @@ final class Intake {
             checkpointer.inherited(estate.log.bytesAdded() - before);
             unwritten = through == range.last() ? null : new HashRange(through + 1, range.last());
             stepsInFlight++;
-            estate.log.afterDurable(() -> stepsInFlight--, () -> {});
+            estate.log.afterDurable(() -> stepsInFlight--);
         }
         return unwritten == null;
     }

@@ -32,7 +32,7 @@ final class News {
             entry = log.entriesCut();
             Map<String, Sighting> sightings = new LinkedHashMap<>();
             ofEntry = sightings;
-            log.afterDurable(() -> watcher.durable(sightings), () -> {});
+            log.afterDurable(() -> watcher.durable(sightings));
         }
         ofEntry.put(topic.name(), topic.isDeleted() ? Desk.MISSING : new Sighting(Outcome.OK, topic.view()));
     }

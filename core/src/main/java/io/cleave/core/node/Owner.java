@@ -39,7 +39,7 @@ final class Owner implements Logs.Listener {
                 self,
                 new OwnLog(self.logId(), world.logs().open(self.logId(), this), world.clock(), settings.linger()));
         checkpointer = new Checkpointer(estate, world.clock(), settings);
-        desk = new Desk(estate, world, new WaitingRoom(estate, 4 * settings.chunkTopics()), this::cutEntry);
+        desk = new Desk(estate, world, new WaitingRoom(estate, 4 * settings.chunkTopics()), checkpointer::cutEntry);
         giver = new Giver(estate, world);
         archives = new Archives(world);
         taker = new Taker(estate, world, checkpointer, archives, settings.chunkTopics());
@@ -92,7 +92,7 @@ final class Owner implements Logs.Listener {
             estate.log.writeAfter(now);
         }
         if (estate.log.isFull() || estate.log.dueAtNanos() <= now) {
-            cutEntry();
+            checkpointer.cutEntry();
         }
         if (checkpointer.dueAtNanos() > now) {
             wakeAt = Math.min(wakeAt, checkpointer.dueAtNanos());
@@ -154,11 +154,6 @@ final class Owner implements Logs.Listener {
 
     private int milestones() {
         return taker.milestones() + (estate.log.hasTakenAWrite() ? 1 : 0);
-    }
-
-    private void cutEntry() {
-        checkpointer.step();
-        estate.log.cut();
     }
 
     private List<Control.PartitionLoad> loadsIfDue() {

@@ -193,7 +193,7 @@ public final class Rehearsal implements Clock, Broker.Watcher {
         List<Child> children = List.of(
                 new Child(2, STAYING, Incarnation.NONE, Incarnation.NONE, 0, 0, 0),
                 new Child(3, MOVING, destination, Incarnation.NONE, 0, 0, 0));
-        Split.Terms terms = new Split.Terms(0, false, -1, "", "");
+        Split.Terms terms = new Split.Terms(0, false, Split.Terms.NO_NEIGHBOUR, "", "");
         return new Change.PutSplit(
                 new Split(1, 0, source, phase, children, terms, 0, new Split.Timeline(0, 0, 0, 0, "")));
     }

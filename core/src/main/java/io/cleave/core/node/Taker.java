@@ -100,8 +100,7 @@ final class Taker {
     /** An heir may take in hundreds of partitions at once, and a chunk of each would be more than an entry can hold. */
     private void cutIfFull() {
         if (estate.log.isFull()) {
-            checkpointer.step();
-            estate.log.cut();
+            checkpointer.cutEntry();
         }
     }
 
@@ -119,13 +118,9 @@ final class Taker {
     int milestones() {
         int milestones = durableAdoptions.size();
         for (Task task : tasks.values()) {
-            milestones += task.owned() == null
-                            && task.intake()
-                                    .progress()
-                                    .filter(Control.CopyProgress::caughtUp)
-                                    .isPresent()
-                    ? 1
-                    : 0;
+            if (task.owned() == null && task.intake().isCaughtUp()) {
+                milestones++;
+            }
         }
         return milestones;
     }
@@ -146,12 +141,10 @@ final class Taker {
         estate.topics.paste(range, Objects.requireNonNull(estate.stages.remove(partition.id())).topics);
         holding.adopted();
         checkpointer.adopted(range);
-        estate.log.afterDurable(
-                () -> {
-                    durableAdoptions.put(holding, new Control.Adoption(partition.id(), partition.epoch(), pauseMicros));
-                    world.events().accept("adopted partition " + partition.id() + " at epoch " + partition.epoch());
-                },
-                () -> {});
+        estate.log.afterDurable(() -> {
+            durableAdoptions.put(holding, new Control.Adoption(partition.id(), partition.epoch(), pauseMicros));
+            world.events().accept("adopted partition " + partition.id() + " at epoch " + partition.epoch());
+        });
     }
 
     private Intake intakeOf(long partition, HashRange range) {

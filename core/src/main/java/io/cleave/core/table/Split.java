@@ -35,10 +35,16 @@ public record Split(
      *
      * @param topicsPerSecond the pace of the first copy, over all children; 0 is unlimited
      * @param held whether to wait before cutover until released
-     * @param mergeWith the neighbour that the one child is joined to at the end, or -1
+     * @param mergeWith the neighbour that the one child is joined to at the end, or {@link #NO_NEIGHBOUR}
      * @param key makes a repeated request start no second split; may be empty
      */
-    public record Terms(int topicsPerSecond, boolean held, long mergeWith, String requestedBy, String key) {}
+    public record Terms(int topicsPerSecond, boolean held, long mergeWith, String requestedBy, String key) {
+        public static final long NO_NEIGHBOUR = -1;
+
+        public boolean isMerge() {
+            return mergeWith >= 0;
+        }
+    }
 
     /**
      * For people only: wall-clock times, 0 until reached, and how it ended.
@@ -55,7 +61,7 @@ public record Split(
         if (terms.requestedBy().equals(REBALANCER)) {
             return Kind.REBALANCE;
         }
-        if (terms.mergeWith() >= 0) {
+        if (terms.isMerge()) {
             return Kind.MERGE;
         }
         return children.size() == 1 ? Kind.MOVE : Kind.SPLIT;

@@ -34,8 +34,7 @@ class CheckpointerTest implements Clock {
 
         for (int hour = 1; hour <= 26; hour++) {
             now = now.plus(HOUR);
-            checkpointer.step();
-            estate.log.cut();
+            checkpointer.cutEntry();
 
             Appended retried = hour < 26 ? new Appended(Outcome.OK, 0) : Appended.without(Outcome.UNKNOWN_PRODUCER);
             assertThat(topic.answerWithoutStoring(append)).isEqualTo(retried);

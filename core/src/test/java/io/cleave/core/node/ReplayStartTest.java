@@ -53,8 +53,7 @@ class ReplayStartTest {
                 } else if (stage != null && random.nextInt(5) == 0) {
                     adopt(stage);
                 }
-                checkpointer.step();
-                log.cut();
+                checkpointer.cutEntry();
                 assertThat(replayed().count(HashRange.ALL)).isEqualTo(estate.topics.count(HashRange.ALL));
             }
         }

@@ -1,6 +1,9 @@
 package io.cleave.lab.cluster;
 
+import io.cleave.lab.os.LabException;
 import io.cleave.lab.workload.Workload;
+import io.cleave.server.config.Config;
+import io.cleave.server.config.ConfigException;
 import io.cleave.server.config.Setting;
 import io.cleave.server.security.KeyFolder;
 import java.nio.file.Path;
@@ -69,6 +72,17 @@ public record ClusterSpec(
                 partitions,
                 settings,
                 kept.exists() ? kept : kept.create());
+    }
+
+    /** By their keys, as on a command line. Throws a {@link LabException} for one that a server would refuse. */
+    public ClusterSpec withSettings(Map<String, String> byKey) {
+        Map<Setting, String> more = new HashMap<>(settings);
+        try {
+            more.putAll(new Config(byKey).given());
+        } catch (ConfigException e) {
+            throw new LabException(String.valueOf(e.getMessage()));
+        }
+        return new ClusterSpec(nodes, machines, storeMembers, coordinators, partitions, Map.copyOf(more), keys);
     }
 
     public ClusterSpec with(Setting setting, String value) {

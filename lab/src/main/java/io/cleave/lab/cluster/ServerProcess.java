@@ -113,7 +113,7 @@ public final class ServerProcess {
             stopping = process;
         }
         if (stopping != null) {
-            awaitExit(stopping);
+            Programs.exitCodeOf(stopping);
         }
     }
 
@@ -219,14 +219,7 @@ public final class ServerProcess {
 
     public synchronized void awaitExit() {
         if (process != null) {
-            awaitExit(process);
-        }
-    }
-
-    /** Not {@link Process#onExit}, which goes by the id: among 20,000 threads, a dead process's id is soon reused. */
-    private void awaitExit(Process ending) {
-        if (!Threads.await(PATIENCE, Duration.ofMillis(1), () -> !ending.isAlive())) {
-            throw new LabException(name() + " didn't exit");
+            Programs.exitCodeOf(process);
         }
     }
 

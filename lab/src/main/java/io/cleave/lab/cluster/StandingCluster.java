@@ -5,6 +5,7 @@ import io.cleave.lab.os.Folders;
 import io.cleave.lab.os.LabException;
 import io.cleave.lab.os.Programs;
 import io.cleave.lab.os.Threads;
+import io.cleave.server.Disk;
 import io.cleave.server.admin.api.AdminClient;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Role;
@@ -15,7 +16,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -39,10 +39,11 @@ public final class StandingCluster implements AutoCloseable {
     /** Keeps other {@code up} and {@code down} commands out of the folder until it is closed. */
     public StandingCluster(Path folder) throws IOException {
         this.folder = Folders.create(folder).toRealPath();
-        lock = FileChannel.open(this.folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        if (lock.tryLock() == null) {
+        FileChannel taken = Disk.tryLock(this.folder);
+        if (taken == null) {
             throw new LabException("another cleave command is starting or stopping " + folder);
         }
+        lock = taken;
     }
 
     /** Whether a cluster has ever been founded in the folder. */

@@ -8,11 +8,9 @@ import io.cleave.lab.report.Figure;
 import io.cleave.lab.run.PartResult;
 import io.cleave.lab.run.PartRun;
 import io.cleave.lab.workload.Workload;
-import io.cleave.server.config.Setting;
 import io.cleave.server.security.KeyFolder;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,10 +119,7 @@ final class PartCommand extends PlainCommand {
     int run() throws IOException, InterruptedException {
         Workload workload = Workload.read(file);
         Figure.checkLimitsOf(workload);
-        ClusterSpec spec = ClusterSpec.of(workload.cluster());
-        for (Map.Entry<String, String> setting : settings.entrySet()) {
-            spec = spec.with(settingNamed(setting.getKey()), setting.getValue());
-        }
+        ClusterSpec spec = ClusterSpec.of(workload.cluster()).withSettings(settings);
         if (keys != null) {
             if (!new KeyFolder(keys).exists()) {
                 throw new LabException("--keys: " + keys + " has no keys; every machine needs a copy of the same ones");
@@ -141,12 +136,5 @@ final class PartCommand extends PlainCommand {
                 duration("--skew", skew));
         new PartRun(workload, terms, System.out::println).run();
         return 0;
-    }
-
-    private static Setting settingNamed(String key) {
-        return Arrays.stream(Setting.values())
-                .filter(setting -> setting.key().equals(key))
-                .findFirst()
-                .orElseThrow(() -> new LabException("--set: there is no setting called " + key));
     }
 }

@@ -10,8 +10,6 @@ import io.cleave.lab.report.Report;
 import io.cleave.lab.run.LabRun;
 import io.cleave.lab.run.Stage;
 import io.cleave.lab.workload.Workload;
-import io.cleave.server.config.Config;
-import io.cleave.server.config.Setting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -76,10 +74,7 @@ final class RunCommand extends PlainCommand {
                 workload.name(), workload.cluster().nodes(), folder);
         LabRun run;
         RunRecord record;
-        ClusterSpec spec = ClusterSpec.of(workload.cluster());
-        for (Map.Entry<Setting, String> setting : new Config(settings).given().entrySet()) {
-            spec = spec.with(setting.getKey(), setting.getValue());
-        }
+        ClusterSpec spec = ClusterSpec.of(workload.cluster()).withSettings(settings);
         try (Stage stage = Stage.start(
                 workload, secure ? spec.securedBy(folder.resolve("cluster/keys")) : spec, folder.resolve("cluster"))) {
             run = new LabRun(workload, stage, System.out::println, folder.resolve("history"));

@@ -2,9 +2,7 @@ package io.cleave.lab.command;
 
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
-import io.cleave.lab.os.LabException;
 import io.cleave.lab.soak.Soak;
-import io.cleave.server.config.Durations;
 import io.cleave.server.config.Setting;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,22 +33,14 @@ final class SoakCommand extends PlainCommand {
 
     @Override
     int run() throws InterruptedException {
-        Duration lasting = duration(length);
-        Duration kept = duration(retention);
+        Duration lasting = duration("--for", length);
+        Duration kept = duration("--retention", retention);
         ClusterSpec spec = ClusterSpec.ofNodes(4)
                 .withMachines(4)
                 .with(Setting.RETENTION, retention)
                 .with(Setting.HISTORY, "256");
         try (LocalCluster cluster = LocalCluster.start(folder, spec)) {
             return new Soak(cluster, lasting, kept, System.out).run(rate) ? 0 : 1;
-        }
-    }
-
-    private static Duration duration(String text) {
-        try {
-            return Durations.parse(text);
-        } catch (IllegalArgumentException e) {
-            throw new LabException(String.valueOf(e.getMessage()));
         }
     }
 }

@@ -99,7 +99,7 @@ final class Victims {
     private static String describe(ServerProcess process) {
         Host member = process.host();
         Optional<Keys> keys = process.config().keys();
-        try (Socket socket = keys.isPresent() ? keys.get().socketToMember() : new Socket()) {
+        try (Socket socket = Keys.socketToMember(keys)) {
             socket.connect(new InetSocketAddress(member.address(), member.firstPort()), STORE_ANSWER_MS);
             socket.setSoTimeout(STORE_ANSWER_MS);
             socket.getOutputStream().write("srvr".getBytes(StandardCharsets.US_ASCII));

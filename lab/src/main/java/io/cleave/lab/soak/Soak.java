@@ -90,18 +90,7 @@ public final class Soak {
             String partition = Long.toString(ring.get(at).id());
             if (ring.size() > usual) {
                 cluster.admin()
-                        .startMerge(new SplitOrder(
-                                partition,
-                                null,
-                                null,
-                                null,
-                                null,
-                                ring.get(at + 1).id(),
-                                null,
-                                0,
-                                false,
-                                null,
-                                false));
+                        .startMerge(SplitOrder.whole(partition, ring.get(at + 1).id()));
             } else {
                 cluster.admin().startSplit(SplitOrder.of("busiest", 2, 0));
             }

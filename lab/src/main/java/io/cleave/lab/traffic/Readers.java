@@ -83,7 +83,7 @@ final class Readers implements AutoCloseable {
         Map<String, Long> ends =
                 endsOfTailed().orElseThrow(() -> new IllegalStateException("the cluster doesn't answer readers"));
         for (int first = 0; first < tailed.size(); first += TOPICS_PER_TAIL) {
-            Tail tail = connect(tailThreads, witness.newTailListener())
+            Tail tail = connect(tailThreads, witness.newListener())
                     .tail(witness.handler(Reader.TAIL, tailedUpTo::increment));
             for (String topic : tailed.subList(first, Math.min(tailed.size(), first + TOPICS_PER_TAIL))) {
                 long end = Objects.requireNonNull(ends.get(topic));

@@ -10,15 +10,10 @@ import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.Entry.Fate;
 import io.cleave.lab.history.HistoryWriter;
 import io.cleave.lab.history.LabClock;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Turns what clients are told into entries of the history. It judges nothing. Any thread may use it. */
 final class Witness {
-    /** A tail hears of its topics' ends with every fetch. One in each such period is enough to keep. */
-    private static final long TAIL_ENDS_EVERY = LabClock.SECOND;
-
     private static final int MAX_CLIENTS_PER_LIFE = 1 << 20;
 
     private final HistoryWriter history;
@@ -43,21 +38,6 @@ final class Witness {
         return new Listener() {
             @Override
             public void ringChanged(Ring ring) {}
-        };
-    }
-
-    ClientListener newTailListener() {
-        return new Listener() {
-            private final Map<String, Long> keptAt = new HashMap<>();
-
-            @Override
-            public void endReported(String topic, long end, int node, long askedAtNanos) {
-                long askedAt = LabClock.fromNanoTime(askedAtNanos);
-                if (askedAt - keptAt.getOrDefault(topic, 0L) >= TAIL_ENDS_EVERY) {
-                    keptAt.put(topic, askedAt);
-                    super.endReported(topic, end, node, askedAtNanos);
-                }
-            }
         };
     }
 

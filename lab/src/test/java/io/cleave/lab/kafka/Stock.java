@@ -118,9 +118,7 @@ record Stock(LocalCluster cluster) implements AutoCloseable {
     void move(String topic) {
         String partition =
                 Long.toString(cluster.admin().locate(topic).partition().id());
-        long move = cluster.admin()
-                .startMove(new SplitOrder(partition, null, null, null, null, null, null, 0, false, null, false))
-                .id();
+        long move = cluster.admin().startMove(SplitOrder.whole(partition, null)).id();
         awaitSplit(move, view -> view.phase() == Phase.DONE);
     }
 

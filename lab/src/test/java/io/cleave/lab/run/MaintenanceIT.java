@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -52,8 +51,11 @@ class MaintenanceIT {
             assertThat(split.requestedBy()).isEqualTo(Policy.NAME);
 
             long upper = split.children().get(1).partition();
-            finish(admin.startMerge(whole(Long.toString(split.children().get(0).partition()), upper)), admin);
-            int host = finish(admin.startMove(whole("busiest", null)), admin)
+            finish(
+                    admin.startMerge(SplitOrder.whole(
+                            Long.toString(split.children().get(0).partition()), upper)),
+                    admin);
+            int host = finish(admin.startMove(SplitOrder.whole("busiest", null)), admin)
                     .children()
                     .get(0)
                     .node();
@@ -113,10 +115,6 @@ class MaintenanceIT {
         eventually(() -> !admin.split(started.id()).phase().isOpen());
         assertThat(admin.split(started.id()).ending()).startsWith("completed");
         return admin.split(started.id());
-    }
-
-    private static SplitOrder whole(String partition, @Nullable Long neighbour) {
-        return new SplitOrder(partition, null, null, null, null, neighbour, null, 0, false, null, false);
     }
 
     private static void eventually(Callable<Boolean> condition) {

@@ -18,26 +18,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the bodies of calls into the coordinator's requests. What depends on the table is for it to check. */
 final class Orders {
-    private static final long NO_NEIGHBOUR = -1;
-
     private Orders() {}
 
     static Request split(Call call) {
         SplitOrder order = Json.read(call.body(), SplitOrder.class);
-        if (order.with() != null) {
-            throw AdminException.invalid("'with' is only for a merge");
-        }
         return new Request.Divide(
-                partition(order), cut(order), destinations(order), terms(order, NO_NEIGHBOUR, call), order.dryRun());
+                partition(order), cut(order), destinations(order), termsAlone(order, call), order.dryRun());
     }
 
     static Request move(Call call) {
         SplitOrder order = uncut(call);
-        if (order.with() != null) {
-            throw AdminException.invalid("'with' is only for a merge");
-        }
-        return new Request.Move(
-                partition(order), destinations(order), terms(order, NO_NEIGHBOUR, call), order.dryRun());
+        return new Request.Move(partition(order), destinations(order), termsAlone(order, call), order.dryRun());
     }
 
     static Request merge(Call call) {
@@ -127,6 +118,13 @@ final class Orders {
             throw AdminException.invalid("'to' is a list of nodes' ids");
         }
         return nodes;
+    }
+
+    private static Split.Terms termsAlone(SplitOrder order, Call call) {
+        if (order.with() != null) {
+            throw AdminException.invalid("'with' is only for a merge");
+        }
+        return terms(order, Split.Terms.NO_NEIGHBOUR, call);
     }
 
     private static Split.Terms terms(SplitOrder order, long mergeWith, Call call) {

@@ -28,11 +28,11 @@ final class BookieFolder implements AutoCloseable {
         reserveBytes = Math.min(MOST_RESERVE_BYTES, Files.getFileStore(root).getTotalSpace() / 20);
         freeBytes = Suppliers.memoizeWithExpiration(
                 root.toFile()::getUsableSpace, LOOK_EVERY_MILLIS, TimeUnit.MILLISECONDS);
-        lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-        if (!Disk.tryLock(lock)) {
-            lock.close();
+        FileChannel taken = Disk.tryLock(root);
+if (taken == null) {
             throw new IOException("another process is using " + root);
         }
+lock = taken;
     }
 
     Path root() {

@@ -39,16 +39,13 @@ final class CopyFiller {
     /**
      * What the node now holds, or empty if its bookie didn't take what it was sent.
      *
+     * @param start the {@link #startingPoint}
      * @throws ExecutionException if no other copy of some entry could be read
      */
-    Optional<Copy> fill(long logId, Ledger ledger, Member target, Table table)
+    Optional<Copy> fill(long logId, Ledger ledger, Member target, long start, Table table)
             throws InterruptedException, ExecutionException, TimeoutException {
-        OptionalLong start = startingPoint(ledger, target);
-        if (start.isEmpty()) {
-            return Optional.empty();
-        }
         boolean lastCopy = RepairPlan.soundCopies(ledger, table) < 2;
-        long whole = start.getAsLong();
+        long whole = start;
         long began = System.nanoTime();
         while (whole < ledger.end() && System.nanoTime() - began < STRETCH_NANOS) {
             long upTo = Math.min(ledger.end(), whole + ENTRIES_AT_ONCE);
@@ -67,14 +64,11 @@ final class CopyFiller {
                 : Optional.empty();
     }
 
-    /** Whether the node answers, and no longer has what the chain says that it had. */
-    boolean hasVanished(Ledger ledger, Member node) throws InterruptedException, ExecutionException, TimeoutException {
-        long had = ledger.copyOn(node.id()).map(Copy::whole).orElse(ledger.first());
-        return startingPoint(ledger, node).orElse(had) < had;
-    }
-
-    /** After a restart, one read shows whether the disk is the same, so most restarts cost next to nothing. */
-    private OptionalLong startingPoint(Ledger ledger, Member target)
+    /**
+     * The entry below which the node has everything, or empty if it is silent. After a restart, one read shows whether
+     * the disk is the same, so most restarts cost next to nothing.
+     */
+    OptionalLong startingPoint(Ledger ledger, Member target)
             throws InterruptedException, ExecutionException, TimeoutException {
         Copy known = ledger.copyOn(target.id()).orElse(null);
         if (known == null || known.whole() == ledger.first()) {

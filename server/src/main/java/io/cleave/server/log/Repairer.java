@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
@@ -150,10 +151,7 @@ final class Repairer implements AutoCloseable {
     private boolean attempt(Job job, RepairPlan plan, Table table) throws InterruptedException {
         try {
             if (job.step() instanceof RepairPlan.Step.Fill fill) {
-                int home = filler.hasVanished(job.ledger(), Objects.requireNonNull(table.member(fill.node())))
-                        ? plan.homeForVanishedCopy(job.ledger(), fill.node(), random)
-                        : fill.node();
-                return fill(job, Objects.requireNonNull(table.member(home)), table);
+                return fill(job, fill.node(), plan, table);
             }
             // Only if nobody has changed the copies since, or two repairers could each forget a different one.
             change(
@@ -173,9 +171,19 @@ final class Repairer implements AutoCloseable {
         }
     }
 
-    private boolean fill(Job job, Member target, Table table)
+    private boolean fill(Job job, int node, RepairPlan plan, Table table)
             throws InterruptedException, ExecutionException, TimeoutException {
-        Optional<Copy> filled = filler.fill(job.logId(), job.ledger(), target, table);
+        Member target = Objects.requireNonNull(table.member(node));
+        OptionalLong start = filler.startingPoint(job.ledger(), target);
+        boolean vanished = start.isPresent() && job.ledger().vouchesFor(node, start.getAsLong());
+        int home = vanished ? plan.homeForVanishedCopy(job.ledger(), node, random) : node;
+        if (home != node) {
+            target = Objects.requireNonNull(table.member(home));
+            start = filler.startingPoint(job.ledger(), target);
+        }
+        Optional<Copy> filled = start.isEmpty()
+                ? Optional.empty()
+                : filler.fill(job.logId(), job.ledger(), target, start.getAsLong(), table);
         if (filled.isEmpty()) {
             absences.refused(target.id(), System.nanoTime());
             return false;

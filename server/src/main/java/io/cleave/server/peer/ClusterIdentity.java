@@ -37,10 +37,8 @@ public final class ClusterIdentity implements AutoCloseable {
             Files.createDirectories(folder);
             checkFormat(folder);
             String stamped = readStamp(folder.resolve(STAMP));
-            FileChannel lock =
-                    FileChannel.open(folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
-            if (!Disk.tryLock(lock)) {
-                lock.close();
+            FileChannel lock = Disk.tryLock(folder);
+            if (lock == null) {
                 throw new ConfigException(
                         "another process is using data.dir " + folder + ": stop it, or give this one its own folder");
             }

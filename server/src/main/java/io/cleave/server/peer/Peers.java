@@ -115,7 +115,7 @@ public final class Peers implements Network, AutoCloseable {
      * @throws IOException if it didn't say, which proves nothing
      */
     public String clusterIdAt(Address peer) throws IOException {
-        try (Socket socket = keys.isPresent() ? keys.get().socketToMember() : new Socket()) {
+        try (Socket socket = Keys.socketToMember(keys)) {
             socket.connect(new InetSocketAddress(peer.host(), peer.port()), Transport.PATIENCE_MS);
             socket.setSoTimeout(2 * Transport.PATIENCE_MS);
             DataInputStream in = new DataInputStream(socket.getInputStream());

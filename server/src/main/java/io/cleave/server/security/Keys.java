@@ -101,9 +101,9 @@ public final class Keys {
         return blocking;
     }
 
-    /** Unconnected. */
-    public Socket socketToMember() throws IOException {
-        return blocking.getSocketFactory().createSocket();
+    /** Unconnected, and plain without keys. */
+    public static Socket socketToMember(Optional<Keys> keys) throws IOException {
+        return keys.isPresent() ? keys.get().blocking.getSocketFactory().createSocket() : new Socket();
     }
 
     /** Unbound. */

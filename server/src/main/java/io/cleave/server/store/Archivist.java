@@ -1,11 +1,10 @@
 package io.cleave.server.store;
 
 import io.cleave.core.bytes.Codec;
-import io.cleave.core.table.Snapshot;
 import io.cleave.core.table.Table;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.apache.zookeeper.Op;
 
@@ -17,8 +16,7 @@ public final class Archivist {
     /** How many commits a reader may have to replay. */
     public static final int SNAPSHOT_EVERY = 256;
 
-    // Small, because the lease holder's commits queue behind these writes.
-    private static final int CHUNK_BYTES = 128 << 10;
+    /** Few, because the lease holder's commits queue behind these writes. */
     private static final int DROPS_AT_ONCE = 256;
 
     private final StoreSession session;
@@ -42,28 +40,19 @@ public final class Archivist {
             return;
         }
         dropChunksExcept(before.snapshot());
-        int chunks = writeChunks(table);
+        Map<String, byte[]> chunks = layout.chunksOf(table.snapshot());
+        chunks.forEach((path, chunk) -> write(List.of(writer.create(path, chunk))));
         long oldest = before.oldestCommit();
         long keepFrom = Math.max(oldest, table.version() - commitsKept + 1);
         do {
             long next = Math.min(keepFrom, oldest + DROPS_AT_ONCE);
             List<Op> edits = new ArrayList<>();
-            byte[] after = Codec.encode(Layout.Archive.class, new Layout.Archive(table.version(), chunks, next));
+            byte[] after = Codec.encode(Layout.Archive.class, new Layout.Archive(table.version(), chunks.size(), next));
             edits.add(Op.setData(layout.archive(), after, -1));
             LongStream.range(oldest, next).forEach(version -> edits.add(Op.delete(layout.commit(version), -1)));
             write(edits);
             oldest = next;
         } while (oldest < keepFrom);
-    }
-
-    private int writeChunks(Table table) {
-        byte[] bytes = Codec.encode(Snapshot.class, table.snapshot());
-        int chunks = 0;
-        for (int from = 0; from < bytes.length; from += CHUNK_BYTES) {
-            byte[] chunk = Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + CHUNK_BYTES));
-            write(List.of(writer.create(layout.chunk(table.version(), chunks++), chunk)));
-        }
-        return chunks;
     }
 
     /** A replaced snapshot stays until the one after is begun, for the sake of readers who are half way through it. */

@@ -1,24 +1,15 @@
 package io.cleave.server.store;
 
-import io.cleave.core.bytes.Codec;
-import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Snapshot;
 import io.cleave.core.table.Table;
-import io.cleave.server.Disk;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZKUtil;
 import org.apache.zookeeper.ZooKeeper;
@@ -53,23 +44,6 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
             }
         }
         throw new StoreException("the table keeps changing; try again when no split or failover is under way");
-    }
-
-    /** Compressed, which also gives it a checksum. An older file is replaced only by a whole and durable one. */
-    public void writeTo(Path file) throws IOException {
-        Path draft = file.resolveSibling(file.getFileName() + ".new");
-        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(draft))) {
-            out.write(Codec.encode(Backup.class, this));
-        }
-        Disk.replace(file, draft);
-    }
-
-    public static Backup readFrom(Path file) throws IOException {
-        try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
-            return Codec.decode(Backup.class, in.readAllBytes());
-        } catch (MalformedException e) {
-            throw new IOException(e.getMessage(), e);
-        }
     }
 
     /** The peer ports of the table's nodes and leader at which something listens. */

@@ -1,5 +1,11 @@
 package io.cleave.server.store;
 
+import io.cleave.core.bytes.Codec;
+import io.cleave.core.table.Snapshot;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
 /**
  * Where the table lies in the store. The fence and the table's version are the data versions of two nodes, because a
  * data version is the one thing that the store can compare inside a transaction.
@@ -7,6 +13,9 @@ package io.cleave.server.store;
 record Layout(String root) {
     /** The store refuses a request or an answer of a mebibyte. */
     static final int MAX_NODE_BYTES = 900_000;
+
+    /** Small, because the lease holder's commits queue behind these writes. */
+    private static final int CHUNK_BYTES = 128 << 10;
 
     /** The newest complete snapshot, or version 0 if there is none, and the oldest commit that is still kept. */
     record Archive(long snapshot, int chunks, long oldestCommit) {
@@ -48,5 +57,17 @@ record Layout(String root) {
 
     String chunk(long snapshot, int index) {
         return archive() + "/" + snapshot + "-" + index;
+    }
+
+    /** A snapshot cut up for the store, by path and in order. */
+    Map<String, byte[]> chunksOf(Snapshot table) {
+        byte[] bytes = Codec.encode(Snapshot.class, table);
+        Map<String, byte[]> chunks = new LinkedHashMap<>();
+        for (int from = 0; from < bytes.length; from += CHUNK_BYTES) {
+            chunks.put(
+                    chunk(table.version(), chunks.size()),
+                    Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + CHUNK_BYTES)));
+        }
+        return chunks;
     }
 }

@@ -107,15 +107,7 @@ public final class Lease {
         if (fence != null) {
             return fence.getVersion();
         }
-        String path = "";
-        for (String step : layout.fence().substring(1).split("/")) {
-            path += "/" + step;
-            try {
-                client.create(path, new byte[0], session.acl(), CreateMode.PERSISTENT);
-            } catch (KeeperException.NodeExistsException madeByAnother) {
-                // As good as making it.
-            }
-        }
+        session.createPath(layout.fence());
         return 0;
     }
 }

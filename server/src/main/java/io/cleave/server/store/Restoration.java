@@ -3,12 +3,11 @@ package io.cleave.server.store;
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Snapshot;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.apache.zookeeper.CreateMode;
-import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZKUtil;
 
@@ -25,7 +24,6 @@ public final class Restoration {
 
     private static final long FENCES_SKIPPED = 10_000;
     private static final int EDITS_AT_ONCE = 2_000;
-    private static final int CHUNK_BYTES = 512 << 10;
 
     private final StoreSession session;
     private final Layout layout;
@@ -59,11 +57,7 @@ public final class Restoration {
 
     /** Makes room: allowed only where there is nothing, or what an unfinished restore left. */
     private void clear() {
-        String path = "";
-        for (String step : layout.root().substring(1).split("/")) {
-            path += "/" + step;
-            createIfAbsent(path);
-        }
+        session.createPath(layout.root());
         List<String> found = session.call(client -> client.getChildren(layout.root(), false)).stream()
                 .map(child -> layout.root() + "/" + child)
                 .toList();
@@ -72,7 +66,7 @@ public final class Restoration {
                     "the store holds a cluster under %s, which a restore never replaces; use an empty store, or another store.root"
                             .formatted(layout.root()));
         }
-        createIfAbsent(layout.restoring());
+        session.createPath(layout.restoring());
         found.stream()
                 .filter(child -> !child.equals(layout.restoring()))
                 .forEach(child -> session.call(client -> ZKUtil.deleteRecursive(client, child, EDITS_AT_ONCE)));
@@ -81,15 +75,10 @@ public final class Restoration {
     /** The index's node has to exist before its chunks, so it is empty, and unreadable, until they are all there. */
     private void finish(Snapshot table) {
         create(layout.archive(), new byte[0]);
-        byte[] bytes = Codec.encode(Snapshot.class, table);
-        int chunks = 0;
-        for (int from = 0; from < bytes.length; from += CHUNK_BYTES) {
-            create(
-                    layout.chunk(table.version(), chunks++),
-                    Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + CHUNK_BYTES)));
-        }
-        byte[] index =
-                Codec.encode(Layout.Archive.class, new Layout.Archive(table.version(), chunks, table.version() + 1));
+        Map<String, byte[]> chunks = layout.chunksOf(table);
+        chunks.forEach(this::create);
+        byte[] index = Codec.encode(
+                Layout.Archive.class, new Layout.Archive(table.version(), chunks.size(), table.version() + 1));
         session.call(client -> client.multi(List.of(
                 Op.check(layout.table(), Math.toIntExact(table.version())),
                 Op.setData(layout.archive(), index, 0),
@@ -123,17 +112,5 @@ public final class Restoration {
 
     private void create(String path, byte[] data) {
         session.call(client -> client.create(path, data, session.acl(), CreateMode.PERSISTENT));
-    }
-
-    private void createIfAbsent(String path) {
-        session.call(client -> {
-            try {
-                return client.exists(path, false) != null
-                        ? path
-                        : client.create(path, new byte[0], session.acl(), CreateMode.PERSISTENT);
-            } catch (KeeperException.NodeExistsException madeMeanwhile) {
-                return path;
-            }
-        });
     }
 }

@@ -3,6 +3,7 @@ package io.cleave.server.store;
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.Sparingly;
+import io.cleave.server.security.Keys;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
@@ -84,7 +85,7 @@ final class Roll implements AutoCloseable {
 
     Optional<Standing> ask(int id) {
         InetSocketAddress address = ensemble.rollAddress(id);
-        try (Socket socket = ensemble.keys().isPresent() ? ensemble.keys().get().socketToMember() : new Socket()) {
+        try (Socket socket = Keys.socketToMember(ensemble.keys())) {
             socket.connect(address, TIMEOUT_MS);
             socket.setSoTimeout(TIMEOUT_MS);
             socket.setTcpNoDelay(true);

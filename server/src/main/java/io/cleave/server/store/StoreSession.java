@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
@@ -88,6 +89,27 @@ public final class StoreSession implements AutoCloseable {
             Thread.currentThread().interrupt();
             throw new StoreException(e);
         }
+    }
+
+    /** Makes an empty node, and those above it, wherever they are absent. */
+    void createPath(String path) {
+        String reached = "";
+        for (String step : path.substring(1).split("/")) {
+            reached += "/" + step;
+            createIfAbsent(reached);
+        }
+    }
+
+    private void createIfAbsent(String path) {
+        call(store -> {
+            try {
+                return store.exists(path, false) != null
+                        ? path
+                        : store.create(path, new byte[0], acl(), CreateMode.PERSISTENT);
+            } catch (KeeperException.NodeExistsException madeMeanwhile) {
+                return path;
+            }
+        });
     }
 
     private ZooKeeper connect() {

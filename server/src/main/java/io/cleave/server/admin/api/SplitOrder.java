@@ -37,6 +37,11 @@ public record SplitOrder(
         return new SplitOrder(partition, ways, null, null, null, null, null, topicsPerSecond, false, key, false);
     }
 
+    /** An ordinary move, or with a neighbour a merge. It has no key. */
+    public static SplitOrder whole(String partition, @Nullable Long neighbour) {
+        return new SplitOrder(partition, null, null, null, null, neighbour, null, 0, false, null, false);
+    }
+
     public SplitOrder withKey(String newKey) {
         return new SplitOrder(partition, ways, by, at, isolate, with, to, topicsPerSecond, hold, newKey, dryRun);
     }

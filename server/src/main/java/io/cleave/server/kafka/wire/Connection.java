@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.wire;
 
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.server.kafka.wire.OpenRequests.Slot;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -10,9 +11,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -28,46 +27,22 @@ import org.slf4j.LoggerFactory;
 final class Connection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
-    /** What a request costs beyond its bytes. It also bounds how many tiny ones can be open. */
-    private static final int REQUEST_OVERHEAD_BYTES = 1024;
-
-    /** Requests other than appends can have large responses, so few of them may be open. */
-    private static final int MAX_QUERIES = 8;
-
     private static final int MAX_UNSENT_BYTES = 2 << 20;
     private static final Duration IDLE = Duration.ofMinutes(10);
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Duration PATIENCE_WHILE_OTHERS_WAIT = Duration.ofSeconds(2);
 
-    /** A request's place in the order of responses. */
-    static final class Slot {
-        private final Budget budget;
-        private final int cost;
-        private long admittedAtNanos;
-        private boolean query;
-        boolean last;
-        private @Nullable ByteBuf response;
-
-        private Slot(Budget budget, int cost) {
-            this.budget = budget;
-            this.cost = cost;
-        }
-    }
-
     private final Channel channel;
-    private final Limits limits;
     private final Budgets budgets;
     private final Conversation conversation;
     private final Frames frames = new Frames();
-    private final Queue<Slot> open = new ArrayDeque<>();
+    private final OpenRequests open;
     private final Future<?> watchdog;
 
     /** The request that is admitted and still arriving. */
     private @Nullable Slot arriving;
 
-    private long requestBytes;
     private long unsentBytes;
-    private int queries;
     private boolean awaitingBudget;
     private boolean held;
     private boolean flushDue;
@@ -76,9 +51,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     Connection(Channel channel, Limits limits, Budgets budgets, Conversation conversation) {
         this.channel = channel;
-        this.limits = limits;
         this.budgets = budgets;
         this.conversation = conversation;
+        open = new OpenRequests(limits.requestBytesPerConnection());
         progressAtNanos = nanos();
         watchdog = channel.eventLoop().scheduleWithFixedDelay(this::dropIfStalled, 1, 1, TimeUnit.SECONDS);
     }
@@ -104,13 +79,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         watchdog.cancel(false);
         frames.discard();
         dropArriving();
-        for (Slot slot : open) {
-            if (slot.response != null) {
-                budgets.responses().giveBack(slot.response.readableBytes());
-                slot.response.release();
-            }
-        }
-        open.clear();
+        open.discard(budgets.responses());
         conversation.end();
     }
 
@@ -175,11 +144,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean hasRoom() {
-        return !held
-                && !awaitingBudget
-                && queries < MAX_QUERIES
-                && unsentBytes < MAX_UNSENT_BYTES
-                && requestBytes < limits.requestBytesPerConnection();
+        return !held && !awaitingBudget && unsentBytes < MAX_UNSENT_BYTES && open.hasRoom();
     }
 
     private boolean admitNext() {
@@ -188,7 +153,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return false;
         }
         Budget budget = frames.isWhole(length) ? budgets.arrived() : budgets.arriving();
-        Slot slot = new Slot(budget, length + REQUEST_OVERHEAD_BYTES);
+        Slot slot = new Slot(budget, length);
         awaitingBudget = !budget.take(slot.cost, () -> post(() -> admitAfterWait(slot)));
         if (!awaitingBudget) {
             admit(slot);
@@ -207,7 +172,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void admit(Slot slot) {
-        requestBytes += slot.cost;
+        open.admit(slot);
         slot.admittedAtNanos = nanos();
         arriving = slot;
         frames.admit();
@@ -216,9 +181,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void start(Slot slot, ByteBuffer frame) {
         Request request = new Request(this, slot, frame, System.nanoTime());
         arriving = null;
-        slot.query = request.api() != Api.PRODUCE;
-        queries += slot.query ? 1 : 0;
-        open.add(slot);
+        open.start(slot, request.api());
         request.guarded(() -> conversation.handle(request));
     }
 
@@ -246,11 +209,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void flush() {
         flushDue = false;
-        for (Slot next = open.peek(); next != null && next.response != null; next = open.peek()) {
-            open.remove();
-            requestBytes -= next.cost;
-            queries -= next.query ? 1 : 0;
-            int bytes = next.response.readableBytes();
+        for (Slot next = open.takeAnswered(); next != null; next = open.takeAnswered()) {
+            int bytes = Objects.requireNonNull(next.response).readableBytes();
             if (bytes > 0) {
                 ChannelFuture written = channel.write(next.response).addListener(done -> sent(bytes));
                 if (next.last) {
@@ -277,7 +237,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             hangUp("its request is arriving too slowly");
         } else if (unsentBytes > 0 && isOlder(progressAtNanos, patience(budgets.responses()))) {
             hangUp("it isn't taking its responses");
-        } else if (requestBytes == 0 && !awaitingBudget && isOlder(progressAtNanos, IDLE)) {
+        } else if (open.isEmpty() && !awaitingBudget && isOlder(progressAtNanos, IDLE)) {
             channel.close();
         }
     }

@@ -26,7 +26,7 @@ import org.apache.kafka.common.protocol.types.RawTaggedField;
  */
 public final class Request {
     private final Connection connection;
-    private final Connection.Slot slot;
+    private final OpenRequests.Slot slot;
     private final long arrivedAtNanos;
     private final Api api;
     private final short version;
@@ -34,7 +34,7 @@ public final class Request {
     private final ByteBuffer frame;
     private OptionalLong ringVersion = OptionalLong.empty();
 
-    Request(Connection connection, Connection.Slot slot, ByteBuffer frame, long arrivedAtNanos) {
+    Request(Connection connection, OpenRequests.Slot slot, ByteBuffer frame, long arrivedAtNanos) {
         this.connection = connection;
         this.slot = slot;
         this.frame = frame;

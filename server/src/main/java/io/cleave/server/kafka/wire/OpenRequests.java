@@ -1,0 +1,87 @@
+package io.cleave.server.kafka.wire;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** One connection's requests, in the order that they came, from when each is admitted until its response leaves. */
+final class OpenRequests {
+    /** What a request costs beyond its bytes. It also bounds how many tiny ones can be open. */
+    private static final int OVERHEAD_BYTES = 1024;
+
+    /** Requests other than appends can have large responses, so few of them may be open. */
+    private static final int MAX_QUERIES = 8;
+
+    /** A request's place in the order of responses. */
+    static final class Slot {
+        final Budget budget;
+        final int cost;
+        long admittedAtNanos;
+
+        /** Whether the connection closes after this response. */
+        boolean last;
+
+        @Nullable
+        ByteBuf response;
+
+        private boolean query;
+
+        Slot(Budget budget, int requestBytes) {
+            this.budget = budget;
+            cost = requestBytes + OVERHEAD_BYTES;
+        }
+    }
+
+    private final long maxBytes;
+    private final Queue<Slot> started = new ArrayDeque<>();
+    private long bytes;
+    private int queries;
+
+    OpenRequests(long maxBytes) {
+        this.maxBytes = maxBytes;
+    }
+
+    boolean hasRoom() {
+        return queries < MAX_QUERIES && bytes < maxBytes;
+    }
+
+    boolean isEmpty() {
+        return bytes == 0;
+    }
+
+    /** Its bytes are on their way. */
+    void admit(Slot slot) {
+        bytes += slot.cost;
+    }
+
+    /** All of them have come. */
+    void start(Slot slot, Api api) {
+        slot.query = api != Api.PRODUCE;
+        queries += slot.query ? 1 : 0;
+        started.add(slot);
+    }
+
+    /** Removes the oldest request, if it has its response. */
+    @Nullable
+    Slot takeAnswered() {
+        Slot oldest = started.peek();
+        if (oldest == null || oldest.response == null) {
+            return null;
+        }
+        bytes -= oldest.cost;
+        queries -= oldest.query ? 1 : 0;
+        return started.remove();
+    }
+
+    /** Frees the responses that will now never be sent. */
+    void discard(Budget responses) {
+        for (Slot slot : started) {
+            if (slot.response != null) {
+                responses.giveBack(slot.response.readableBytes());
+                slot.response.release();
+            }
+        }
+        started.clear();
+    }
+}
