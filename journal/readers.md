@@ -23,7 +23,7 @@ Only the end needs that proof. A durable record is right whoever hands it out. T
 
 As each entry becomes durable, the node's thread hands the front a view of every followed topic in it (`News`). A poll
 answers from that, and gives -1 for the high watermark. It goes on from the same view through a backlog, so catching up
-takes no log writes either. Everything else still takes a look: a topic's first answer in a session, an error, a topic
+takes no log writes either. Everything else still takes a look: a topic that is new to a session, an error, a topic
 that has gone or shrunk, and the silence of a poll that timed out. A deposed owner soon runs out of records, and then
 can't get past that.
 
@@ -41,16 +41,44 @@ bookies, code that had never run. Now the giver sends its readers away once its 
 
 That left a gap, and a trace of the tails showed what we had missed: a tail of only hot topics has no connection to the
 taker. So during the copy the giver's answers name the takers, and tails connect at once. For stock readers and those
-that are behind, a taker also fetches the giver's chain and calls its bookies while it copies. That last step wasn't
-timed.
+that are behind, a taker also fetches the giver's chain and calls its bookies, once, when the copy begins. That last step
+wasn't timed.
 
-**Live readers can still tell.** In six short runs of hot-split.yaml on an idle 32-core machine, their p99 in the split's
-second was 40, 25 and 20 ms without connecting early, against writers' 28, 14 and 14. With it, it was 24, 38 and 18,
-against 22, 22 and 14. That is no gain that three runs can show, though the trace has the first request going out 1 to
-3 ms sooner; we kept it for connections that need TLS and a login, which weren't timed. The trace also shows what is left:
-a tail usually spends 3 to 5 ms on its first 250 refusals, and then the taker's first answer, which takes a look, comes
-after 11 to over 35 ms. We haven't found why that is so much longer than a log write. Following the topics at the taker
-before the seal would avoid it.
+In six short runs of hot-split.yaml on an idle 32-core machine, live readers' p99 in the split's second was 40, 25 and
+20 ms without connecting early, against writers' 28, 14 and 14. With it, it was 24, 38 and 18, against 22, 22 and 14. That
+is no gain that three runs can show, though the trace has the first request going out 1 to 3 ms sooner; we kept it for
+connections that need TLS and a login, which weren't timed.
+
+### What they still wait for
+
+We suspected the read path again. So giver, taker and tails were traced by one clock through 13 short runs, with the data
+in memory, on 16 cores that other work shared. In none did the taker read from a bookie in the 40 ms after the seal. The
+time goes on following the topics anew, 250 of them for each tail:
+
+| ms after the seal, in the three runs before any change | |
+| --- | --- |
+| the taker adopts | 2.6 to 3.3 |
+| a tail gets the giver's answer | 3.6 to 7.3 |
+| it has gone through the refusals, and asks the taker | 6.4 to 11.8 |
+| the taker has opened a session, and looks | 7.8 to 13.5 |
+| the look's log write is durable | 12.3 to 16.3 |
+| the busier tail has its first records, and 250 topics' ends | 16.1 to 19.2 |
+
+Two of those steps were work for nothing. A tail moves its topics by the new ring, so it now gets that ring *in place of*
+the refusals. And it has no use for the end of a quiet topic, so it isn't told. That end used to wait for the next answer,
+and until then the topic's first record cost a second look.
+
+| in the runs whose hand-over took under 7 ms | before, six runs | after, four |
+| --- | --- | --- |
+| from the giver's answer to asking the taker, ms | 1.1 to 8.2 | 0.3 to 0.8 |
+
+The cores were too busy for the p99s to show anything. **Live readers can still tell**: in the quietest runs, their p99 in
+the split's second was 9 to 12 ms, against 7 to 8 in the other seconds.
+
+| what is left | option | why not |
+| --- | --- | --- |
+| a session's opening and its look, 5 to 10 ms | follow at the taker before the seal | Each topic would be in two sessions, with an offset that only the giver's keeps up. The first records wait for a log write in any case. |
+| 1 to 7 ms in which each node parses 250 topics, in code that has seldom run | rehearse a tail's move | It would need a second node, and helps only a process's first split. |
 
 ## Catching up
 
@@ -116,4 +144,5 @@ node-loss.yaml afterwards read 4 million records without meeting a bad copy.
 
 - That the cold read path was all there was to the split. Without it, live readers' p99 in that second was still up to
   19 ms above writers'.
+- That it had come back, when readers were 3 to 10 ms slower in that second. The trace has no such read.
 - That replaying a busy topic would be slow. It met its goal before any of this: its batches hold several records each.

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -29,10 +28,10 @@ final class BookieFolder implements AutoCloseable {
         freeBytes = Suppliers.memoizeWithExpiration(
                 root.toFile()::getUsableSpace, LOOK_EVERY_MILLIS, TimeUnit.MILLISECONDS);
         FileChannel taken = Disk.tryLock(root);
-if (taken == null) {
+        if (taken == null) {
             throw new IOException("another process is using " + root);
         }
-lock = taken;
+        lock = taken;
     }
 
     Path root() {
