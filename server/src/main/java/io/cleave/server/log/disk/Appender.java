@@ -16,13 +16,16 @@ final class Appender implements AutoCloseable {
     static final int MOST_ENTRIES_AT_ONCE = 256;
 
     /**
-     * A write that lengthens a file makes the file system sync its own records too. Small writes are spared that by
-     * zeros written ahead of them. For large ones, the zeros would cost more than they save.
+     * A write that lengthens a file makes the file system sync its own records too, which can take several times as long.
+     * So the file is lengthened with zeros, for many writes at once. That sends every block to the disk twice, and stops
+     * once writes are this large, which they get only when the disk is busy.
      */
-    private static final int SMALL_WRITE_BYTES = 32 << 10;
+    private static final int LARGE_WRITE_BYTES = 128 << 10;
 
-    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 << 10).asReadOnlyBuffer();
     private static final int WRITES_AVERAGED = 16;
+    private static final int WRITES_AHEAD = 32;
+    private static final int MOST_BYTES_AHEAD = 2 << 20;
+    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(256 << 10).asReadOnlyBuffer();
 
     private final FileId file;
     private final FileChannel channel;
@@ -65,8 +68,8 @@ final class Appender implements AutoCloseable {
             left -= channel.write(all);
         }
         usualWriteBytes += (end - start - usualWriteBytes) / WRITES_AVERAGED;
-        if (end > zeroedUpTo && usualWriteBytes < SMALL_WRITE_BYTES) {
-            zeroedUpTo = end + channel.write(ZEROS.duplicate(), end);
+        if (end > zeroedUpTo && usualWriteBytes < LARGE_WRITE_BYTES) {
+            writeZerosUpTo(end + Math.min(MOST_BYTES_AHEAD, WRITES_AHEAD * usualWriteBytes));
         }
         channel.force(false);
         return places;
@@ -75,5 +78,12 @@ final class Appender implements AutoCloseable {
     @Override
     public void close() throws IOException {
         channel.close();
+    }
+
+    private void writeZerosUpTo(long least) throws IOException {
+        zeroedUpTo = end;
+        do {
+            zeroedUpTo += channel.write(ZEROS.duplicate(), zeroedUpTo);
+        } while (zeroedUpTo < least);
     }
 }

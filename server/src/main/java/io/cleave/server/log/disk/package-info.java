@@ -1,5 +1,5 @@
 /**
- * What a bookie keeps on its disk. Each entry is written once: the file that is synced for its acknowledgement is the
+ * What a bookie keeps on its disk. There is no journal: the file that is synced for its acknowledgement is the
  * file that it is read from until it expires. The measurements are in the repository's {@code journal/engine.md}.
  *
  * <p>{@code EntryStore} is the way in. Its {@code Syncer} gathers entries, the {@code Appender} writes them as
