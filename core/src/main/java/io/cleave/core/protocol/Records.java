@@ -1,6 +1,7 @@
 package io.cleave.core.protocol;
 
 import java.util.List;
+import java.util.zip.CRC32C;
 
 /** Reads many records from a node's bookie at once. BookKeeper's own protocol takes a request for each. */
 public sealed interface Records extends Message {
@@ -11,5 +12,15 @@ public sealed interface Records extends Message {
      * @param records in the order asked, empty where the bookie has no good copy; they stop early if they grow large
      * @param checksum of the records' bytes
      */
-    record Found(long id, List<byte[]> records, int checksum) implements Records {}
+    record Found(long id, List<byte[]> records, int checksum) implements Records {
+        public static Found of(long id, List<byte[]> records) {
+            CRC32C crc = new CRC32C();
+            records.forEach(crc::update);
+            return new Found(id, records, (int) crc.getValue());
+        }
+
+        public boolean isIntact() {
+            return of(id, records).checksum == checksum;
+        }
+    }
 }

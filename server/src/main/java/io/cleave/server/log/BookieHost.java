@@ -1,14 +1,12 @@
 package io.cleave.server.log;
 
 import io.cleave.core.ring.Address;
-import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.log.disk.EntryStore;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.function.Supplier;
 import org.apache.bookkeeper.bookie.UncleanShutdownDetection;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.proto.BookieServer;
@@ -51,12 +49,8 @@ public final class BookieHost implements AutoCloseable {
         return bookie.records();
     }
 
-    DiskSweeper sweeper(Retention retention, ChainStore chains) {
-        return new DiskSweeper(retention, chains, bookie);
-    }
-
-    Scrubber scrubber(int self, Supplier<Table> tables, ChainStore chains, long bytesPerSecond) {
-        return new Scrubber(self, tables, chains, bookie, bytesPerSecond);
+    DistrustingBookie bookie() {
+        return bookie;
     }
 
     /** False once the bookie has stopped itself because its disk failed. */

@@ -141,7 +141,7 @@ public final class BookieLogs implements Logs, AutoCloseable {
         Retention retention = Retention.of(config);
         Expirer expirer =
                 new Expirer(config.number(Setting.NODE_ID), retention, chains, SystemClock.INSTANCE, this::replayFrom);
-        Reaper started = new Reaper(retention, tables, expirer, bookie.sweeper(retention, chains));
+        Reaper started = new Reaper(retention, tables, expirer, new DiskSweeper(retention, chains, bookie));
         started.start();
         reaper = started;
     }
@@ -157,7 +157,8 @@ public final class BookieLogs implements Logs, AutoCloseable {
 
     /** Starts looking for damage on this node's own disk, which goes on until {@link #close()}. */
     public void startScrub(BookieHost bookie) {
-        Scrubber started = bookie.scrubber(config.number(Setting.NODE_ID), tables, chains, repairBytesPerSecond() / 2);
+        Scrubber started =
+                new Scrubber(config.number(Setting.NODE_ID), tables, chains, bookie, repairBytesPerSecond() / 2);
         started.start();
         scrubber = started;
     }

@@ -214,7 +214,7 @@ final class BulkReader {
 
     private void finish(Trip trip, Records.Found found) {
         List<byte[]> records = found.records();
-        if (records.isEmpty() || RecordServer.checksum(records) != found.checksum()) {
+        if (records.isEmpty() || !found.isIntact()) {
             trip.reads().forEach(this::readSingly);
             return;
         }

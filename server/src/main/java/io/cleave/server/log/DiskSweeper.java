@@ -27,10 +27,10 @@ final class DiskSweeper {
     private final EntryStore store;
     private long fileBegunAtNanos = System.nanoTime();
 
-    DiskSweeper(Retention retention, ChainStore chains, DistrustingBookie bookie) {
+    DiskSweeper(Retention retention, ChainStore chains, BookieHost host) {
         this.retention = retention;
         this.chains = chains;
-        this.bookie = bookie;
+        bookie = host.bookie();
         store = bookie.store();
     }
 

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.CRC32C;
 
 /** On a bookie, answers {@link BulkReader}s. What it has no room for it drops, and they turn to another copy. */
 final class RecordServer implements AutoCloseable {
@@ -34,12 +33,6 @@ final class RecordServer implements AutoCloseable {
                 new DefaultThreadFactory("bookie-records", true),
                 new ThreadPoolExecutor.DiscardPolicy());
         threads.allowCoreThreadTimeOut(true);
-    }
-
-    static int checksum(List<byte[]> records) {
-        CRC32C crc = new CRC32C();
-        records.forEach(crc::update);
-        return (int) crc.getValue();
     }
 
     void receive(Address from, Records.Wanted wanted) {
@@ -70,6 +63,6 @@ final class RecordServer implements AutoCloseable {
                 bytes += record.length;
             }
         }
-        return new Records.Found(wanted.id(), found, checksum(found));
+        return Records.Found.of(wanted.id(), found);
     }
 }

@@ -46,11 +46,11 @@ final class Scrubber implements AutoCloseable {
     private final Thread thread = new Thread(this::run, "log-scrub");
     private long charged;
 
-    Scrubber(int self, Supplier<Table> tables, ChainStore chains, DistrustingBookie bookie, long bytesPerSecond) {
+    Scrubber(int self, Supplier<Table> tables, ChainStore chains, BookieHost host, long bytesPerSecond) {
         this.self = self;
         this.tables = tables;
         this.chains = chains;
-        this.bookie = bookie;
+        this.bookie = host.bookie();
         this.bytesPerSecond = bytesPerSecond;
     }
 

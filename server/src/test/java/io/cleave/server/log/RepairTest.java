@@ -158,9 +158,7 @@ class RepairTest {
 
     private static void scrub(LogCluster cluster, int... nodes) throws Exception {
         for (int node : nodes) {
-            cluster.bookie(node)
-                    .scrubber(node, cluster.members::table, cluster.newChains(), 64 << 20)
-                    .round();
+            new Scrubber(node, cluster.members::table, cluster.newChains(), cluster.bookie(node), 64 << 20).round();
         }
     }
 

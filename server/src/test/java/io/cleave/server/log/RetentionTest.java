@@ -217,7 +217,7 @@ class RetentionTest {
         // As from listings that are out of date.
         for (List<Long> logIds : List.of(List.<Long>of(), List.of(old.id))) {
             for (int node = 0; node < 3; node++) {
-                cluster.bookie(node).sweeper(AT_ONCE, cluster.chains).sweep(logIds);
+                new DiskSweeper(AT_ONCE, cluster.chains, cluster.bookie(node)).sweep(logIds);
             }
         }
 
@@ -252,8 +252,7 @@ class RetentionTest {
     private void sweep(int... nodes) throws Exception {
         for (int node : nodes) {
             ChainStore chains = cluster.newChains();
-            cluster.bookie(node)
-                    .sweeper(AT_ONCE, chains)
+            new DiskSweeper(AT_ONCE, chains, cluster.bookie(node))
                     .sweep(chains.survey().join().logIds());
         }
     }
