@@ -1,6 +1,5 @@
 package io.cleave.client.net;
 
-import io.cleave.client.wire.Transport;
 import io.cleave.core.ring.Address;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,42 +8,56 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import org.apache.kafka.common.message.MetadataRequestData;
-import org.apache.kafka.common.protocol.ApiMessage;
 
 /**
- * Asks nodes for a newer ring, each in turn. Every question has a socket of its own and none waits for another, so
- * neither a frozen node nor a queue of held appends delays the news.
+ * Finds a newer ring, by leaving a {@link RingQuestion} with a few nodes. None waits for another, so neither a frozen
+ * node nor a queue of held appends delays the news. Connections are dear when a thousand clients doubt at once, so once
+ * enough nodes have been heard, others are asked only in case those are behind.
  */
 final class RingFinder {
+    private static final int ENOUGH_HEARD = 2;
     private static final long EAGER_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long PATIENT_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long LONGEST_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
     private static final long EAGER_FOR_NANOS = TimeUnit.SECONDS.toNanos(5);
-    private static final long GIVE_UP_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long NEW_SEARCH_AFTER_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** A doubt that lasts is repeated at least at every look at the connections. */
+    private static final long DOUBT_LASTS_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
     private final Engine engine;
     private final List<Address> seeds;
     private final Random random = new Random();
     private final List<Address> notYetAsked = new ArrayList<>();
-    private final List<Connection> questions = new ArrayList<>();
-    private long lastAskedNanos = System.nanoTime() - GIVE_UP_NANOS;
+    private final List<RingQuestion> questions = new ArrayList<>();
+    private long lastAskedNanos = System.nanoTime() - NEW_SEARCH_AFTER_NANOS;
     private long searchingSinceNanos = lastAskedNanos;
+    private long doubtedAtNanos = lastAskedNanos;
 
     RingFinder(Engine engine, List<Address> seeds) {
         this.engine = engine;
         this.seeds = List.copyOf(seeds);
     }
 
-    /** Asks one more node, unless one was asked a moment ago. */
+    /** Asks one more node, if that is due. */
     void doubt(long now) {
-        if (now - lastAskedNanos >= GIVE_UP_NANOS) {
+        doubtedAtNanos = now;
+        if (now - lastAskedNanos >= NEW_SEARCH_AFTER_NANOS) {
             searchingSinceNanos = now;
         }
-        if (now - lastAskedNanos
-                >= (now - searchingSinceNanos < EAGER_FOR_NANOS ? EAGER_GAP_NANOS : PATIENT_GAP_NANOS)) {
+        if (now - lastAskedNanos >= gapNanos(now)) {
             lastAskedNanos = now;
-            questions.add(new Connection(engine, nextAddress()));
+            questions.add(new RingQuestion(new Connection(engine, nextAddress()), now));
         }
+    }
+
+    /** Nodes that don't answer may only be busy, so each of them lengthens the gap. */
+    private long gapNanos(long now) {
+        long heard = questions.stream().filter(RingQuestion::isHeard).count();
+        long least = now - searchingSinceNanos < EAGER_FOR_NANOS ? EAGER_GAP_NANOS : PATIENT_GAP_NANOS;
+        return heard >= ENOUGH_HEARD
+                ? LONGEST_GAP_NANOS
+                : Math.max(least, Math.min(PATIENT_GAP_NANOS, EAGER_GAP_NANOS * (questions.size() - heard)));
     }
 
     private Address nextAddress() {
@@ -59,32 +72,17 @@ final class RingFinder {
 
     /** Moves the questions along, and returns whether any is still open. */
     boolean poll(long now) {
-        for (Connection question : questions) {
-            if (question.quietNanos(now) > GIVE_UP_NANOS) {
-                question.end();
-            } else if (question.isOpen() && !question.isWaiting()) {
-                ask(question);
-            }
+        if (questions.isEmpty()) {
+            return false;
         }
-        questions.removeIf(Connection::isEnded);
+        boolean inDoubt = now - doubtedAtNanos < DOUBT_LASTS_NANOS;
+        questions.forEach(question -> question.poll(now, engine.ring().version(), inDoubt));
+        questions.removeIf(RingQuestion::isOver);
         return !questions.isEmpty();
     }
 
-    private static void ask(Connection question) {
-        var noTopics = new MetadataRequestData().setTopics(List.of()).setAllowAutoTopicCreation(false);
-        question.send(noTopics, GIVE_UP_NANOS, new Transport.Reply() {
-            @Override
-            public void answered(ApiMessage response) {
-                question.end();
-            }
-
-            @Override
-            public void lost() {}
-        });
-    }
-
     void close() {
-        questions.forEach(Connection::end);
+        questions.forEach(RingQuestion::end);
         questions.clear();
     }
 }

@@ -25,5 +25,8 @@ public final class Tags {
     /** In a response to a live reader: the nodes that are copying topics from this one, each id as 4 big-endian bytes. */
     public static final int TAKERS = 10_003;
 
+    /** In a Metadata request without topics, and empty: the node may hold it until it has a newer ring to tell of. */
+    public static final int AWAIT_RING = 10_004;
+
     private Tags() {}
 }

@@ -117,6 +117,11 @@ public final class Coordinator {
         }
     }
 
+    /** The process at this address has hung up, and nothing listens there. If that is wrong, no more than time is lost. */
+    public void vanished(Address peer) {
+        liveness.vanished(peer);
+    }
+
     /** The reply is called exactly once, on the driving thread. */
     public void request(Request request, Consumer<Answer> reply) {
         requests.add(request, reply);

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator;
 
+import io.cleave.core.ring.Address;
 import io.cleave.core.protocol.Control.Heartbeat;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
@@ -16,16 +17,20 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A wrong eviction is safe and costs a second, so one silent machine gets no benefit of the doubt. Several at once
  * are more likely a restart or this coordinator's own trouble, and moving all their partitions would make that worse.
+ * A process that is known to have gone isn't waited for, and one on a machine that is known to be slow is waited for a
+ * little longer.
  */
 final class Liveness {
     /** What is known of one live incarnation. */
     private static final class Watch {
         final Incarnation incarnation;
         final String machine;
+        final Address peer;
         long heardAt;
         long logWorkedAt;
         long writableAt = NEVER;
         long restartedAt = NEVER;
+        long vanishedAt = NEVER;
         boolean leaving;
 
         @Nullable
@@ -34,6 +39,7 @@ final class Liveness {
         Watch(Member member, long now) {
             incarnation = member.incarnation();
             machine = member.info().machine();
+            peer = member.info().peer();
             heardAt = now;
             logWorkedAt = now;
         }
@@ -41,10 +47,14 @@ final class Liveness {
 
     private static final long NEVER = Long.MIN_VALUE / 2;
 
+    /** How much of the timeout a vanished process is still given, to see whether it is the first of many. */
+    private static final int VANISHED_SHARE_OF_TIMEOUT = 20;
+
     private final Attention time;
     private final long timeoutMs;
     private final long graceMs;
     private final Grace grace;
+    private final MachineSymptoms symptoms;
     private final Map<Integer, Watch> watches = new TreeMap<>();
     private long severalMachines;
 
@@ -53,6 +63,7 @@ final class Liveness {
         timeoutMs = settings.nodeTimeout().toMillis();
         graceMs = settings.grace().toMillis();
         grace = new Grace(time, graceMs);
+        symptoms = new MachineSymptoms(time, timeoutMs);
         follow(table);
         // The nodes have yet to learn where to send their heartbeats.
         grace.lastAtLeast(2 * timeoutMs);
@@ -90,7 +101,11 @@ final class Liveness {
         if (watch == null) {
             return;
         }
+        if (watch.last != null && silence(watch) > timeoutMs / 2) {
+            symptoms.heardLate(watch.machine);
+        }
         watch.heardAt = time.now();
+        watch.vanishedAt = NEVER;
         watch.last = heartbeat;
         if (heartbeat.writable() && watch.writableAt == NEVER) {
             watch.writableAt = time.now();
@@ -100,7 +115,18 @@ final class Liveness {
         }
     }
 
+    /** A node that is being stopped is expected to vanish, and if it wasn't seen off, the whole cluster is stopping. */
+    void vanished(Address peer) {
+        for (Watch watch : watches.values()) {
+            if (watch.peer.equals(peer) && !watch.leaving && watch.vanishedAt == NEVER) {
+                watch.vanishedAt = time.now();
+                symptoms.processVanished(watch.machine);
+            }
+        }
+    }
+
     void tick() {
+        symptoms.tick();
         if (onSeveralMachines(watch -> silence(watch) > timeoutMs && silence(watch) < timeoutMs + graceMs)) {
             // It outlasts the silence a little, because connections don't all come back at the same moment.
             grace.lastAtLeast(timeoutMs);
@@ -128,10 +154,8 @@ final class Liveness {
         boolean mayBeShared = onSeveralMachines(this::isQuiet);
         Map<Incarnation, String> overdue = new LinkedHashMap<>();
         for (Watch watch : watches.values()) {
-            if (isOverdue(watch) && !(mayBeShared && silence(watch) < 3 * timeoutMs / 2)) {
-                overdue.put(
-                        watch.incarnation,
-                        silence(watch) > timeoutMs ? "silent for " + silence(watch) + " ms" : "its log is stalled");
+            if (isOverdue(watch) && !((mayBeShared || mayBeSlow(watch)) && silence(watch) < 3 * timeoutMs / 2)) {
+                overdue.put(watch.incarnation, complaint(watch));
             }
         }
         return overdue;
@@ -217,7 +241,7 @@ final class Liveness {
     }
 
     private boolean isQuiet(Watch watch) {
-        return silence(watch) > timeoutMs / 2;
+        return silence(watch) > timeoutMs / 2 || watch.vanishedAt != NEVER;
     }
 
     /** A log that has never worked doesn't count: its node owns nothing, and would only join again. */
@@ -230,7 +254,30 @@ final class Liveness {
     }
 
     private boolean isOverdue(Watch watch) {
-        return silence(watch) > timeoutMs || (isStalled(watch) && time.since(watch.logWorkedAt) > 2 * timeoutMs);
+        return silence(watch) > timeoutMs
+                || isGone(watch)
+                || (isStalled(watch) && time.since(watch.logWorkedAt) > 2 * timeoutMs);
+    }
+
+    private boolean isGone(Watch watch) {
+        return watch.vanishedAt != NEVER
+                && time.since(watch.vanishedAt) >= timeoutMs / VANISHED_SHARE_OF_TIMEOUT
+                && !symptoms.severalHaveLostProcesses();
+    }
+
+    /** Its machine is still heard, so it isn't lost, and has lately kept a living node waiting too. */
+    private boolean mayBeSlow(Watch watch) {
+        return watch.vanishedAt == NEVER
+                && isQuiet(watch)
+                && symptoms.hasBeenLate(watch.machine)
+                && watches.values().stream().anyMatch(other -> other.machine.equals(watch.machine) && !isQuiet(other));
+    }
+
+    private String complaint(Watch watch) {
+        if (watch.vanishedAt != NEVER) {
+            return "its process has gone";
+        }
+        return silence(watch) > timeoutMs ? "silent for " + silence(watch) + " ms" : "its log is stalled";
     }
 
     private boolean onSeveralMachines(Predicate<Watch> condition) {

@@ -54,6 +54,19 @@ final class Placement {
     }
 
     /**
+     * The same nodes, for an heir. It has a backlog to work off with whatever cores its machine has to spare, so its
+     * neighbours' load counts as much as its own.
+     */
+    List<Member> roomiestFirst() {
+        Map<String, Double> meanByMachine = fit.stream()
+                .collect(Collectors.groupingBy(member -> member.info().machine(), Collectors.averagingDouble(this::weightOf)));
+        return lightestFirst().stream()
+                .sorted(Comparator.comparingDouble(member ->
+                        weightOf(member) + meanByMachine.getOrDefault(member.info().machine(), 0.0)))
+                .toList();
+    }
+
+    /**
      * Where a child should go. A machine that has none of its siblings is worth up to half the child's own weight,
      * since nodes on one machine share its disks and its network.
      */

@@ -69,7 +69,7 @@ final class Wills {
         if (liveness.isFit(self.incarnation()) && !self.draining()) {
             return share(dead, List.of(self), holdings, placement);
         }
-        List<Member> fit = placement.lightestFirst();
+        List<Member> fit = placement.roomiestFirst();
         List<Member> ready = fit.stream()
                 .filter(warned.getOrDefault(dead, Set.of())::contains)
                 .toList();
@@ -82,7 +82,7 @@ final class Wills {
         warned.keySet().forEach(earlier -> of(earlier, holdings, placement));
         for (Incarnation suspect : fresh) {
             String machine = holdings.memberOf(suspect).info().machine();
-            List<Member> elsewhere = placement.lightestFirst().stream()
+            List<Member> elsewhere = placement.roomiestFirst().stream()
                     .filter(member -> !member.info().machine().equals(machine))
                     .toList();
             warned.put(
@@ -105,12 +105,12 @@ final class Wills {
     }
 
     private Map<Partition, Member> share(
-            Incarnation dead, List<Member> lightestFirst, Holdings holdings, Placement placement) {
+            Incarnation dead, List<Member> roomiestFirst, Holdings holdings, Placement placement) {
         List<Partition> heaviestFirst = holdings.ownedBy(dead).stream()
                 .sorted(Comparator.comparingDouble(loads::weightOf).reversed())
                 .toList();
         List<Member> heirs =
-                lightestFirst.stream().limit(heirsFor(heaviestFirst)).toList();
+                roomiestFirst.stream().limit(heirsFor(heaviestFirst)).toList();
         Map<Partition, Member> will = new LinkedHashMap<>();
         if (!heirs.isEmpty()) {
             for (Partition partition : heaviestFirst) {
@@ -141,7 +141,7 @@ final class Wills {
         return heirs.stream()
                 .filter(apart)
                 .min(byWeight)
-                .or(() -> placement.lightestFirst().stream().filter(apart).findFirst())
+                .or(() -> placement.roomiestFirst().stream().filter(apart).findFirst())
                 .orElseGet(() -> Collections.min(heirs, byWeight));
     }
 }

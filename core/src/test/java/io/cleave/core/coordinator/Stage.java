@@ -133,6 +133,10 @@ final class Stage implements Clock {
         coordinator.receive(new Address("nobody", -1), message);
     }
 
+    void vanish(int node) {
+        coordinator.vanished(nodes.get(node).info.peer());
+    }
+
     Overview overview() {
         return coordinator.overview();
     }

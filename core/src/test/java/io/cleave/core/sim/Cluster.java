@@ -66,6 +66,10 @@ final class Cluster {
         return Collections.max(coordinators, Comparator.comparingLong(CoordinatorHost::fence));
     }
 
+    void showVanishing(Host host) {
+        coordinators.forEach(coordinator -> coordinator.seesVanish(host));
+    }
+
     void await(String what, BooleanSupplier condition, long limit) {
         world.require(
                 world.runUntil(condition, limit),

@@ -59,6 +59,19 @@ final class CoordinatorHost extends FollowingHost {
         });
     }
 
+    /** Hears that nothing listens at this host's address. It may be late, or untrue. */
+    void seesVanish(Host host) {
+        if (wire.reaches(host.address(), address())) {
+            after(wire.latency(), () -> {
+                if (coordinator != null) {
+                    world.trace(() -> this + " sees " + host + " vanish");
+                    coordinator.vanished(host.address());
+                    hasInput = true;
+                }
+            });
+        }
+    }
+
     @Override
     protected void boot() {
         super.boot();

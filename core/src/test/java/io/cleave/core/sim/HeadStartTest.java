@@ -34,6 +34,22 @@ class HeadStartTest {
     }
 
     @Test
+    void aKilledOwnersHeirServesBeforeTheTimeoutWouldHaveEnded() {
+        Scenario.busy(s -> {
+            String topic = s.cluster.traffic.topics().get(0);
+            s.world.runFor(3 * SECOND);
+            NodeHost owner = s.ownerOf(topic);
+            owner.crash();
+            s.cluster.showVanishing(owner);
+
+            s.world.runFor(SECOND / 2);
+
+            assertThat(s.ownerOf(topic)).isNotSameAs(owner);
+            assertThat(s.partitionOf(topic).isSettled()).isTrue();
+        });
+    }
+
+    @Test
     void whatASuspectAcknowledgesAfterItsLogWasReadIsInherited() {
         Scenario.idle(s -> {
             String topic = s.cluster.traffic.topics().get(0);

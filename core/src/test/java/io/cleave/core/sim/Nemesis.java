@@ -10,6 +10,10 @@ import java.util.stream.Stream;
 final class Nemesis {
     enum Fault {
         CRASH,
+        /** A crash on a machine that lives, and so closes the process's connections. */
+        KILL,
+        /** A living process's connections are reset and refused, for a moment. */
+        SEEM_KILLED,
         PAUSE,
         ISOLATE,
         CUT_ONE_WAY,
@@ -62,6 +66,12 @@ final class Nemesis {
                 victim.crash();
                 remedies.add(victim::start);
             }
+            case KILL -> {
+                victim.crash();
+                cluster.showVanishing(victim);
+                remedies.add(victim::start);
+            }
+            case SEEM_KILLED -> cluster.showVanishing(victim);
             case PAUSE -> {
                 victim.pause();
                 remedies.add(victim::resume);
@@ -84,6 +94,9 @@ final class Nemesis {
             case FULL_RESTART ->
                 hosts.forEach(host -> {
                     host.crash();
+                    if (world.chance(0.5)) {
+                        cluster.showVanishing(host);
+                    }
                     world.after(world.random.nextLong(duration), host::start);
                 });
         }
@@ -111,7 +124,7 @@ final class Nemesis {
     private void hound(Moment moment, Fault fault, double keenness) {
         cluster.moments.atNext(moment, concerned -> {
             hound(moment, fault, keenness);
-            long duration = fault == Fault.CRASH ? world.between(World.MS, 2 * World.SECOND) : anyDuration();
+            long duration = fault == Fault.CRASH || fault == Fault.KILL ? world.between(World.MS, 2 * World.SECOND) : anyDuration();
             world.after(anyDelay(), () -> {
                 if (mayStrike() && world.chance(keenness)) {
                     strike(fault, world.any(concerned), duration);

@@ -71,6 +71,7 @@ final class NodeHost extends FollowingHost {
     void stopAndStart(long patience, long downFor) {
         Runnable exit = () -> {
             crash();
+            cluster.showVanishing(this);
             world.after(downFor, this::start);
         };
         execute(() -> {

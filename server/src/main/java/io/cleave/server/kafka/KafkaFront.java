@@ -1,5 +1,7 @@
 package io.cleave.server.kafka;
 
+import java.time.Duration;
+import io.cleave.server.kafka.api.RingWaits;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.Broker;
 import io.cleave.core.protocol.Directory;
@@ -41,6 +43,8 @@ import java.util.function.Supplier;
  * parsed and answered on a query thread, so that a reader of 50,000 topics doesn't delay a writer.
  */
 public final class KafkaFront implements Broker.Watcher, AutoCloseable {
+    private static final Duration LONGEST_WAIT_FOR_A_RING = Duration.ofSeconds(2);
+
     private final NodeInfo self;
     private final EventExecutorGroup queryThreads;
     private final EventExecutorGroup inflaters;
@@ -71,7 +75,9 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         fetch = new FetchApi(
                 broker, logs, watches, ringUpdates, new Takers(self.id(), tables), budgets.responses(), limits);
         listOffsets = new ListOffsetsApi(broker, logs, ringUpdates);
-        metadata = new MetadataApi(self, tables, context.tables()::refresh, directory, ringUpdates);
+        RingWaits ringWaits = new RingWaits(LONGEST_WAIT_FOR_A_RING);
+        context.tables().onChange(table -> ringWaits.ringChanged(table.ringVersion()));
+        metadata = new MetadataApi(self, tables, context.tables()::refresh, directory, ringUpdates, ringWaits);
         topicAdmin = new TopicAdminApi(directory, controller);
         port = new KafkaPort(limits, budgets, context.config().keys(), Dispatcher::new);
         context.peers().on(Directory.class, directory::receive);

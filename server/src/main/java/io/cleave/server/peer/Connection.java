@@ -1,5 +1,6 @@
 package io.cleave.server.peer;
 
+import java.util.function.Consumer;
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.ring.Address;
@@ -29,14 +30,16 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
 
     private final Supplier<Hello> ours;
     private final BiConsumer<Address, Message> deliver;
+    private final Consumer<Address> hungUp;
     private @Nullable Hello theirs;
 
-    private Connection(Supplier<Hello> ours, BiConsumer<Address, Message> deliver) {
+    private Connection(Supplier<Hello> ours, BiConsumer<Address, Message> deliver, Consumer<Address> hungUp) {
+        this.hungUp = hungUp;
         this.ours = ours;
         this.deliver = deliver;
     }
 
-    static void install(Channel channel, Duration idle, Supplier<Hello> ours, BiConsumer<Address, Message> deliver) {
+    static void install(Channel channel, Duration idle, Supplier<Hello> ours, BiConsumer<Address, Message> deliver, Consumer<Address> hungUp) {
         channel.pipeline()
                 .addLast(new IdleStateHandler(0, 0, idle.toMillis(), TimeUnit.MILLISECONDS) {
                     @Override
@@ -46,7 +49,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                 })
                 .addLast(
                         new LengthFieldBasedFrameDecoder(Transport.MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES))
-                .addLast(new Connection(ours, deliver));
+                .addLast(new Connection(ours, deliver, hungUp));
     }
 
     @Override
@@ -68,6 +71,13 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                             .formatted(theirs.from(), theirs.clusterId(), clusterId));
         } else if (!first) {
             deliver.accept(theirs.from(), Codec.decode(Message.class, bytes));
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (theirs != null && !theirs.isStrangerTo(ours.get().clusterId())) {
+            hungUp.accept(theirs.from());
         }
     }
 

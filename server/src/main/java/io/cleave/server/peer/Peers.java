@@ -1,5 +1,6 @@
 package io.cleave.server.peer;
 
+import java.util.function.BooleanSupplier;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Network;
@@ -50,6 +51,7 @@ public final class Peers implements Network, AutoCloseable {
     private final List<BiConsumer<Address, Message>> handlers = new CopyOnWriteArrayList<>();
     private final Map<Address, Link> links = new HashMap<>();
     private final Encodings encodings = new Encodings();
+    private volatile Consumer<Address> onHangUp = peer -> {};
 
     /** Listens at once. */
     public Peers(Address self, ClusterIdentity identity, Optional<Keys> keys) {
@@ -62,7 +64,7 @@ public final class Peers implements Network, AutoCloseable {
                 .localAddress(self.host(), 0)
                 .handler(initializer(
                         Keys.Side.CALLING_MEMBERS,
-                        channel -> Connection.install(channel, SENDER_IDLE, this::hello, this::deliver)));
+                        channel -> Connection.install(channel, SENDER_IDLE, this::hello, this::deliver, peer -> {})));
         ChannelFuture bound = Transport.listener(thread)
                 .childHandler(initializer(Keys.Side.SERVING_MEMBERS, this::accept))
                 .bind(self.host(), self.port())
@@ -87,6 +89,20 @@ public final class Peers implements Network, AutoCloseable {
                 handler.accept(from, kind.cast(message));
             }
         });
+    }
+
+    /**
+     * Tells a handler, on the I/O thread, of each peer whose process seems to have died: a connection that it had made
+     * has closed, and a new one to it is refused. A firewall that turns only this process away shows just the second sign.
+     *
+     * @param wanted whether to find out, which costs a connection
+     */
+    public void onVanished(BooleanSupplier wanted, Consumer<Address> handler) {
+        onHangUp = peer -> {
+            if (wanted.getAsBoolean()) {
+                Knock.at(peer, dialer, () -> handler.accept(peer));
+            }
+        };
     }
 
     @Override
@@ -139,7 +155,7 @@ public final class Peers implements Network, AutoCloseable {
     }
 
     private void accept(Channel channel) {
-        Connection.install(channel, RECEIVER_IDLE, this::hello, this::deliver);
+        Connection.install(channel, RECEIVER_IDLE, this::hello, this::deliver, peer -> onHangUp.accept(peer));
         channel.writeAndFlush(Transport.frame(hello().toBytes()));
     }
 

@@ -70,6 +70,25 @@ class PeersTest {
     }
 
     @Test
+    void aPeerHasVanishedOnlyIfItHungUpAndNothingListensThere() throws IOException {
+        Peers watcher = start("ours");
+        Set<Address> vanished = ConcurrentHashMap.newKeySet();
+        watcher.onVanished(() -> true, vanished::add);
+        Peers living = start("ours");
+        Peers dying = start("ours");
+        // It hangs up, but its port stays open.
+        assertHangsUpOn(watcher, new Hello("ours", living.self()).toBytes(), new byte[] {-1});
+        // This one's port is closed, but it never called.
+        watcher.send(freeAddress(), new Gossip.Behind(1));
+        sendUntilReceived(dying, watcher.self(), new Gossip.Behind(2));
+
+        dying.close();
+
+        await().until(() -> !vanished.isEmpty());
+        assertThat(vanished).containsExactly(dying.self());
+    }
+
+    @Test
     void hearsANewcomerButNotAnotherClusterOrAnotherProtocol() throws IOException {
         Peers receiver = start("ours");
         Peers stranger = start("theirs");
@@ -114,9 +133,12 @@ class PeersTest {
     }
 
     private static void assertHangsUpOn(Peers receiver, byte[] hello) throws IOException {
+        assertHangsUpOn(receiver, hello, Codec.encode(Message.class, new Gossip.Behind(1)));
+    }
+
+    private static void assertHangsUpOn(Peers receiver, byte[] hello, byte[] message) throws IOException {
         try (Socket socket = new Socket(receiver.self().host(), receiver.self().port())) {
             socket.setSoTimeout(10_000);
-            byte[] message = Codec.encode(Message.class, new Gossip.Behind(1));
             ByteWriter frames = new ByteWriter(64);
             frames.int32(hello.length).raw(hello, 0, hello.length);
             frames.int32(message.length).raw(message, 0, message.length);

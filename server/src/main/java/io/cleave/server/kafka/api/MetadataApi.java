@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.api;
 
+import io.cleave.client.wire.Tags;
 import io.cleave.core.ring.Route;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Incarnation;
@@ -40,18 +41,20 @@ public final class MetadataApi {
     private final Runnable refreshTable;
     private final TopicDirectory directory;
     private final RingUpdates ringUpdates;
+    private final RingWaits ringWaits;
 
     public MetadataApi(
             NodeInfo self,
             Supplier<Table> tables,
             Runnable refreshTable,
             TopicDirectory directory,
-            RingUpdates ringUpdates) {
+            RingUpdates ringUpdates, RingWaits ringWaits) {
         this.self = self;
         this.tables = tables;
         this.refreshTable = refreshTable;
         this.directory = directory;
         this.ringUpdates = ringUpdates;
+this.ringWaits = ringWaits;
     }
 
     public void handle(Request request, Executor thread) {
@@ -60,6 +63,10 @@ public final class MetadataApi {
             directory
                     .list(LISTING_PATIENCE)
                     .thenAccept(topics -> request.on(thread, () -> answer(request, topics, topic -> Errors.NONE)));
+            return;
+        }
+        if (asked.topics().isEmpty() && asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.AWAIT_RING)) {
+            ringWaits.newerThan(request.ring()).thenRun(() -> request.on(thread, () -> answerWithRing(request)));
             return;
         }
         Set<String> topics = new LinkedHashSet<>();
@@ -87,11 +94,17 @@ public final class MetadataApi {
         };
     }
 
+    private void answerWithRing(Request request) {
+        MetadataResponseData response = new MetadataResponseData();
+        ringUpdates.attach(request, response);
+        request.answer(response);
+    }
+
     private void answer(Request request, Set<String> topics, Function<String, Errors> errors) {
         Table table = tables.get();
         MetadataResponseData response =
                 new MetadataResponseData().setClusterId(table.clusterId().isEmpty() ? null : table.clusterId());
-        // When a node falls silent, every client asks for the ring alone, over and over. A ring has its own addresses.
+        // When a node falls silent, every client asks for the ring alone. A ring has its own addresses.
         if (request.ringVersion().isEmpty() || !topics.isEmpty()) {
             response.setControllerId(controllerId(table)).setBrokers(brokers(table));
         }

@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.wire;
 
+import io.cleave.server.kafka.api.RingWaits;
 import io.cleave.core.Clock;
 import io.cleave.core.node.MemoryLogs;
 import io.cleave.core.node.Node;
@@ -102,7 +103,7 @@ final class LoneNode implements Conversation, Clock {
             case FETCH -> fetcher.handle(request);
             case LIST_OFFSETS -> new ListOffsetsApi(node, logs, ringUpdates).handle(request, thread);
             case METADATA ->
-                new MetadataApi(INFO, () -> TABLE, () -> {}, directory, ringUpdates).handle(request, thread);
+                new MetadataApi(INFO, () -> TABLE, () -> {}, directory, ringUpdates, new RingWaits(Duration.ZERO)).handle(request, thread);
             case CREATE_TOPICS -> new TopicAdminApi(directory, controller).create(request, thread);
             case DELETE_TOPICS -> new TopicAdminApi(directory, controller).delete(request, caller, thread);
             case INIT_PRODUCER_ID -> CoordinatorApis.initProducerId(request);

@@ -1,0 +1,53 @@
+package io.cleave.server.kafka.api;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Holds clients' questions until there is a newer ring to tell them of. Asking again and again instead, a thousand
+ * clients would take the cores that a failover needs.
+ */
+public final class RingWaits {
+    /** Each is an open request, and counts against the memory that appends need. */
+    static final int MAX_HELD = 2048;
+
+    private final Duration longest;
+
+    /** For each wait, the ring version that its client has. */
+    private final Map<CompletableFuture<Void>, Long> held = new HashMap<>();
+
+    private long ringVersion;
+
+    public RingWaits(Duration longest) {
+        this.longest = longest;
+    }
+
+    /** Completes, on any thread, once the ring is newer than {@code known} or the question may be held no longer. */
+    synchronized CompletableFuture<Void> newerThan(long known) {
+        if (known < ringVersion || held.size() >= MAX_HELD) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Void> wait = new CompletableFuture<>();
+        held.put(wait, known);
+        return wait.completeOnTimeout(null, longest.toMillis(), TimeUnit.MILLISECONDS)
+                .whenComplete((done, failure) -> forget(wait));
+    }
+
+    public synchronized void ringChanged(long version) {
+        if (version > ringVersion) {
+            ringVersion = version;
+            Map.copyOf(held).forEach((wait, known) -> {
+                if (known < ringVersion) {
+                    wait.complete(null);
+                }
+            });
+        }
+    }
+
+    private synchronized void forget(CompletableFuture<Void> wait) {
+        held.remove(wait);
+    }
+}
