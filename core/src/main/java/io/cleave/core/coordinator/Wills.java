@@ -28,6 +28,7 @@ final class Wills {
 
     private static final double DOMINANT_SHARE = 0.8;
     private static final long REMIND_EVERY_MS = 250;
+    private static final long STAY_READY_EVERY_MS = 5000;
 
     private final Attention time;
     private final Liveness liveness;
@@ -39,6 +40,7 @@ final class Wills {
     private final Map<Incarnation, Set<Member>> warned = new LinkedHashMap<>();
 
     private long remindedAt;
+    private long readiedAt;
 
     Wills(Attention time, Liveness liveness, Loads loads, Network network, Logs logs) {
         this.time = time;
@@ -60,6 +62,14 @@ final class Wills {
         if (!fresh.isEmpty() || time.since(remindedAt) >= REMIND_EVERY_MS) {
             remindedAt = time.now();
             warned.forEach((suspect, heirs) -> warn(suspect, heirs, holdings));
+        }
+        if (time.since(readiedAt) >= STAY_READY_EVERY_MS) {
+            readiedAt = time.now();
+            // A killed process gives no warning, and the busiest one's log is the one that most appends would wait for.
+            Incarnation busiest = loads.busiest(table).owner();
+            if (liveness.isFit(busiest)) {
+                getReadyToClose(busiest);
+            }
         }
     }
 
@@ -89,9 +99,13 @@ final class Wills {
                     suspect,
                     new LinkedHashSet<>(
                             share(suspect, elsewhere, holdings, placement).values()));
-            // The answer is of no interest. Asking connects us to the bookies that closing the log will need.
-            var unused = logs.knownDurable(suspect.logId());
+            getReadyToClose(suspect);
         }
+    }
+
+    /** The answer is of no interest. Asking connects us to the log's bookies, and loads the code that talks to them. */
+    private void getReadyToClose(Incarnation writer) {
+        var unused = logs.knownDurable(writer.logId());
     }
 
     /** Whoever is taking a range over from the suspect will need its log too. */

@@ -63,6 +63,12 @@ public final class Node implements Broker {
         return current == null ? Optional.empty() : Optional.of(current.estate.self);
     }
 
+    /** Whether it has an incarnation whose log has taken a write. */
+    public boolean isWritable() {
+        Owner current = owner();
+        return current != null && current.estate.log.hasTakenAWrite();
+    }
+
     /** Whether the coordinator that it knows of has stopped answering, so that the store should be asked for news. */
     public boolean isOutOfTouch() {
         return world.clock().nanos() - heardFromCoordinatorNanos > OUT_OF_TOUCH_HEARTBEATS * heartbeatNanos;

@@ -119,6 +119,11 @@ public final class BookieLogs implements Logs, AutoCloseable {
         };
     }
 
+    /** Gets this process, and the bookies of its log, ready for a failover. That log must have taken a write. */
+    public void rehearseReads(long logId) {
+        var unused = new ReadRehearsal(chains, reading, reader).play(logId);
+    }
+
     /** Readers who follow their topics to this node may be a few records behind, and those are in the giver's log. */
     public synchronized void prepareForReaders(Table table) {
         BulkReader bulk = bulkReader;

@@ -49,11 +49,13 @@ public final class NodeRole implements AutoCloseable {
     private final Node node;
     private final CompletableFuture<Boolean> seenOff = new CompletableFuture<>();
     private boolean bookieAdmitted;
+    private boolean readsToRehearse;
 
     private NodeRole(ProcessContext process) {
         this.process = process;
         Config config = process.config();
         NodeInfo info = config.nodeInfo();
+        readsToRehearse = !config.flag(Setting.SMALL);
         thread = new NodeThread(config.duration(Setting.LOG_LINGER));
         background.allowCoreThreadTimeOut(true);
         bookie = BookieHost.start(config);
@@ -128,6 +130,10 @@ public final class NodeRole implements AutoCloseable {
                 bookie.admit(first.joinedAt());
                 bookieAdmitted = true;
             });
+        }
+        if (readsToRehearse && node.isWritable()) {
+            readsToRehearse = false;
+            node.incarnation().ifPresent(self -> background.execute(() -> logs.rehearseReads(self.logId())));
         }
         if (node.mayStop()) {
             seenOff.complete(node.incarnation().isEmpty());

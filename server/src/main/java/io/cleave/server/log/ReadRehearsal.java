@@ -1,0 +1,39 @@
+package io.cleave.server.log;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Reads the first entry of a node's own log from its bookies, again and again. Nothing else reads whole entries until a
+ * node dies, so its heir and the bookies would load and interpret all of that code while appends wait.
+ */
+final class ReadRehearsal {
+    /** Enough for the JVM to compile what a read runs. */
+    private static final int ROUNDS = 300;
+
+    private final ChainStore chains;
+    private final Bookies bookies;
+    private final EntryReader reader;
+
+    ReadRehearsal(ChainStore chains, Bookies bookies, EntryReader reader) {
+        this.chains = chains;
+        this.bookies = bookies;
+        this.reader = reader;
+    }
+
+    /** The log must have a durable entry. The first failure ends it, which does no harm. */
+    CompletableFuture<?> play(long logId) {
+        CompletableFuture<?> played = chains.read(logId).thenComposeAsync(chain -> DurableProbe.of(chain, bookies), bookies.loop());
+        for (int round = 0; round < ROUNDS; round++) {
+            played = played.thenComposeAsync(before -> readEveryCopy(logId), bookies.loop());
+        }
+        return played;
+    }
+
+    private CompletableFuture<?> readEveryCopy(long logId) {
+        Stream<CompletableFuture<?>> copies = chains.remembered(logId).holding(0).stream()
+                .flatMap(ledger -> ledger.nodes().stream().map(node -> bookies.read(node, ledger.id(), 0)));
+        return CompletableFuture.allOf(copies.toArray(CompletableFuture<?>[]::new))
+                .thenCompose(answers -> reader.read(logId, 0));
+    }
+}
