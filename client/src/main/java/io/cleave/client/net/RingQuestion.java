@@ -2,7 +2,6 @@ package io.cleave.client.net;
 
 import io.cleave.client.wire.Tags;
 import io.cleave.client.wire.Transport;
-import io.cleave.core.ring.Address;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.MetadataRequestData;

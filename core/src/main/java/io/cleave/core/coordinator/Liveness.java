@@ -1,7 +1,7 @@
 package io.cleave.core.coordinator;
 
-import io.cleave.core.ring.Address;
 import io.cleave.core.protocol.Control.Heartbeat;
+import io.cleave.core.ring.Address;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;

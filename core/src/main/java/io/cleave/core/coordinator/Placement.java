@@ -59,10 +59,11 @@ final class Placement {
      */
     List<Member> roomiestFirst() {
         Map<String, Double> meanByMachine = fit.stream()
-                .collect(Collectors.groupingBy(member -> member.info().machine(), Collectors.averagingDouble(this::weightOf)));
+                .collect(Collectors.groupingBy(
+                        member -> member.info().machine(), Collectors.averagingDouble(this::weightOf)));
         return lightestFirst().stream()
-                .sorted(Comparator.comparingDouble(member ->
-                        weightOf(member) + meanByMachine.getOrDefault(member.info().machine(), 0.0)))
+                .sorted(Comparator.comparingDouble(member -> weightOf(member)
+                        + meanByMachine.getOrDefault(member.info().machine(), 0.0)))
                 .toList();
     }
 

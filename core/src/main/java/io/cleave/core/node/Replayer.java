@@ -3,15 +3,15 @@ package io.cleave.core.node;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.LogReader;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.LongStream;
 
 /** Feeds a log's entries to a {@link Replay}, off the node's thread. */
 record Replayer(LogReader logs, Executor background) {
     /** Enough to keep several bookies at work, and to spend few round trips on a quiet log's many small entries. */
-    private static final int ENTRIES_PER_READ = 128;
+    private static final int READS_AT_ONCE = 128;
 
     /**
      * Brings a replay up to {@code end}, before which all entries must be durable. If it has yet to reach the entry
@@ -25,32 +25,35 @@ record Replayer(LogReader logs, Executor background) {
             long start = EntryHeader.read(new ByteReader(last)).replayFrom();
             Replay replay = start <= sofar.next() ? sofar : new Replay(sofar.logId());
             long from = Math.max(start, sofar.next());
-            return applyFrom(replay, from, end, startReading(replay, from, end));
+            Deque<CompletableFuture<byte[]>> reads = new ArrayDeque<>();
+            readMore(replay, reads, from, end);
+            return applyFrom(replay, reads, from, end);
         });
     }
 
-    /** Reads the next entries while these are applied. */
+    /** Applies entries as they arrive, while later ones are read. A hot log's whole replay may be only a few dozen. */
     private CompletableFuture<Replay> applyFrom(
-            Replay replay, long from, long end, List<CompletableFuture<byte[]>> entries) {
-        if (entries.isEmpty()) {
+            Replay replay, Deque<CompletableFuture<byte[]>> reads, long from, long end) {
+        if (reads.isEmpty()) {
             return CompletableFuture.completedFuture(replay);
         }
-        long next = from + entries.size();
-        return CompletableFuture.allOf(entries.toArray(CompletableFuture<?>[]::new))
+        return reads.element()
                 .thenComposeAsync(
-                        done -> {
-                            List<CompletableFuture<byte[]>> following = startReading(replay, next, end);
-                            for (int i = 0; i < entries.size(); i++) {
-                                replay.apply(from + i, entries.get(i).join());
+                        first -> {
+                            long next = from;
+                            while (!reads.isEmpty() && reads.element().isDone()) {
+                                replay.apply(next++, reads.remove().join());
+                                readMore(replay, reads, next, end);
                             }
-                            return applyFrom(replay, next, end, following);
+                            return applyFrom(replay, reads, next, end);
                         },
                         background);
     }
 
-    private List<CompletableFuture<byte[]>> startReading(Replay replay, long from, long end) {
-        return LongStream.range(from, Math.min(end, from + ENTRIES_PER_READ))
-                .mapToObj(entry -> logs.readEntry(replay.logId(), entry))
-                .toList();
+    /** {@code reads} are of the entries from {@code from} on. */
+    private void readMore(Replay replay, Deque<CompletableFuture<byte[]>> reads, long from, long end) {
+        while (reads.size() < READS_AT_ONCE && from + reads.size() < end) {
+            reads.add(logs.readEntry(replay.logId(), from + reads.size()));
+        }
     }
 }

@@ -1,9 +1,10 @@
 package io.cleave.core.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cleave.core.protocol.Control;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** A process that is known to have gone is evicted early, and one that is probably only slow is evicted late. */
 class SymptomsTest {

@@ -124,7 +124,9 @@ final class Nemesis {
     private void hound(Moment moment, Fault fault, double keenness) {
         cluster.moments.atNext(moment, concerned -> {
             hound(moment, fault, keenness);
-            long duration = fault == Fault.CRASH || fault == Fault.KILL ? world.between(World.MS, 2 * World.SECOND) : anyDuration();
+            long duration = fault == Fault.CRASH || fault == Fault.KILL
+                    ? world.between(World.MS, 2 * World.SECOND)
+                    : anyDuration();
             world.after(anyDelay(), () -> {
                 if (mayStrike() && world.chance(keenness)) {
                     strike(fault, world.any(concerned), duration);

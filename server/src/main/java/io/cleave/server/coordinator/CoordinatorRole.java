@@ -57,7 +57,9 @@ public final class CoordinatorRole implements Candidate, AutoCloseable {
     public static CoordinatorRole start(ProcessContext process) {
         CoordinatorRole role = new CoordinatorRole(process);
         process.peers().on(Control.class, role::receive);
-        process.peers().onVanished(() -> role.term != null, peer -> role.whileLeading(coordinator -> coordinator.vanished(peer)));
+        process.peers()
+                .onVanished(
+                        () -> role.term != null, peer -> role.whileLeading(coordinator -> coordinator.vanished(peer)));
         role.thread.start();
         return role;
     }

@@ -1,7 +1,5 @@
 package io.cleave.server.kafka;
 
-import java.time.Duration;
-import io.cleave.server.kafka.api.RingWaits;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.Broker;
 import io.cleave.core.protocol.Directory;
@@ -18,6 +16,7 @@ import io.cleave.server.kafka.api.ListOffsetsApi;
 import io.cleave.server.kafka.api.MetadataApi;
 import io.cleave.server.kafka.api.ProduceApi;
 import io.cleave.server.kafka.api.RingUpdates;
+import io.cleave.server.kafka.api.RingWaits;
 import io.cleave.server.kafka.api.TopicAdminApi;
 import io.cleave.server.kafka.api.TopicDirectory;
 import io.cleave.server.kafka.fetch.FetchApi;
@@ -34,6 +33,7 @@ import io.netty.util.concurrent.DefaultEventExecutorGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.EventExecutorGroup;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;

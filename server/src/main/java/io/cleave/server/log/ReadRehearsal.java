@@ -23,7 +23,8 @@ final class ReadRehearsal {
 
     /** The log must have a durable entry. The first failure ends it, which does no harm. */
     CompletableFuture<?> play(long logId) {
-        CompletableFuture<?> played = chains.read(logId).thenComposeAsync(chain -> DurableProbe.of(chain, bookies), bookies.loop());
+        CompletableFuture<?> played =
+                chains.read(logId).thenComposeAsync(chain -> DurableProbe.of(chain, bookies), bookies.loop());
         for (int round = 0; round < ROUNDS; round++) {
             played = played.thenComposeAsync(before -> readEveryCopy(logId), bookies.loop());
         }

@@ -1,6 +1,5 @@
 package io.cleave.server.peer;
 
-import java.util.function.Consumer;
 import io.cleave.core.bytes.Codec;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.ring.Address;
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,12 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         this.deliver = deliver;
     }
 
-    static void install(Channel channel, Duration idle, Supplier<Hello> ours, BiConsumer<Address, Message> deliver, Consumer<Address> hungUp) {
+    static void install(
+            Channel channel,
+            Duration idle,
+            Supplier<Hello> ours,
+            BiConsumer<Address, Message> deliver,
+            Consumer<Address> hungUp) {
         channel.pipeline()
                 .addLast(new IdleStateHandler(0, 0, idle.toMillis(), TimeUnit.MILLISECONDS) {
                     @Override

@@ -1,13 +1,13 @@
 package io.cleave.server.peer;
 
 import io.cleave.core.ring.Address;
-import java.util.concurrent.TimeUnit;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.net.ConnectException;
+import java.util.concurrent.TimeUnit;
 
 /** Finds out whether nothing listens at an address any more. It says no hello, so a living peer takes no notice. */
 final class Knock extends SimpleChannelInboundHandler<Object> {

@@ -1,6 +1,5 @@
 package io.cleave.server.peer;
 
-import java.util.function.BooleanSupplier;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Network;
@@ -27,6 +26,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**

@@ -48,13 +48,14 @@ public final class MetadataApi {
             Supplier<Table> tables,
             Runnable refreshTable,
             TopicDirectory directory,
-            RingUpdates ringUpdates, RingWaits ringWaits) {
+            RingUpdates ringUpdates,
+            RingWaits ringWaits) {
         this.self = self;
         this.tables = tables;
         this.refreshTable = refreshTable;
         this.directory = directory;
         this.ringUpdates = ringUpdates;
-this.ringWaits = ringWaits;
+        this.ringWaits = ringWaits;
     }
 
     public void handle(Request request, Executor thread) {
@@ -65,7 +66,8 @@ this.ringWaits = ringWaits;
                     .thenAccept(topics -> request.on(thread, () -> answer(request, topics, topic -> Errors.NONE)));
             return;
         }
-        if (asked.topics().isEmpty() && asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.AWAIT_RING)) {
+        if (asked.topics().isEmpty()
+                && asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.AWAIT_RING)) {
             ringWaits.newerThan(request.ring()).thenRun(() -> request.on(thread, () -> answerWithRing(request)));
             return;
         }

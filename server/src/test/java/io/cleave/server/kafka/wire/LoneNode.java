@@ -1,6 +1,5 @@
 package io.cleave.server.kafka.wire;
 
-import io.cleave.server.kafka.api.RingWaits;
 import io.cleave.core.Clock;
 import io.cleave.core.node.MemoryLogs;
 import io.cleave.core.node.Node;
@@ -27,6 +26,7 @@ import io.cleave.server.kafka.api.ListOffsetsApi;
 import io.cleave.server.kafka.api.MetadataApi;
 import io.cleave.server.kafka.api.ProduceApi;
 import io.cleave.server.kafka.api.RingUpdates;
+import io.cleave.server.kafka.api.RingWaits;
 import io.cleave.server.kafka.api.TopicAdminApi;
 import io.cleave.server.kafka.api.TopicDirectory;
 import io.cleave.server.kafka.fetch.FetchApi;
@@ -103,7 +103,8 @@ final class LoneNode implements Conversation, Clock {
             case FETCH -> fetcher.handle(request);
             case LIST_OFFSETS -> new ListOffsetsApi(node, logs, ringUpdates).handle(request, thread);
             case METADATA ->
-                new MetadataApi(INFO, () -> TABLE, () -> {}, directory, ringUpdates, new RingWaits(Duration.ZERO)).handle(request, thread);
+                new MetadataApi(INFO, () -> TABLE, () -> {}, directory, ringUpdates, new RingWaits(Duration.ZERO))
+                        .handle(request, thread);
             case CREATE_TOPICS -> new TopicAdminApi(directory, controller).create(request, thread);
             case DELETE_TOPICS -> new TopicAdminApi(directory, controller).delete(request, caller, thread);
             case INIT_PRODUCER_ID -> CoordinatorApis.initProducerId(request);
