@@ -25,9 +25,9 @@ public final class OwnLog {
     private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 3;
 
     /** A busy log writes up to this many times in one linger: once more for every so many bytes in its entries. */
-    private static final int MAX_WRITES_PER_LINGER = 5;
+    public static final int MAX_WRITES_PER_LINGER = 5;
 
-    private static final int BYTES_WORTH_A_WRITE = 8 << 10;
+    public static final int BYTES_WORTH_A_WRITE = 8 << 10;
 
     private record Waiter(long entries, Runnable durable, Runnable lost) {}
 

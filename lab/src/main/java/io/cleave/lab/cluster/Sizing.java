@@ -29,9 +29,11 @@ record Sizing(int nodes, int cores, boolean inFleet) {
     /**
      * A fleet's machine with about a core for each node. Any of its nodes may get the hot partition, and then there is
      * no core to spare for a concurrent collector: short pauses cost less. The heap isn't grown for speed's sake, since
-     * the fresh memory is touched inside a pause, which can then last long enough to get the node evicted.
+     * the fresh memory is touched inside a pause, which can then last long enough to get the node evicted. And what
+     * survives is promoted at once, or the topics that a split brings would be copied in each of the next 15 pauses.
      */
     private static final String SNUG_NODE = "-XX:+UseG1GC -Xms1g -Xmx4g -Xmn512m -XX:ParallelGCThreads=2"
+            + " -XX:MaxTenuringThreshold=1"
             + " -XX:+AlwaysPreTouch -XX:GCTimeRatio=1 -XX:MaxHeapFreeRatio=100 -XX:MaxDirectMemorySize=2g" + NO_TRAPS
             + HUGE_PAGES;
 

@@ -1,5 +1,6 @@
 package io.cleave.server.node;
 
+import io.cleave.core.log.OwnLog;
 import io.cleave.core.node.Broker;
 import io.cleave.core.node.Node;
 import io.cleave.core.topic.Append;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,11 @@ final class NodeThread implements Broker, AutoCloseable {
     /** In a backlog, each task may be a request of a thousand topics. */
     private static final long MAX_NANOS_PER_TICK = Duration.ofMillis(5).toNanos();
 
+    /** What earns the log's shortest gap between writes. */
+    private static final int BURST_BYTES = OwnLog.BYTES_WORTH_A_WRITE * (OwnLog.MAX_WRITES_PER_LINGER - 1);
+
     private final long lingerNanos;
+    private final AtomicLong bytesWhileAsleep = new AtomicLong();
     private final Queue<Consumer<Node>> mailbox = new ConcurrentLinkedQueue<>();
     private volatile @Nullable Thread sleeper;
     private volatile long wakeAtNanos;
@@ -50,6 +56,7 @@ final class NodeThread implements Broker, AutoCloseable {
             }
             wakeAtNanos = node.tick();
             afterTick.run();
+            bytesWhileAsleep.set(0);
             // Set before looking at the mailbox, so that a task posted in between finds somebody to wake.
             sleeper = Thread.currentThread();
             if (mailbox.isEmpty()) {
@@ -64,9 +71,19 @@ final class NodeThread implements Broker, AutoCloseable {
         mailbox.add(node -> node.append(ringVersion, appends, answer));
         // A wake-up costs more than serving the append does, and it would wait for the next log write anyway.
         Thread asleep = sleeper;
-        if (asleep != null && wakeAtNanos - System.nanoTime() > lingerNanos) {
+        if (asleep != null && wakeAtNanos - System.nanoTime() > patienceNanos(appends)) {
             LockSupport.unpark(asleep);
         }
+    }
+
+    /** The log writes sooner once it has enough, but a sleeping node can't see a burst arrive, such as a split's child. */
+    private long patienceNanos(List<Append> appends) {
+        int bytes = 0;
+        for (Append append : appends) {
+            bytes += append.batch().remaining();
+        }
+        boolean isBurst = bytesWhileAsleep.addAndGet(bytes) >= BURST_BYTES;
+        return isBurst ? lingerNanos / OwnLog.MAX_WRITES_PER_LINGER : lingerNanos;
     }
 
     @Override
