@@ -2,7 +2,7 @@ package io.cleave.core.coordinator;
 
 import io.cleave.core.Clock;
 import io.cleave.core.Invariant;
-import io.cleave.core.log.Logs;
+import io.cleave.core.log.LogEnds;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
@@ -67,7 +67,7 @@ public final class Coordinator {
             Clock clock,
             RandomGenerator random,
             Network network,
-            Logs logs,
+            LogEnds logs,
             Executor thread) {
         this.clock = clock;
         this.random = random;

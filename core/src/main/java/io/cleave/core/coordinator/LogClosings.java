@@ -1,6 +1,6 @@
 package io.cleave.core.coordinator;
 
-import io.cleave.core.log.Logs;
+import io.cleave.core.log.LogEnds;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Table;
 import java.util.Comparator;
@@ -33,11 +33,11 @@ final class LogClosings {
     }
 
     private final Attention time;
-    private final Logs logs;
+    private final LogEnds logs;
     private final Executor thread;
     private final Map<Incarnation, Closing> closings = new LinkedHashMap<>();
 
-    LogClosings(Attention time, Logs logs, Executor thread) {
+    LogClosings(Attention time, LogEnds logs, Executor thread) {
         this.time = time;
         this.logs = logs;
         this.thread = thread;

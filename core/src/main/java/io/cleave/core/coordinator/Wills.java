@@ -1,6 +1,6 @@
 package io.cleave.core.coordinator;
 
-import io.cleave.core.log.Logs;
+import io.cleave.core.log.LogEnds;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.table.Incarnation;
@@ -34,7 +34,7 @@ final class Wills {
     private final Liveness liveness;
     private final Loads loads;
     private final Network network;
-    private final Logs logs;
+    private final LogEnds logs;
 
     /** By suspect: the heirs that have been warned. */
     private final Map<Incarnation, Set<Member>> warned = new LinkedHashMap<>();
@@ -42,7 +42,7 @@ final class Wills {
     private long remindedAt;
     private long readiedAt;
 
-    Wills(Attention time, Liveness liveness, Loads loads, Network network, Logs logs) {
+    Wills(Attention time, Liveness liveness, Loads loads, Network network, LogEnds logs) {
         this.time = time;
         this.liveness = liveness;
         this.loads = loads;

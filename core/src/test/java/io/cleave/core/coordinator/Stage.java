@@ -3,7 +3,7 @@ package io.cleave.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.Clock;
-import io.cleave.core.log.Logs;
+import io.cleave.core.log.LogEnds;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Control.Adoption;
 import io.cleave.core.protocol.Control.CopyProgress;
@@ -316,12 +316,7 @@ final class Stage implements Clock {
         }
     }
 
-    private final class Bookies implements Logs {
-        @Override
-        public CompletableFuture<Long> firstKept(long logId) {
-            return CompletableFuture.completedFuture(0L);
-        }
-
+    private final class Bookies implements LogEnds {
         @Override
         public CompletableFuture<Long> knownDurable(long logId) {
             return CompletableFuture.completedFuture(0L);
@@ -334,21 +329,6 @@ final class Stage implements Clock {
             }
             closedLogs.add(logId);
             return CompletableFuture.completedFuture(0L);
-        }
-
-        @Override
-        public Writer open(long logId, Listener listener) {
-            throw new AssertionError("a coordinator writes no log");
-        }
-
-        @Override
-        public CompletableFuture<byte[]> readEntry(long logId, long entry) {
-            throw new AssertionError("a coordinator reads no log");
-        }
-
-        @Override
-        public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
-            throw new AssertionError("a coordinator reads no log");
         }
     }
 }

@@ -3,7 +3,7 @@ package io.cleave.lab.console;
 import io.cleave.core.Clock;
 import io.cleave.core.coordinator.Coordinator;
 import io.cleave.core.coordinator.Settings;
-import io.cleave.core.log.Logs;
+import io.cleave.core.log.LogEnds;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Control.PartitionLoad;
 import io.cleave.core.ring.Address;
@@ -27,7 +27,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A real coordinator that is sent the heartbeats of 400 nodes and 4,096 partitions, on a clock that the test moves. */
-final class PaperCluster implements Candidate, Clock, Logs {
+final class PaperCluster implements Candidate, Clock, LogEnds {
     static final int HOT = 1500;
 
     private static final int NODES = 400;
@@ -138,25 +138,5 @@ final class PaperCluster implements Candidate, Clock, Logs {
     @Override
     public CompletableFuture<Long> close(long logId) {
         throw new AssertionError("nobody is evicted");
-    }
-
-    @Override
-    public Writer open(long logId, Listener listener) {
-        throw new AssertionError("a coordinator writes no log");
-    }
-
-    @Override
-    public CompletableFuture<Long> firstKept(long logId) {
-        return CompletableFuture.completedFuture(0L);
-    }
-
-    @Override
-    public CompletableFuture<byte[]> readEntry(long logId, long entry) {
-        throw new AssertionError("a coordinator reads no log");
-    }
-
-    @Override
-    public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
-        throw new AssertionError("a coordinator reads no log");
     }
 }

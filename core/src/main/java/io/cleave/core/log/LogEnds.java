@@ -1,0 +1,21 @@
+package io.cleave.core.log;
+
+import java.util.concurrent.CompletableFuture;
+
+/** Finds where another incarnation's log ends, which is all that a coordinator does with logs. */
+public interface LogEnds {
+    /**
+     * Fences an evicted incarnation's log and fixes its end. Every entry reported durable lies before that end. Any
+     * number of callers may do this at once or again, and all get the same answer. It fails, saying what it is waiting
+     * for, if too few trustworthy copies are reachable; the caller tries again.
+     *
+     * @return the number of entries, 0 if the log was never written
+     */
+    CompletableFuture<Long> close(long logId);
+
+    /**
+     * A number of entries that are surely durable, found without disturbing the writer. However the log is closed, it
+     * will have these. The number is usually a few short of the truth, and may be far short.
+     */
+    CompletableFuture<Long> knownDurable(long logId);
+}
