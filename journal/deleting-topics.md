@@ -59,6 +59,9 @@ refusal but never a loss. No clock is involved.
   Such a client is still covered if the connection was accepted in time.
 - **A deletion that nobody repeats** may act at any later time, on whatever then has the name. So may one that a caller
   makes twice at once, or that another client still retries: a retry on a new connection is a new request.
+  We looked for a bound on that time. All that is known of a request's age is its connection's, so the controller would have
+  to refuse every deletion on an old connection, and librdkafka would show each such refusal to its caller. The caller would
+  gain little, since it still couldn't tell whether the topic had gone without asking again. So we left it.
 
 ## How it is tested
 

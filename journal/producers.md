@@ -64,6 +64,9 @@ batch that it retries more than 5 minutes after an unanswered attempt gets a seq
 the producer answers as ever, one that has never forgotten anybody stores it, and any other refuses it, which makes it
 `UNKNOWN`. `AppenderModelTest` forgets producers as early as a node may, and ignores timestamps.
 
+With all this and its stricter check, [the audit](audit.md) passed seed 101, which had found the fault, and the new seed 702.
+Each was run once, with 200 s of faults, and the topic turned away 410,989 and 327,623 of the crowd's appends.
+
 ## What can't be closed
 
 Once a producer is forgotten, its first batch and a newcomer's are the same bytes. Telling them apart would take a trace of

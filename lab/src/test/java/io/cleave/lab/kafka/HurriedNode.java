@@ -58,11 +58,12 @@ final class HurriedNode implements Clock, Conversation, AutoCloseable {
     private final KafkaPort port = new KafkaPort(Limits.SMALL, Budgets.of(Limits.SMALL), Optional.empty(), () -> this);
     private final Node node;
     private final ProduceApi produce;
-    private volatile Duration skipped;
+    private final Duration behind;
+    private volatile Duration skipped = Duration.ZERO;
 
     /** @param behind how far in the past its wall clock starts, since the clients' clocks can't be put forward */
     HurriedNode(Duration behind) {
-        skipped = behind.negated();
+        this.behind = behind;
         Host host = hosts.claim("node");
         address = new Address(host.address(), host.kafkaPort());
         NodeInfo info = new NodeInfo(0, "", address, address, address);
@@ -121,7 +122,7 @@ final class HurriedNode implements Clock, Conversation, AutoCloseable {
 
     @Override
     public long wallMillis() {
-        return System.currentTimeMillis() + skipped.toMillis();
+        return System.currentTimeMillis() + skipped.minus(behind).toMillis();
     }
 
     @Override
