@@ -1,11 +1,17 @@
 package io.cleave.lab.cluster;
 
 import io.cleave.server.config.Setting;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 
 /**
  * How much of this machine each process may take. With a core for each node, nodes are tuned for short pauses. With
@@ -15,16 +21,10 @@ import java.util.Map;
 record Sizing(int nodes, int cores, boolean inFleet) {
     private static final String COMMON = "-XX:+ExitOnOutOfMemoryError -XX:-UsePerfData -Djava.net.preferIPv4Stack=true";
 
-    /** Compiled code then has every branch, so a split's first refusal sends nothing back to the interpreter. */
-    private static final String NO_TRAPS = " -XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0";
+    /** The release's {@code jvm.options}, which gives the reasons. */
+    private static final List<String> SHIPPED = shippedOptions();
 
-    /** They save a few percent of CPU. */
-    private static final String HUGE_PAGES = Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage/shmem_enabled"))
-            ? " -XX:+UseTransparentHugePages"
-            : "";
-
-    private static final String ROOMY_NODE = "-XX:+UseZGC -Xms512m -Xmx4g -XX:SoftMaxHeapSize=512m -XX:ConcGCThreads=2"
-            + " -XX:+AlwaysPreTouch -XX:MaxDirectMemorySize=2g -XX:ActiveProcessorCount=8" + NO_TRAPS + HUGE_PAGES;
+    private static final String ROOMY_NODE = String.join(" ", SHIPPED) + " -XX:ActiveProcessorCount=8";
 
     /**
      * A fleet's machine with about a core for each node. Any of its nodes may get the hot partition, and then there is
@@ -32,10 +32,11 @@ record Sizing(int nodes, int cores, boolean inFleet) {
      * the fresh memory is touched inside a pause, which can then last long enough to get the node evicted. And what
      * survives is promoted at once, or the topics that a split brings would be copied in each of the next 15 pauses.
      */
-    private static final String SNUG_NODE = "-XX:+UseG1GC -Xms1g -Xmx4g -Xmn512m -XX:ParallelGCThreads=2"
-            + " -XX:MaxTenuringThreshold=1"
-            + " -XX:+AlwaysPreTouch -XX:GCTimeRatio=1 -XX:MaxHeapFreeRatio=100 -XX:MaxDirectMemorySize=2g" + NO_TRAPS
-            + HUGE_PAGES;
+    private static final String SNUG_NODE = SHIPPED.stream()
+                    .filter(option -> !option.matches(".*(UseZGC|ConcGCThreads|SoftMaxHeapSize|-Xms).*"))
+                    .collect(Collectors.joining(" "))
+            + " -XX:+UseG1GC -Xms1g -Xmn512m -XX:ParallelGCThreads=2 -XX:GCTimeRatio=1 -XX:MaxHeapFreeRatio=100"
+            + " -XX:MaxTenuringThreshold=1";
 
     /** The caps are high and cost nothing until used: one of these nodes will own the hot partition. */
     private static final String SMALL =
@@ -92,6 +93,18 @@ record Sizing(int nodes, int cores, boolean inFleet) {
             own = own.replaceAll("-XX:\\+Use\\w+GC", "");
         }
         return List.of(String.join(" ", COMMON, own, extra).strip().split("\\s+"));
+    }
+
+    private static List<String> shippedOptions() {
+        boolean hasHugePages = Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage/shmem_enabled"));
+        try (InputStream file = Objects.requireNonNull(Sizing.class.getResourceAsStream("jvm.options"))) {
+            return new String(file.readAllBytes(), StandardCharsets.UTF_8)
+                    .lines()
+                    .filter(line -> line.startsWith("-") && (hasHugePages || !line.contains("HugePages")))
+                    .toList();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static String variable(String name) {
