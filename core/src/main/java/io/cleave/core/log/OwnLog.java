@@ -38,7 +38,6 @@ public final class OwnLog {
     private final ByteWriter open = new ByteWriter(4096);
     private final Queue<Waiter> waiters = new ArrayDeque<>();
     private final Queue<Long> inFlightSinceNanos = new ArrayDeque<>();
-    private long roundTripNanos;
     private long entriesCut;
     private long entriesDurable;
     private long bytesCut;
@@ -129,9 +128,7 @@ public final class OwnLog {
     public long dueAtNanos() {
         boolean mayWrite = wanted && entriesCut - entriesDurable < MAX_PARTIAL_ENTRIES_IN_FLIGHT;
         int writes = Math.min(MAX_WRITES_PER_LINGER, 1 + Math.max(open.size(), lastEntryBytes) / BYTES_WORTH_A_WRITE);
-        return mayWrite
-                ? lastCutNanos + Math.max(lingerNanos / writes, Math.min(2 * lingerNanos, roundTripNanos))
-                : Long.MAX_VALUE;
+        return mayWrite ? lastCutNanos + lingerNanos / writes : Long.MAX_VALUE;
     }
 
     public boolean isFull() {
@@ -155,8 +152,7 @@ public final class OwnLog {
 
     public void durable(long entries) {
         for (; entriesDurable < entries; entriesDurable++) {
-            roundTripNanos +=
-                    (Math.min(2 * lingerNanos, clock.nanos() - inFlightSinceNanos.remove()) - roundTripNanos) / 8;
+            inFlightSinceNanos.remove();
             lastDurableNanos = clock.nanos();
         }
         while (!waiters.isEmpty() && waiters.peek().entries() <= entriesDurable) {
