@@ -17,6 +17,11 @@ public final class ByteWriter {
         return size;
     }
 
+    /** Brings the buffer into the CPU's cache. The result means nothing. */
+    public int touch() {
+        return size == 0 ? 0 : bytes[size - 1];
+    }
+
     public void truncate(int newSize) {
         size = newSize;
     }

@@ -160,7 +160,7 @@ final class Checkpointer {
         List<Topic> spentTombstones = new ArrayList<>();
         long wallMillis = clock.wallMillis();
         long nowNanos = clock.nanos();
-        long through = estate.topics.scan(range, 0, (topic, stamp) -> {
+        long through = estate.topics.scanWhole(range, 0, (topic, stamp) -> {
             topic.forgetIdleProducers(wallMillis, nowNanos);
             topic.writeTo(out, stamp);
             if (topic.isDeleted() && !estate.mayBeCopying(topic.hash())) {

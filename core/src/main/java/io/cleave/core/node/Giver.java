@@ -90,7 +90,7 @@ final class Giver {
         ByteWriter out = new ByteWriter(16 << 10);
         int[] count = {0};
         long room = Math.max(USUAL_CHUNK_BYTES, Math.min(MAX_CHUNK_BYTES, (long) pull.limit() * BYTES_PER_TOPIC_ASKED));
-        long through = estate.topics.scan(pull.range(), pull.since(), (topic, stamp) -> {
+        long through = estate.topics.scanWhole(pull.range(), pull.since(), (topic, stamp) -> {
             topic.writeTo(out, stamp);
             return ++count[0] < pull.limit() && out.size() < room;
         });

@@ -43,7 +43,7 @@ final class Stage {
     long writeSome(long from, long bytes) {
         ByteWriter out = log.begin(RecordKind.STAGED).varint(partition);
         long limit = out.size() + bytes;
-        long through = topics.scan(new HashRange(from, range.last()), 0, (topic, stamp) -> {
+        long through = topics.scanWhole(new HashRange(from, range.last()), 0, (topic, stamp) -> {
             topic.writeTo(out, stamp);
             return out.size() < limit;
         });

@@ -34,6 +34,10 @@ final class IndexEdge {
         out.varint(lastLog).int8(unfolded).sized(pointers);
     }
 
+    int touch() {
+        return pointers.touch();
+    }
+
     byte[] copyOfPointers() {
         return pointers.toBytes();
     }

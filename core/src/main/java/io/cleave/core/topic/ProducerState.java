@@ -56,6 +56,10 @@ final class ProducerState {
         }
     }
 
+    int touch() {
+        return runs.length;
+    }
+
     long lastWriteSeconds() {
         return lastWriteSeconds;
     }

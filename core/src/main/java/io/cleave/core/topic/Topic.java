@@ -204,6 +204,11 @@ public final class Topic {
                 / LOAD_MEMORY_SECONDS;
     }
 
+    /** For {@link TopicPage#prefetch}. The result means nothing. */
+    int touch() {
+        return name.length() + index.touch() + (producers.length == 0 ? 0 : producers[0].touch());
+    }
+
     private boolean hasForgotten() {
         return forgottenThroughSeconds >= 0;
     }

@@ -59,10 +59,21 @@ public final class TopicMap {
      * @return the last hash covered, which is the range's last unless the visitor stopped early
      */
     public long scan(HashRange range, long since, Visitor visitor) {
+        return scan(range, since, false, visitor);
+    }
+
+    /** The same, and twice as quick for a visitor that reads all of each topic. */
+    public long scanWhole(HashRange range, long since, Visitor visitor) {
+        return scan(range, since, true, visitor);
+    }
+
+    private long scan(HashRange range, long since, boolean prefetch, Visitor visitor) {
         for (TopicPage page : pagesOver(range)) {
-            for (int slot = page.firstAtOrAfter(range.first());
-                    slot < page.size && page.hashes[slot] <= range.last();
-                    slot++) {
+            int first = page.firstAtOrAfter(range.first());
+            for (int slot = first; slot < page.size && page.hashes[slot] <= range.last(); slot++) {
+                if (prefetch && (slot - first) % TopicPage.PREFETCHED == 0) {
+                    page.prefetch(slot, since);
+                }
                 if (page.stamps[slot] >= since && !visitor.visit(page.topics[slot], page.stamps[slot])) {
                     return page.hashes[slot];
                 }

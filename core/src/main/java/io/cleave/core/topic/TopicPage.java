@@ -5,11 +5,15 @@ import java.util.Arrays;
 /** Neighbouring topics in hash order. Stamps sit in an array of their own, so a search for changes touches no topic. */
 final class TopicPage {
     static final int CAPACITY = 256;
+    static final int PREFETCHED = 32;
 
     long[] hashes = new long[0];
     long[] stamps = new long[0];
     Topic[] topics = new Topic[0];
     int size;
+
+    /** Written so that the compiler can't leave out the reads in {@link #prefetch}. */
+    long prefetched;
 
     /** As {@link Arrays#binarySearch}. */
     int find(long hash) {
@@ -33,6 +37,16 @@ final class TopicPage {
         hashes[slot] = topic.hash();
         stamps[slot] = stamp;
         topics[slot] = topic;
+    }
+
+    /**
+     * Brings the next few topics into the CPU's cache. Each is nine objects, and a visit that misses them one after
+     * another spends most of its time waiting. This loop is short enough for many misses to overlap.
+     */
+    void prefetch(int from, long since) {
+        for (int slot = from; slot < Math.min(size, from + PREFETCHED); slot++) {
+            prefetched += stamps[slot] >= since ? topics[slot].touch() : 0;
+        }
     }
 
     void remove(int slot) {
