@@ -148,6 +148,11 @@ final class Rocks implements AutoCloseable {
         options.setInfoLogLevel(InfoLogLevel.WARN_LEVEL);
         options.setWriteBufferSize(4 * MB);
         options.setMaxWriteBufferNumber(4);
+        // Each flush spans all keys, so the whole first level is often rewritten. Deleting a large file stalls fsyncs
+        // too.
+        options.setMaxBytesForLevelBase(2 * MB);
+        options.setTargetFileSizeBase(2 * MB);
+        options.setMaxOpenFiles(128);
         try (Cache blocks = new LRUCache(4 * MB)) {
             options.setTableFormatConfig(new BlockBasedTableConfig().setBlockCache(blocks));
         }
