@@ -39,6 +39,8 @@ arithmetic takes about 450 new ones a minute without ever holding one back. Each
 
 The guarantee also turns a refusal into knowledge. If a topic doesn't know the producer within minutes of an unanswered
 attempt, that attempt stored nothing. So our client sends the batch again under a new epoch, where it used to fail it.
+Those minutes are counted until the refusal arrives. At first they ended when the retry was sent, and an independent review
+showed that a client which was paused just then would store the batch twice.
 
 ## What a forgotten producer hears
 

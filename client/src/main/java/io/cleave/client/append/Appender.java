@@ -208,6 +208,10 @@ public final class Appender implements Activity {
                     ? null
                     : answer.partitionResponses().get(0);
             Errors error = result == null ? NO_ANSWER : Errors.forCode(result.errorCode());
+            if (batch.doubted) {
+                // A refusal tells of when the request arrived, and a pause may have put that long after it was sent.
+                batch.noteTime(clock.nanos(), clock.wallMillis());
+            }
             endAttempt(batch, flight, error, error == Errors.NONE && result != null ? result.baseOffset() : -1);
             if (batch.isStored()) {
                 lane.setbacks = 0;

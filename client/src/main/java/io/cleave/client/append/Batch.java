@@ -71,7 +71,10 @@ final class Batch {
         return appends.add(append);
     }
 
-    /** Call it as each attempt begins. The wall clock is asked too, since the other stops while a machine sleeps. */
+    /**
+     * Call it as each attempt begins, and as a doubted batch's is answered. The wall clock is asked too, since the other
+     * stops while a machine sleeps.
+     */
     void noteTime(long nanos, long wallMillis) {
         if (!doubted) {
             doubtedSinceNanos = nanos;

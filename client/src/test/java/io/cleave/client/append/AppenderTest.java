@@ -285,6 +285,27 @@ class AppenderTest {
     }
 
     @Test
+    void aPromptRetryThatIsHeldUpUntilItsWriterIsForgottenIsNotStoredAgain() {
+        Writer patient = new Writer(Duration.ofDays(1));
+        int node = patient.cluster.ring().routeOf(TopicNames.hash("a")).node();
+        Written first = patient.append("a");
+        patient.network.heal();
+        Written unanswered = patient.append("a");
+        patient.network.arrive(node);
+        patient.network.disconnect(node);
+        int sent = patient.network.requestsSent();
+        patient.pass(Duration.ofSeconds(1));
+        assertThat(patient.network.requestsSent()).isGreaterThan(sent);
+
+        patient.cluster.pass(Append.SURELY_REMEMBERED);
+        patient.cluster.topic("a").forgetProducers(patient.cluster.nanos());
+        patient.network.heal();
+
+        assertThat(patient.cluster.topic("a").values()).containsExactly(first.value(), unanswered.value());
+        assertThat(unanswered.fate()).isEqualTo(Fate.UNKNOWN);
+    }
+
+    @Test
     void aLateRetryOfAFirstBatchGetsItsOffsetIfItsWriterIsRemembered() {
         Writer patient = new Writer(Duration.ofDays(1));
         Written unanswered = appendAndHearNothingForLong(patient);

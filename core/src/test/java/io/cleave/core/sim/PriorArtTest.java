@@ -11,6 +11,7 @@ import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.Ring;
+import io.cleave.core.ring.RingUpdate;
 import io.cleave.core.ring.Route;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Table;
@@ -191,7 +192,9 @@ class PriorArtTest {
             Ring last = Ring.UNKNOWN.apply(s.table().ringSince(0));
             assertThat(last.routes()).hasSize(s.cluster.shape.partitions());
             for (long version = 1; version <= s.table().version(); version++) {
-                Ring old = Ring.UNKNOWN.apply(s.cluster.store.tableAt(version).ringSince(0));
+                RingUpdate whole = s.cluster.store.tableAt(version).ringSince(0);
+                HashRange.checkCoverage(whole.routes(), Route::range);
+                Ring old = Ring.UNKNOWN.apply(whole);
                 Ring updated = old.apply(s.table().ringSince(old.version()));
                 HashRange.checkCoverage(updated.routes(), Route::range);
                 assertThat(updated.routes())

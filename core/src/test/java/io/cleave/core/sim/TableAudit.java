@@ -1,5 +1,6 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
@@ -28,6 +29,8 @@ final class TableAudit {
 
     void check(Table before, Commit commit) {
         Table after = cluster.store.table();
+        // The table itself looks only around what a commit changes.
+        HashRange.checkCoverage(after.partitions(), Partition::range);
         world.require(commit.fence() == after.leader().fence(), () -> "not the leader's fence: " + commit);
         world.require(after.ringVersion() <= before.ringVersion() + 1, () -> "a ring version skipped: " + commit);
         world.require(

@@ -67,7 +67,7 @@ final class Crowd {
             }
             List<Future<?>> appends = new ArrayList<>();
             for (int i = 0; i < 10; i++) {
-                appends.add(own.append(ours, ourPen.to(TOPIC)).exceptionally(noted -> null));
+                appends.add(own.append(ours, ourPen.to(TOPIC)));
                 appends.add(stock.send(kafkas, kafkasPen.to(TOPIC)));
                 Crew.rest(2);
             }
