@@ -11,5 +11,5 @@ they were measured at the time. [The architecture](../docs/architecture.md) says
 | bad disks | [bookies](distrusting-bookies.md), [store members](store-disks.md), [repair](repair.md) |
 | forgetting | [retention](retention.md), [deleting topics](deleting-topics.md), [producers](producers.md) |
 | clients | [the protocol](client-protocol.md), [the Java client](client.md), [readers](readers.md), [access control](access-control.md) |
-| speed | [the baseline](baseline.md), [what made writers wait](tail-latency.md), [400 nodes on many machines](scale.md) and [on one](crowded-machine.md) |
+| speed | [the baseline](baseline.md), [what made writers wait](tail-latency.md), [400 nodes on many machines](scale.md) and [on one](crowded-machine.md), [a cutover among them](cutover-at-scale.md) |
 | checking | [the simulator](simulator.md), [the checker](checker.md), [the lab's faults](lab-faults.md), [whether the checks can fail](safeguards.md), [the audit](audit.md), [hostile input](fuzzing.md), [steady tests](steady-tests.md) |

@@ -36,9 +36,8 @@ that trickles, with an entry at least every half second, is left alone.
 Each producer sends the hot node 45 appends a second, so a linger of 2 ms batches nothing, and the rule that lengthens it
 counted unanswered requests, of which each client has only one or two. Now slow answers count too: the gap is twice what
 the smoothed round trip exceeds 10 ms by, and 40 ms at most. The hot machine then sent 33,000 packets a second for
-45,000 appends. That was less help than we hoped, because its tunnel is busy with bytes as much as with packets: 100 MB/s
-out, for 17.5 MB/s of payload. Most of that is three copies, with headers and a quarter of checkpoints. Slower checkpoints would
-save up to a seventh, and double the replay that is already too long, so we left them.
+45,000 appends. That was less help than we hoped, and we blamed the bytes: 100 MB/s out, for 17.5 MB/s of payload, mostly
+three copies with headers and checkpoints. That was [a wrong guess](cutover-at-scale.md#the-hot-machines-network).
 
 ## Copies that count round trips
 
