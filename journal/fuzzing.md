@@ -10,16 +10,18 @@ way to stop a node, and hand-written tests only try what their author thought of
 With Jazzer 0.30, guided by coverage of Cleave and of Kafka's classes, starting from real messages, inputs of up to
 4 KB. `.ci/fuzz ClientFrame 5m` runs one target. Each is a `FuzzTarget` named `*FuzzTest`.
 
-| target | what must hold | inputs |
-| --- | --- | --- |
-| `ClientFrame` | a real node and its APIs answer or hang up, and get all their memory back | 5,082,688 |
-| `Batch` | whatever batch is accepted, Kafka's own reader can read | 4,391,959 |
-| `PeerMessage` | bytes are a message or are refused; gossip at worst breaks a rule, and is ignored | 12,201,025 |
-| `GarbledSplit` | edits to the messages of a simulated split crash no node or coordinator | 247,616 |
-| `LogEntry` | an entry is replayed, read and appended to, or refused in words | 9,171,268 |
-| `TableRecord` | commits, snapshots and ring updates are taken whole, or refused in words | 3,151,735 |
-| `Config` | every mistake is told as a mistake in the configuration | 2,089,934 |
-| | | **36,336,225** |
+| target | what must hold | inputs | and again |
+| --- | --- | --- | --- |
+| `ClientFrame` | a real node and its APIs answer or hang up, and get all their memory back | 5,082,688 | 3,077,643 |
+| `Batch` | whatever batch is accepted, Kafka's own reader can read | 4,391,959 | 4,167,045 |
+| `PeerMessage` | bytes are a message or are refused; gossip at worst breaks a rule, and is ignored | 12,201,025 | 6,799,783 |
+| `GarbledSplit` | edits to the messages of a simulated split crash no node or coordinator | 247,616 | 112,985 |
+| `LogEntry` | an entry is replayed, read and appended to, or refused in words | 9,171,268 | 8,045,799 |
+| `TableRecord` | commits, snapshots and ring updates are taken whole, or refused in words | 3,151,735 | 1,822,996 |
+| `Config` | every mistake is told as a mistake in the configuration | 2,089,934 | 3,907,219 |
+| | | **36,336,225** | **27,933,470** |
+
+The second count is from `8d55400`, many changes later: four minutes for each target on one busy core, with no finding.
 
 Random bytes never guess a copy's 64-bit request id, so they stop at the door. That is why `GarbledSplit` edits real
 messages in flight. It is some sixty times slower, and found the worst of the bugs.
@@ -74,4 +76,5 @@ have. It carries no error code, since clients that load all topics when they con
 - A peer is trusted once it has been admitted. One that sends a well-formed lie, such as a false table or a topic with a
   false index, is believed, and the false index can stop its new owner later. Authentication is the defence.
 - The fuzzer can't see inside the native zstd, snappy and lz4 decoders, though it does call them.
-- The admin API, the SASL exchange, chains, and BookKeeper's and ZooKeeper's own protocols were not fuzzed.
+- The admin API, the SASL exchange, chains, a bookie's files, and BookKeeper's and ZooKeeper's own protocols were not
+  fuzzed.

@@ -34,6 +34,10 @@ flush, and its damage and checks are the same.
 - A fault aimed `at_phase: cutover` must land within the phase, which lasts little more than the 50 ms for which the
   coordinator gathers adoptions. Running a workload again after a miss would hide nothing, but it is one step from running
   it until it passes.
+  Holding the taker or the store until the fault has landed would make the hit certain, but would change the timing that is
+  being tested. On two cores of an overloaded machine, `node-loss` and `stalled-coordinator` hit in all of five runs each:
+  load stretches the phase as well as the lab's reaction.
 - `MaintenanceIT`, `ControlPlaneIT` and `WireIT` demand that no node is evicted by mistake, with the usual timeout of 1 s.
+  A timeout of minutes would remove the chance, and with it the meaning of "nobody was evicted".
 - A user's `kcat -C` that starts while its topic's owner is silent ends with "Leader not available". Saying that the topic
   exists without having heard so would be a guess.
