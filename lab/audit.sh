@@ -10,8 +10,15 @@ mvn -q -B -Dquick -DskipTests -pl lab -am package
 lab=$(ls lab/target/cleave-lab-*.jar)
 runs=$(mktemp -d "${TMPDIR:-/tmp}/audit.XXXXXX")
 echo "logs are in $runs"
+# With libfaketime, each server's wall clock is off by what the file "clock" in its folder says.
+for library in /usr/lib/*/faketime/libfaketimeMT.so.1; do
+    if [ -e "$library" ]; then
+        clocks="LD_PRELOAD=$library FAKETIME_TIMESTAMP_FILE=clock FAKETIME_CACHE_DURATION=1 NO_FAKE_STAT=1"
+        clocks="$clocks FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME_FORCE_MONOTONIC_FIX=0"
+    fi
+done
 for seed; do
-    java -Xmx3g -cp "lab/target/test-classes:$lab:lab/target/lib/*" io.cleave.lab.audit.Audit \
+    env ${clocks:-} java -Xmx3g -cp "lab/target/test-classes:$lab:lab/target/lib/*" io.cleave.lab.audit.Audit \
         "$runs/$seed" "$seed" "$seconds" >"$runs/$seed.txt" 2>"$runs/$seed-clients.log" &
 done
 wait

@@ -22,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A black-box audit of the documents' promises, which shares no workload, schedule or check with the rest of the lab.
@@ -29,9 +30,11 @@ import java.util.stream.Collectors;
  *
  * <p>Arguments: a folder for the logs, a seed, and the seconds of faults. Even seeds have a short retention, and
  * every third has slow gossip. Seeds from 100 up have more clients, and an {@link Ambusher}'s episode before each other one.
+ * From 800 up, a {@link Trickster}'s comes before each of those, clocks jump, and new tails keep arriving.
  */
 public final class Audit {
     private static final long FIRST_HARSH_SEED = 100;
+    private static final long FIRST_TRICKY_SEED = 800;
 
     private final Evidence evidence = new Evidence();
     private final Path folder;
@@ -61,9 +64,8 @@ public final class Audit {
         System.exit(audit.judge() ? 0 : 1);
     }
 
-    private void run() throws IOException, InterruptedException {
-        Path keys = Folders.create(folder).resolve("keys");
-        ClusterSpec spec = ClusterSpec.ofNodes(5)
+    private ClusterSpec spec(Path keys) {
+        return ClusterSpec.ofNodes(5)
                 .withMachines(5)
                 .withCoordinators(2)
                 .withPartitions(5)
@@ -73,8 +75,12 @@ public final class Audit {
                 .with(Setting.GRACE, "3s")
                 .with(Setting.GOSSIP_DELAY, seed % 3 == 0 ? "400ms" : "0s")
                 .securedBy(keys);
+    }
+
+    private void run() throws IOException, InterruptedException {
+        Path keys = Folders.create(folder).resolve("keys");
         Switchboard network = new Switchboard(seed);
-        LocalCluster cluster = LocalCluster.start(folder, spec, network);
+        LocalCluster cluster = LocalCluster.start(folder, spec(keys), network);
         OwnClients own = new OwnClients(cluster, evidence, seed);
         StockClients stock = new StockClients(cluster, keys, evidence, seed);
         Meddler meddler = new Meddler(cluster, evidence);
@@ -92,20 +98,23 @@ public final class Audit {
         RandomGenerator whims = new SplittableRandom(seed);
         makers.repeat("meddler", 400, () -> meddler.meddle(whims));
 
-        Ambusher ambusher = new Ambusher(cluster, saboteur, meddler, own, evidence, seed);
-        boolean harsh = seed >= FIRST_HARSH_SEED;
-        if (harsh) {
+        List<Runnable> turns = List.of(saboteur::episode);
+        if (seed >= FIRST_HARSH_SEED) {
+            Ambusher ambusher = new Ambusher(cluster, saboteur, meddler, own, evidence, seed);
+            turns = before(turns, () -> saboteur.play(ambusher.draw()));
             new Crowd(cluster.doors(), own, stock, evidence, seed).start(makers);
             Mourner.start(makers, cluster.doors(), evidence);
+        }
+        if (seed >= FIRST_TRICKY_SEED) {
+            Trickster trickster = new Trickster(cluster, network, saboteur, meddler, own, evidence, seed);
+            turns = before(turns, () -> saboteur.play(trickster.draw()));
+            Latecomer.start(makers, own, evidence, seed);
+            Clocks.start(makers, cluster, evidence, seed);
         }
 
         long until = System.nanoTime() + length.toNanos();
         for (int turn = 0; until - System.nanoTime() > 0; turn++) {
-            if (harsh && turn % 2 == 0) {
-                saboteur.play(ambusher.draw());
-            } else {
-                saboteur.episode();
-            }
+            turns.get(turn % turns.size()).run();
         }
         evidence.tell("no more faults");
         makers.finish();
@@ -117,6 +126,21 @@ public final class Audit {
         own.awaitTail();
         evidence.tell("reading back");
         own.readBack();
+        evidence.tell("the servers logged " + signsIn(cluster));
+    }
+
+    private static List<Runnable> before(List<Runnable> turns, Runnable extra) {
+        return turns.stream().flatMap(turn -> Stream.of(extra, turn)).toList();
+    }
+
+    /** No rule rests on these. They show whether the faults reached what they were aimed at. */
+    private static Map<String, Long> signsIn(LocalCluster cluster) {
+        return Stream.of("its process has gone", "silent for", "index is damaged", "has all of ledger", "have expired")
+                .collect(Collectors.toMap(
+                        sign -> sign,
+                        sign -> cluster.processes().stream()
+                                .mapToLong(process -> process.folder().logged(sign).size())
+                                .sum()));
     }
 
     private boolean judge() {

@@ -17,6 +17,7 @@ import java.util.random.RandomGenerator;
 final class Meddler {
     private final AdminClient admin;
     private final Evidence evidence;
+    private volatile boolean standingBack;
 
     Meddler(LocalCluster cluster, Evidence evidence) {
         this.admin = cluster.admin(Duration.ofSeconds(3));
@@ -40,7 +41,20 @@ final class Meddler {
         }
     }
 
+    /** Begins no change of its own meanwhile. */
+    void standBackFor(Runnable episode) {
+        standingBack = true;
+        try {
+            episode.run();
+        } finally {
+            standingBack = false;
+        }
+    }
+
     void meddle(RandomGenerator random) {
+        if (standingBack) {
+            return;
+        }
         try {
             int pace = random.nextBoolean() ? 0 : 100 + random.nextInt(400);
             SplitView split = begin(random, pace, false);

@@ -150,12 +150,12 @@ final class OwnClients {
         });
     }
 
-    /** Gives the tail a minute to reach its topics' ends. The rules say what it has missed. */
-    void awaitTail() {
+    /** Gives the tail a minute to reach its topics' ends. Says whether it did. */
+    boolean awaitTail() {
         try (CleaveClient client = connect("ends", PATIENT)) {
             Map<String, Long> ends =
                     client.endOffsets(List.copyOf(evidence.followed)).join();
-            Threads.await(
+            return Threads.await(
                     Duration.ofMinutes(1),
                     Duration.ofMillis(100),
                     () -> ends.entrySet().stream()

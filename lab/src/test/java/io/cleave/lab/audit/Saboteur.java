@@ -83,8 +83,16 @@ final class Saboteur {
         } catch (AdminException e) {
             evidence.tell("cut short: " + e.getMessage());
         }
+        undoFaults();
+        if (random.nextInt(3) > 0) {
+            await("it serves", () -> admin.status().serving());
+        }
+        rest(1500);
+    }
+
+    void undoFaults() {
         while (!repairs.isEmpty()) {
-            repairs.remove().run();
+            undoOldestFault();
         }
         for (ServerProcess process : cluster.processes()) {
             if (process.hasCrashed()) {
@@ -93,10 +101,19 @@ final class Saboteur {
             process.start();
         }
         evidence.tell("  faults undone");
-        if (random.nextInt(3) > 0) {
-            await("it serves", () -> admin.status().serving());
-        }
-        rest(1500);
+    }
+
+    void undoOldestFault() {
+        repairs.remove().run();
+    }
+
+    /** Its bookie gets nothing from the other nodes, so their entries are saved on two disks only. */
+    void lag(ServerProcess node) {
+        evidence.tell("%s lags".formatted(node));
+        disturb(network.cutPort(
+                only(node),
+                Party.of(others(node)),
+                node.config().address(Setting.BOOKIE_PORT).port()));
     }
 
     /** Strikes the parties to a hand-over in mid-copy, or within moments of its cutover. */
@@ -170,14 +187,10 @@ final class Saboteur {
         if (random.nextBoolean()) {
             node.saveDisk();
         }
-        evidence.tell("%s lags".formatted(other));
-        disturb(network.cutPort(
-                only(other),
-                Party.of(others(other)),
-                other.config().address(Setting.BOOKIE_PORT).port()));
+        lag(other);
         rest(1500);
         spoil(node);
-        repairs.remove().run();
+        undoOldestFault();
         node.start();
         strike(Crew.any(others(node), random));
         Crew.rest(3000 + random.nextInt(4000));
@@ -331,7 +344,7 @@ final class Saboteur {
                 .orElseThrow();
     }
 
-    private List<ServerProcess> others(ServerProcess process) {
+    List<ServerProcess> others(ServerProcess process) {
         return cluster.nodes().stream().filter(node -> !node.equals(process)).toList();
     }
 

@@ -1,0 +1,146 @@
+package io.cleave.lab.audit;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.lab.net.Party;
+import io.cleave.lab.net.Switchboard;
+import io.cleave.server.admin.api.AdminClient;
+import io.cleave.server.config.Setting;
+import io.cleave.client.CleaveClient;
+
+/** Episodes aimed at eviction without a wait, at the hand-over of tails, and with a {@link Vandal}, at the bookies. */
+final class Trickster {
+    private final LocalCluster cluster;
+    private final Switchboard network;
+    private final Saboteur saboteur;
+    private final Meddler meddler;
+    private final OwnClients own;
+    private final Evidence evidence;
+    private final AdminClient admin;
+    private final Random random;
+    private final Vandal vandal;
+    private final Pen pen;
+    private final CleaveClient caller;
+    private final ArrayDeque<Runnable> deck = new ArrayDeque<>();
+
+    Trickster(
+            LocalCluster cluster,
+            Switchboard network,
+            Saboteur saboteur,
+            Meddler meddler,
+            OwnClients own,
+            Evidence evidence,
+            long seed) {
+        this.cluster = cluster;
+        this.network = network;
+        this.saboteur = saboteur;
+        this.meddler = meddler;
+        this.own = own;
+        this.evidence = evidence;
+        this.admin = cluster.admin(Duration.ofSeconds(3));
+        this.random = new Random(new SplittableRandom(31 * seed).nextLong());
+        this.vandal = new Vandal(cluster, saboteur, evidence, random);
+        this.pen = new Pen("roll-call", evidence, seed);
+        this.caller = own.connect("roll-call", OwnClients.PATIENT);
+    }
+
+    Runnable draw() {
+        if (deck.isEmpty()) {
+            List<Runnable> episodes = new ArrayList<>(List.of(
+                    this::killInSuccession,
+                    this::bounce,
+                    this::refuseWhileAlive,
+                    () -> meddler.standBackFor(this::callTheRollAfterEachChange),
+                    vandal::whileDown,
+                    vandal::whileRunning));
+            Collections.shuffle(episodes, random);
+            deck.addAll(episodes);
+        }
+        Runnable episode = deck.remove();
+        return () -> {
+            saboteur.await("it serves", () -> admin.status().serving());
+            episode.run();
+        };
+    }
+
+    /** The later kills fall before, during and after the first eviction, and each is started again at once. */
+    private void killInSuccession() {
+        List<ServerProcess> victims = new ArrayList<>(cluster.nodes());
+        Collections.shuffle(victims, random);
+        for (ServerProcess victim : victims.subList(0, 3)) {
+            evidence.tell(victim + " is killed and started");
+            victim.kill();
+            victim.start();
+            Crew.rest(random.nextInt(Crew.any(List.of(60, 300, 1200), random)));
+        }
+    }
+
+    /** The second kill meets a process that has just joined, at the address of one that was seen to go. */
+    private void bounce() {
+        int id = busyNode();
+        ServerProcess node = cluster.node(id);
+        for (int i = 0; i < 2; i++) {
+            int starts = node.folder().logged("started as").size();
+            evidence.tell(node + " is killed and started");
+            node.kill();
+            node.start();
+            saboteur.await(
+                    node + " has started",
+                    () -> node.folder().logged("started as").size() > starts);
+            Crew.rest(random.nextInt(1500));
+        }
+    }
+
+    /** To its peers it looks like a process that has gone, while it goes on writing its log and answering clients. */
+    private void refuseWhileAlive() {
+        for (int i = 0; i < 3; i++) {
+            ServerProcess node = cluster.node(busyNode());
+            Party alone = Party.of(List.of(node));
+            Party peers = Party.of(random.nextBoolean() ? cluster.coordinators() : cluster.processes())
+                    .without(alone);
+            Switchboard.Disturbance refusal = network.refusePort(
+                    alone, peers, node.config().address(Setting.PEER_PORT).port());
+            evidence.tell("%s lives, but its peer port refuses %s".formatted(node, peers));
+            refusal.begin().run();
+            Crew.rest(200 + random.nextInt(1800));
+            refusal.end().run();
+            Crew.rest(500 + random.nextInt(1000));
+        }
+    }
+
+    /** A tail that a hand-over had stranded might be saved by the next, so none begins until the tail has answered. */
+    private void callTheRollAfterEachChange() {
+        evidence.tell("the roll is called after each change");
+        for (int i = 0; i < 5; i++) {
+            saboteur.await("a hand-over begins", () -> meddler.begin(random, 0, false) != null);
+            callTheRoll();
+        }
+        saboteur.strike(cluster.node(busyNode()));
+        Crew.rest(2500);
+        saboteur.undoFaults();
+        callTheRoll();
+    }
+
+    private void callTheRoll() {
+        saboteur.await("no split is open", () -> admin.status().openSplits() == 0);
+        evidence.followed.stream()
+                .map(topic -> own.append(caller, pen.to(topic)))
+                .toList()
+                .forEach(CompletableFuture::join);
+        if (!own.awaitTail()) {
+            evidence.complain("left behind: the tail, a minute after a hand-over");
+        }
+    }
+
+    private int busyNode() {
+        return admin.locate(Crew.any(Pen.HOT, random)).partition().owner();
+    }
+}
