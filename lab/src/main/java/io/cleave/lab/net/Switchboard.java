@@ -95,22 +95,20 @@ public final class Switchboard implements Hosts {
 
     /** Drops only what passes between the two parties on one port, at either end. */
     public Disturbance cutPort(Party one, Party other, int port) {
-        return onPort(one, other, port, "drop");
-    }
-
-    /** As {@link #cutPort}, but each packet is answered with a reset, as if nothing listened there. */
-    public Disturbance refusePort(Party one, Party other, int port) {
-        return onPort(one, other, port, "reject with tcp reset");
-    }
-
-    private Disturbance onPort(Party one, Party other, int port, String action) {
         List<String> rules = new ArrayList<>();
         for (String end : List.of("sport", "dport")) {
-            String verdict = "tcp %s %d %s".formatted(end, port, action);
+            String verdict = "tcp %s %d drop".formatted(end, port);
             rules.addAll(rules(one, other, verdict));
             rules.addAll(rules(other, one, verdict));
         }
         return filtering(rules);
+    }
+
+    /** Answers what one party sends the other on one port, at either end, with a reset, as if nothing listened. */
+    public Disturbance refusePort(Party from, Party to, int port) {
+        return filtering(Stream.of("sport", "dport")
+                .flatMap(end -> rules(from, to, "tcp %s %d reject with tcp reset".formatted(end, port)).stream())
+                .toList());
     }
 
     /** Delays the packets from one party to the other, and loses a share of them. */

@@ -107,7 +107,7 @@ final class Trickster {
             Party peers = Party.of(random.nextBoolean() ? cluster.coordinators() : cluster.processes())
                     .without(alone);
             Switchboard.Disturbance refusal = network.refusePort(
-                    alone, peers, node.config().address(Setting.PEER_PORT).port());
+                    peers, alone, node.config().address(Setting.PEER_PORT).port());
             evidence.tell("%s lives, but its peer port refuses %s".formatted(node, peers));
             refusal.begin().run();
             Crew.rest(200 + random.nextInt(1800));
