@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param evicted incarnations that have ended, but whose logs may not be fenced yet
  * @param partitions in hash order
- * @param splits oldest first: the open ones and the last few that ended
+ * @param splits the open ones and the last few that ended, in the order in which the former began and the latter ended
  * @param nextId above every partition and split id ever used
  * @param seededPartitions how many the ring began with
  */

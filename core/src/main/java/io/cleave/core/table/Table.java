@@ -146,7 +146,7 @@ public final class Table {
                 .findFirst();
     }
 
-    /** Oldest first: the open splits and the last few that ended. */
+    /** The open splits and the last few that ended, in the order in which the former began and the latter ended. */
     public List<Split> splits() {
         return state.splits();
     }

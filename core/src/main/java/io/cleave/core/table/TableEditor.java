@@ -5,8 +5,9 @@ import io.cleave.core.ring.HashRange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.Map;
 
 /**
  * Applies one commit to a table, and checks the rules that no coordinator may break.
@@ -24,7 +25,7 @@ final class TableEditor {
     private final List<Member> members;
     private final List<Incarnation> evicted;
     private final List<Partition> partitions;
-    private final TreeMap<Long, Split> splits = new TreeMap<>();
+    private final Map<Long, Split> splits = new LinkedHashMap<>();
     private final boolean editsMembers;
     private final boolean editsRing;
     private String clusterId;
@@ -160,7 +161,9 @@ final class TableEditor {
     }
 
     private void putSplit(Split split) {
-        Split old = splits.put(split.id(), split);
+        // One that ends goes to the back. Its date can't say which is the oldest, since clocks may be wrong.
+        Split old = split.phase().isOpen() ? splits.get(split.id()) : splits.remove(split.id());
+        splits.put(split.id(), split);
         Invariant.check(
                 old == null ? split.phase() == Phase.INTENT : old.phase().canBecome(split.phase()),
                 "a split changed phase out of turn");
@@ -170,13 +173,9 @@ final class TableEditor {
 
     /** Rebalancing moves are counted apart, so that a run of them doesn't push out what operators asked for. */
     private void forgetOldSplits(boolean rebalances, int kept) {
-        splits.values().stream()
+        List<Split> ended = splits.values().stream()
                 .filter(split -> !split.phase().isOpen() && (split.kind() == Split.Kind.REBALANCE) == rebalances)
-                .sorted(Comparator.comparingLong(
-                                (Split split) -> split.timeline().endedAtMs())
-                        .reversed())
-                .skip(kept)
-                .toList()
-                .forEach(split -> splits.remove(split.id()));
+                .toList();
+        ended.subList(0, Math.max(0, ended.size() - kept)).forEach(split -> splits.remove(split.id()));
     }
 }

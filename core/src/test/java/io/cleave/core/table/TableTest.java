@@ -53,6 +53,30 @@ class TableTest {
         }
     }
 
+    /** Otherwise a request that is repeated with its key would start a second split. */
+    @Test
+    void theSplitsThatEndedLastAreRememberedWhateverTheClocksSaid() {
+        Table table = with(SEEDED, split(100, Phase.INTENT, 0));
+        for (int id = 101; id < 200; id++) {
+            table = with(with(table, split(id, Phase.INTENT, 0)), split(id, Phase.ABORTED, 1000 - id));
+            assertThat(table.split(id)).isPresent();
+        }
+        table = with(table, split(100, Phase.ABORTED, 1));
+        table = with(with(table, split(200, Phase.INTENT, 0)), split(200, Phase.ABORTED, 2));
+
+        assertThat(table.splits()).hasSize(64).extracting(Split::id).endsWith(199L, 100L, 200L);
+    }
+
+    private static Table with(Table table, Split split) {
+        return table.apply(commitAfter(table, List.of(new Change.PutSplit(split))));
+    }
+
+    private static Split split(long id, Phase phase, long endedAtMs) {
+        Split.Terms terms = new Split.Terms(0, false, Split.Terms.NO_NEIGHBOUR, "operator", "key " + id);
+        return new Split(
+                id, 0, Incarnation.NONE, phase, List.of(), terms, 0, new Split.Timeline(0, 0, endedAtMs, 0, ""));
+    }
+
     private static HashRange anyRange(Random random) {
         int first = random.nextInt(SHARES);
         int last = Math.min(SHARES - 1, first + random.nextInt(3));

@@ -117,7 +117,7 @@ final class Metrics {
                 table.splits().stream()
                         .filter(split -> split.phase() == Phase.DONE)
                         .map(Split::timeline)
-                        .max(Comparator.comparingLong(Split.Timeline::endedAtMs))
+                        .reduce((earlier, later) -> later)
                         .map(timeline -> timeline.pauseMicros() / 1e6)
                         .orElse(0.0));
     }
