@@ -139,7 +139,8 @@ public final class Audit {
                 .collect(Collectors.toMap(
                         sign -> sign,
                         sign -> cluster.processes().stream()
-                                .mapToLong(process -> process.folder().logged(sign).size())
+                                .mapToLong(
+                                        process -> process.folder().logged(sign).size())
                                 .sum()));
     }
 

@@ -1,14 +1,14 @@
 package io.cleave.lab.audit;
 
+import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.cluster.ServerProcess;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
-import io.cleave.lab.cluster.LocalCluster;
-import io.cleave.lab.cluster.ServerProcess;
-import java.nio.file.StandardCopyOption;
 
 /**
  * Makes the servers' wall clocks jump, if lab/audit.sh has found libfaketime. That reads each process's offset from a file

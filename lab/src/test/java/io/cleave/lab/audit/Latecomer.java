@@ -1,12 +1,5 @@
 package io.cleave.lab.audit;
 
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.random.RandomGenerator;
 import io.cleave.client.CleaveClient;
 import io.cleave.client.CleaveException;
 import io.cleave.client.ExpiredException;
@@ -14,6 +7,13 @@ import io.cleave.client.RecordHandler;
 import io.cleave.client.Tail;
 import io.cleave.client.TopicRecord;
 import io.cleave.lab.os.Threads;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
 
 /** A new tail, begun whatever the cluster is in the middle of. It must catch up, and then get what is written next. */
 final class Latecomer implements RecordHandler {

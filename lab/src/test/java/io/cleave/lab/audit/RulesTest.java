@@ -71,6 +71,10 @@ class RulesTest {
         finds("split stuck", evidence -> look(evidence, "one", 6, Phase.CUTOVER, Long.MAX_VALUE, 40_000));
         finds("hole or overlap", evidence -> look(evidence, "one", 6, Phase.DONE, 0, 0));
         finds("split undone", evidence -> evidence.abortsGranted.add(1L));
+        finds("split forgotten", evidence -> {
+            look(evidence, "one", 6, Long.MAX_VALUE, List.of(split(1, Phase.DONE, 0), split(2, Phase.INTENT, 0)));
+            look(evidence, "one", 7, Long.MAX_VALUE, List.of(split(1, Phase.DONE, 0), split(3, Phase.INTENT, 0)));
+        });
         finds("not the owner", evidence -> evidence.accepted.add(new Accepted(TOPIC, 4, 10, 15)));
         finds("forked history", evidence -> evidence.commits.add(new CommitView(5, 5, 2, 0, "other", "", 1)));
         finds("went back", evidence -> evidence.commits.add(new CommitView(6, 5, 1, 0, "deposed", "", 1)));
@@ -119,6 +123,10 @@ class RulesTest {
 
     /** One partition, which node 3 serves, and one split. Looks are a hundred apart. */
     private static void look(Evidence evidence, String cluster, long version, Phase phase, long last, long stalledMs) {
+        look(evidence, cluster, version, last, List.of(split(1, phase, stalledMs)));
+    }
+
+    private static void look(Evidence evidence, String cluster, long version, long last, List<SplitView> splits) {
         long at = 100L * evidence.looks.size();
         String first = HashRange.format(Long.MIN_VALUE);
         evidence.looks.add(new Look(
@@ -127,24 +135,28 @@ class RulesTest {
                 new StatusView(cluster, true, true, List.of(), "", "", 2, version, version, 1, 1, 0, 0, List.of()),
                 List.of(new PartitionView(
                         1, first, HashRange.format(last), 3, 5, PartitionView.State.SERVING, 1, 0, 0, "", 0)),
-                List.of(new SplitView(
-                        1,
-                        Split.Kind.SPLIT,
-                        phase,
-                        1,
-                        3,
-                        List.of(),
-                        1,
-                        0,
-                        false,
-                        "",
-                        "",
-                        stalledMs,
-                        1,
-                        2,
-                        0,
-                        0,
-                        "",
-                        List.of()))));
+                splits));
+    }
+
+    private static SplitView split(long id, Phase phase, long stalledMs) {
+        return new SplitView(
+                id,
+                Split.Kind.SPLIT,
+                phase,
+                1,
+                3,
+                List.of(),
+                1,
+                0,
+                false,
+                "",
+                "",
+                stalledMs,
+                1,
+                2,
+                0,
+                0,
+                "",
+                List.of());
     }
 }

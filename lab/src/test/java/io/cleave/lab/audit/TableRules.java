@@ -18,9 +18,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 
 /** Promises two to four, and that only an owner acknowledges, from what the admin API and the clients' rings showed. */
 final class TableRules {
@@ -41,6 +44,7 @@ final class TableRules {
         rules.historyIsOneLine();
         rules.clientsAgreeOnRings();
         rules.splitsEndOnce();
+        rules.splitsAreForgottenInTurn();
         rules.onlyOwnersAcknowledge();
         return rules.findings;
     }
@@ -129,6 +133,26 @@ final class TableRules {
                 }
                 if (split.cutoverAtMs() != 0 && evidence.abortsGranted.contains(split.id())) {
                     findings.add("split undone: cut over though its abort was granted: " + split);
+                }
+            }
+        }
+    }
+
+    /** Whoever waits for a split, or repeats the request, must find it for as long as any that ended before it. */
+    private void splitsAreForgottenInTurn() {
+        for (int i = 1; i < looks.size(); i++) {
+            List<SplitView> before = looks.get(i - 1).splits();
+            NavigableSet<Long> after =
+                    looks.get(i).splits().stream().map(SplitView::id).collect(Collectors.toCollection(TreeSet::new));
+            for (SplitView split : before) {
+                // Only a later id proves that the second list is not from before the split began.
+                if (isOpen(split.phase()) && !after.contains(split.id()) && after.higher(split.id()) != null) {
+                    before.stream()
+                            .filter(older -> !isOpen(older.phase()) && older.kind() == split.kind())
+                            .filter(older -> after.contains(older.id()))
+                            .findAny()
+                            .ifPresent(older ->
+                                    findings.add("split forgotten: %s, before %d".formatted(split, older.id())));
                 }
             }
         }

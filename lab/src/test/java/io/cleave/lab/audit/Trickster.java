@@ -1,5 +1,12 @@
 package io.cleave.lab.audit;
 
+import io.cleave.client.CleaveClient;
+import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.lab.net.Party;
+import io.cleave.lab.net.Switchboard;
+import io.cleave.server.admin.api.AdminClient;
+import io.cleave.server.config.Setting;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,13 +15,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import io.cleave.lab.cluster.LocalCluster;
-import io.cleave.lab.cluster.ServerProcess;
-import io.cleave.lab.net.Party;
-import io.cleave.lab.net.Switchboard;
-import io.cleave.server.admin.api.AdminClient;
-import io.cleave.server.config.Setting;
-import io.cleave.client.CleaveClient;
 
 /** Episodes aimed at eviction without a wait, at the hand-over of tails, and with a {@link Vandal}, at the bookies. */
 final class Trickster {

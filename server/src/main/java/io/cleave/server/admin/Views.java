@@ -119,7 +119,10 @@ final class Views {
     }
 
     List<SplitView> splits() {
-        return table.splits().stream().sorted(Comparator.comparingLong(Split::id)).map(split -> split(split, List.of())).toList();
+        return table.splits().stream()
+                .sorted(Comparator.comparingLong(Split::id))
+                .map(split -> split(split, List.of()))
+                .toList();
     }
 
     SplitView split(long id) {
