@@ -63,7 +63,15 @@ A refusal brings the ring with it, so a split needs no question. For a silent ow
 question on a socket of its own. Asking over the append connections would save the sockets, but a question could then
 queue behind a held append, or go to the frozen node and wait there.
 
-With the hot owner frozen, and later killed, all 32 clients had the new ring after 1.33 s and 1.23 s, of which one second
+At first it asked a new node every 50 ms, which from a thousand clients [saturated the cluster](scale.md). Now a node that
+has answered once holds the next question until its ring changes (`RingQuestion`, `RingWaits`). Two such nodes are enough,
+and another is added every half second in case they are cut off. Slow gossip doesn't delay the answer, since the
+coordinator tells every node of a failover, and a first question makes the node ask around. A failover now costs a client
+[about four connections, where it cost fourteen or more](failover.md#a-second-round-killed-processes-and-a-thousand-clients).
+A connection kept for good would cost none, but every client would then be sent every split's news, and would have to watch
+that node's health all the time.
+
+With the first design, and the hot owner frozen and later killed, all 32 clients had the new ring after 1.33 s and 1.23 s, of which one second
 is the coordinator's timeout. The worst waits were 2.3 s and 2.0 s. In a run with 1,000 clients and a node cut off, the
 worst wait was 3.5 s, and the heirs' replay of the old log took 1.0 to 1.3 s of it.
 

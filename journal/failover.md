@@ -73,8 +73,49 @@ One run with 12 nodes, none held to any cores, also lost a machine of quiet node
 one pair of runs without faults, the split took 0.80 s before and 0.73 s after, and its worst second had a p99 of 34 and
 28 ms. Its pause was 7 and 14 ms. That machine was too busy for a small difference to show.
 
+## A second round: killed processes, and a thousand clients
+
+**A killed process is [evicted at once](failure-detection.md#a-process-that-has-gone).** That left no half second in which
+to read ahead, so the first such run still waited 1,057 ms. Timestamps then showed where: 70 ms for the coordinator's first
+change to a chain, 93 ms for its first read from a bookie, and 460 ms for the replay. The rewrite took only 40 to 100 ms.
+
+- The coordinator asks about the busiest node's log every 5 s, which keeps that code loaded and those bookies connected. A
+  starting node reads its own first entry a few times, which does the same for heirs and bookies (`ReadRehearsal`). The
+  first read then took 24 and 32 ms. With 300 rounds, enough to compile the code, a start of 12 nodes cost 23 to 37 s more
+  CPU, a quarter of the whole. With 4 rounds no cost could be seen, so 4 it is. The figures here were taken with 300.
+- A replay applies entries as they arrive. It used to wait for 128, and a hot log with a long linger has fewer in all.
+- An heir is chosen by its machine's mean load as well as its own, which keeps a hot partition away from the machine of a
+  split's destination, or of another busy heir. One machine can't show what that gains.
+
+**Clients [leave their question with a node](client.md#finding-the-new-ring)**, instead of asking every 50 ms.
+
+The longest wait in ms, old and new alternately, on 16 cores that other builds and clusters were using too (load
+average 41 to 91), with data in memory. Every run kept every promise.
+
+| | before | after |
+| --- | --- | --- |
+| the hot owner killed; 12 nodes, 50,000 appends/s | 1,409; 6,783\*; 1,319 | 1,032; 1,303; 485 |
+| the hot owner frozen; 8 nodes, 20,000 appends/s from 1,000 clients | 6,783; 2,327; 1,982 | 1,409; 1,475; 1,376 |
+| connections opened in the last 14 s of those runs | 27,541; 14,744; 14,057 | 4,044; 4,196; 4,038 |
+
+\* Its p99 was over 6 s before the kill.
+
+Three more kills after the change cost 823, 627 and 553 ms. In the last, 62 ms passed from the evidence to the eviction,
+172 more to the heir's being named, and 157 more to its adoption. No single step is large any more.
+
+Of seven more runs with 1,000 clients after the change, six waited 1.2 to 2.7 s. One waited 7.0 s, like one of the runs
+before it. In both the load's own generator was late, by 1.6 and 0.7 s, and in ours even other nodes' topics were barely
+served, so we put them down to starved clients. We couldn't bring that back to prove it.
+
+A shortened `node-loss.yaml` was run three times each way, but five of the six, at load averages of 84 to 105, were
+overloaded before their first fault, so they show only that the promises held. Their last fault kills a machine of quiet
+nodes. Its worst second had a p99 of 1,122, 258 and 1,139 ms before, and 82, 224 and 155 after.
+
 ## Options that weren't built
 
+- **Cutting a split over when its source dies.** The destination would replay the same log, and each of two heirs would get
+  half the load and half the backlog, which is most of the wait at 400 nodes. But a failure would then overrule the
+  operator's pace and take away the chance to abort, and the copy that was made would be thrown away.
 - **A standby that follows the hot log all the time.** It would read 25 MB a second for ever, to save what reading ahead
   already hides.
 - **Serving before the inheritance is rewritten.** The rewrite is the largest step left: 0.2 to 0.4 s on two busy cores.
@@ -84,8 +125,6 @@ one pair of runs without faults, the split took 0.80 s before and 0.73 s after, 
   bytes.
 - **Letting the source keep a range whose taker died.** The split would relieve nobody, and the taker's log would still
   have to be closed first.
-- **Noticing a killed process by its closed connections.** It would save about half a second, after waiting to see whether
-  others died with it. A frozen process or a lost machine closes nothing, and those set the worst wait.
 
 ## Can the checks fail?
 
@@ -103,6 +142,7 @@ aimed at the moment of a warning. Each of these mistakes was put in by hand:
 
 ## Wrong guesses
 
+- That noticing a killed process wasn't worth building, since a frozen one sets the worst wait. Crashes are the commoner.
 - That replaying was the work to cut. Once it was hidden, the first run on one core still took 14 s.
 - That holding a backlog at the heir is free, and saves a round trip.
 - That a scout would be enough. With the rest sent at once behind it, the worst wait was 4.8 s.

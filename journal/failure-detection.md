@@ -24,8 +24,10 @@ These were weighed by argument, and only the last was built.
 
 | what the coordinator sees | what it does |
 | --- | --- |
+| a process has [gone](#a-process-that-has-gone), and none on another machine in two timeouts | has heirs read ahead, and evicts it after a twentieth of `node.timeout` |
 | one machine silent for half of `node.timeout` | chooses heirs, and has them [read ahead](failover.md) |
 | one machine silent for `node.timeout` | evicts its nodes |
+| one node silent, on a machine that is heard but [has been late](#slow-or-dead) | waits half a timeout more |
 | several silent at once (two, or a tenth of all if that is more) | waits `coordinator.grace`, and then evicts |
 | nodes on several machines restarting | waits a grace from the latest, so that each gets its own partitions back |
 | its term has just begun | waits two timeouts, and then goes by the rules above |
@@ -49,6 +51,37 @@ put off by half a timeout at most. Only two that are both past the timeout count
 **There are three heirs at most**, since each replays the whole dead log. The hottest partition goes first, to the
 least loaded. A node that comes back later, or is added, is filled by ordinary moves once it has been well for five
 timeouts. Those wait while an operator's split is open, and give way if an operator wants the same partition.
+
+## A process that has gone
+
+A process that dies on a living machine needn't be waited for. The lease holder takes two signs together: the connection
+that brought its heartbeats has closed, and a new one to its port is refused (`Knock`). Either alone happens to the living.
+Idle connections are closed, and a firewall may reject only the coordinator, while heartbeats still come.
+
+The evidence only shortens the wait. Every other rule still applies, and a heartbeat cancels it.
+
+| case | what happens |
+| --- | --- |
+| a new term, or a node that is still starting | there was no connection to close, and a term's first grace holds anyway |
+| a node that said that it was stopping | it gets the whole timeout: had it not been seen off, the cluster is stopping |
+| everything is killed at once | a second machine within 50 ms cancels the short cut, and the usual grace follows |
+| everything is killed, a machine at a time | the first machine is evicted early, and the others get the usual rules |
+| the dying process's port accepts the call, and resets it | it is called again, three times in all |
+
+A frozen process, a cut and a power loss close nothing, and cost the timeout as before. The simulator makes such reports
+for crashes, stops and full restarts, and also false ones.
+
+## Slow or dead
+
+At 400 nodes, pauses and waits for a core of 0.5 to 1 s got healthy nodes evicted in cold starts and read-backs. Nothing
+that a silent process does can tell it from a frozen one. But saturation belongs to a machine, and shows before it evicts:
+some node there is suspected, and then turns up. For ten timeouts after that, a node of that machine gets half a timeout
+more, as long as another node there is still heard (`MachineSymptoms`).
+
+This is the adaptive detector that was turned down above, with what made it dangerous taken out. A lost machine has no
+node that is heard, a dead process is known by its connections, and the worst case is the 1.5 s that was already promised.
+It does nothing for a machine's first long pause, or where a machine has one node. It is tested on scripted nodes and in
+the simulator, and how many evictions it saves at 400 nodes hasn't been measured here.
 
 ## A lease holder that hears nobody
 

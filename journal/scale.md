@@ -90,7 +90,7 @@ never reads.
 
 Such an answer now lists none. The machines then went to 5.0 cores, and the log was closed in 0.7 s. Asking less often, or
 over connections that are already open, would save more. But the first delays the news, and the second puts it behind held
-appends, so we left both.
+appends, so we left both. Later, nodes were made to [hold the question](client.md#finding-the-new-ring).
 
 ### A copy that was slowest when most needed
 

@@ -4,12 +4,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * Reads the first entry of a node's own log from its bookies, again and again. Nothing else reads whole entries until a
- * node dies, so its heir and the bookies would load and interpret all of that code while appends wait.
+ * Reads the first entry of a node's own log from its bookies, a few times. Nothing else reads whole entries until a
+ * node dies, so its heir and the bookies would load all of that code while appends wait.
  */
 final class ReadRehearsal {
-    /** Enough for the JVM to compile what a read runs. */
-    private static final int ROUNDS = 300;
+    /** Enough to load and link the code. Compiling it too would add a quarter to what a start costs. */
+    private static final int ROUNDS = 4;
 
     private final ChainStore chains;
     private final Bookies bookies;
