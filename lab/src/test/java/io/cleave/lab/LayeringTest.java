@@ -2,6 +2,7 @@ package io.cleave.lab;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.base.DescribedPredicate;
@@ -46,6 +47,18 @@ class LayeringTest {
                 .mayOnlyBeAccessedByLayers("lab", "cli")
                 .whereLayer("client")
                 .mayOnlyBeAccessedByLayers("lab", "cli", "server")
+                .check(SHIPPED);
+    }
+
+    @Test
+    void theLogsPackagesHaveAnOrderAndFewWaysIn() {
+        slices().matching("io.cleave.server.log.(*)").should().beFreeOfCycles().check(SHIPPED);
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.cleave.server.log..")
+                .should()
+                .dependOnClassesThat()
+                .haveNameMatching("io\\.cleave\\.server\\.log\\.\\w+\\.(?!(BookieHost|CopyReport|Retention)$).*")
                 .check(SHIPPED);
     }
 

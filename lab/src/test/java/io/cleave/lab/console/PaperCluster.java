@@ -16,7 +16,7 @@ import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
 import io.cleave.server.admin.Candidate;
-import io.cleave.server.log.CopyReport;
+import io.cleave.server.log.upkeep.CopyReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

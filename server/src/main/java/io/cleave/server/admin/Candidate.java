@@ -3,7 +3,7 @@ package io.cleave.server.admin;
 import io.cleave.core.coordinator.Coordinator;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Table;
-import io.cleave.server.log.CopyReport;
+import io.cleave.server.log.upkeep.CopyReport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

@@ -8,7 +8,7 @@ import io.cleave.core.coordinator.Request;
 import io.cleave.core.table.Leader;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.Http;
-import io.cleave.server.log.CopyReport;
+import io.cleave.server.log.upkeep.CopyReport;
 import io.cleave.server.security.Keys;
 import java.io.IOException;
 import java.time.Duration;

@@ -7,7 +7,7 @@ import io.cleave.core.table.Table;
 import io.cleave.server.admin.api.NodeView;
 import io.cleave.server.admin.api.PartitionView;
 import io.cleave.server.admin.api.StatusView;
-import io.cleave.server.log.CopyReport;
+import io.cleave.server.log.upkeep.CopyReport;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;

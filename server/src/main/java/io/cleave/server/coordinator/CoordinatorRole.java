@@ -9,7 +9,7 @@ import io.cleave.server.ProcessContext;
 import io.cleave.server.admin.AdminServer;
 import io.cleave.server.admin.Candidate;
 import io.cleave.server.config.Setting;
-import io.cleave.server.log.CopyReport;
+import io.cleave.server.log.upkeep.CopyReport;
 import io.cleave.server.store.Lease;
 import io.cleave.server.store.StoreException;
 import io.cleave.server.store.TableReader;

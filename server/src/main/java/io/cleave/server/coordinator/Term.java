@@ -13,7 +13,7 @@ import io.cleave.server.ProcessContext;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.log.BookieLogs;
-import io.cleave.server.log.CopyReport;
+import io.cleave.server.log.upkeep.CopyReport;
 import io.cleave.server.store.Archivist;
 import io.cleave.server.store.Lease;
 import io.cleave.server.store.TableWriter;

@@ -13,6 +13,28 @@ import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
+import io.cleave.server.log.bookie.BookieHost;
+import io.cleave.server.log.bookie.RecordServer;
+import io.cleave.server.log.chain.ChainStore;
+import io.cleave.server.log.close.LogCloser;
+import io.cleave.server.log.read.BulkReader;
+import io.cleave.server.log.read.DurableProbe;
+import io.cleave.server.log.read.EntryReader;
+import io.cleave.server.log.read.ReadRehearsal;
+import io.cleave.server.log.upkeep.Absences;
+import io.cleave.server.log.upkeep.CopyFiller;
+import io.cleave.server.log.upkeep.CopyReport;
+import io.cleave.server.log.upkeep.DiskSweeper;
+import io.cleave.server.log.upkeep.Expirer;
+import io.cleave.server.log.upkeep.Reaper;
+import io.cleave.server.log.upkeep.Repairer;
+import io.cleave.server.log.upkeep.Retention;
+import io.cleave.server.log.upkeep.Scrubber;
+import io.cleave.server.log.wire.Bookies;
+import io.cleave.server.log.wire.Budget;
+import io.cleave.server.log.wire.EntryIds;
+import io.cleave.server.log.write.LogWriter;
+import io.cleave.server.log.write.RollPolicy;
 import io.cleave.server.store.StoreSession;
 import io.netty.buffer.ByteBufAllocator;
 import java.time.Duration;
@@ -202,7 +224,7 @@ public final class BookieLogs implements Logs, AutoCloseable {
     }
 
     /** Nobody but its writer knows how much of a live log an heir could do without. */
-    long replayFrom(long logId) {
+    public long replayFrom(long logId) {
         LogWriter writer = newestWriter;
         return writer != null && writer.logId() == logId ? writer.replayFrom() : 0;
     }

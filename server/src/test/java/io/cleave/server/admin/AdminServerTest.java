@@ -17,7 +17,7 @@ import io.cleave.server.admin.api.PolicyView;
 import io.cleave.server.admin.api.SplitOrder;
 import io.cleave.server.admin.api.SplitView;
 import io.cleave.server.admin.api.StatusView;
-import io.cleave.server.log.CopyReport;
+import io.cleave.server.log.upkeep.CopyReport;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;

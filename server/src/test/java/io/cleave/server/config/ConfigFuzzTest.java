@@ -3,7 +3,7 @@ package io.cleave.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.FuzzTarget;
-import io.cleave.server.log.Retention;
+import io.cleave.server.log.upkeep.Retention;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.InetSocketAddress;

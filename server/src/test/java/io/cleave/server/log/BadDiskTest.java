@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.server.config.Config;
+import io.cleave.server.log.bookie.BookieHost;
+import io.cleave.server.log.wire.Bookies;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.InetAddress;
@@ -19,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Bookies that come back with empty, rolled-back and damaged disks. */
-class BadDiskTest {
+public class BadDiskTest {
     @TempDir
     Path folder;
 
@@ -155,7 +157,7 @@ class BadDiskTest {
     }
 
     /** Flips one byte in every so many, in the files whose names contain the given text. */
-    static void damage(Path disk, String name, int from, int every) throws IOException {
+    public static void damage(Path disk, String name, int from, int every) throws IOException {
         for (Path path : files(disk, name)) {
             if (name.equals(".log") && !path.endsWith("entries/" + path.getFileName())) {
                 continue; // The index has files with that ending too.
@@ -171,7 +173,7 @@ class BadDiskTest {
         }
     }
 
-    static List<Path> files(Path disk, String name) throws IOException {
+    public static List<Path> files(Path disk, String name) throws IOException {
         try (Stream<Path> all = Files.walk(disk)) {
             return all.filter(file -> file.getFileName().toString().contains(name))
                     .toList();

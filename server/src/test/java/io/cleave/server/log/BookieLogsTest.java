@@ -3,6 +3,8 @@ package io.cleave.server.log;
 import static io.cleave.server.log.LogCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.server.log.chain.Chain;
+import io.cleave.server.log.chain.Ledger;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -3,6 +3,12 @@ package io.cleave.server.log;
 import io.cleave.core.log.Logs;
 import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
+import io.cleave.server.log.bookie.BookieHost;
+import io.cleave.server.log.chain.Chain;
+import io.cleave.server.log.chain.ChainStore;
+import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.log.wire.Bookies;
+import io.cleave.server.log.wire.Budget;
 import io.cleave.server.store.StoreSession;
 import java.io.File;
 import java.io.IOException;
@@ -31,11 +37,11 @@ import org.awaitility.Awaitility;
 import org.awaitility.core.ConditionFactory;
 
 /** Real bookies and a real store in this process, each behind a {@link Gate}. Every node is a machine of its own. */
-final class LogCluster implements AutoCloseable {
-    final Members members = new Members();
+public final class LogCluster implements AutoCloseable {
+    public final Members members = new Members();
     final Gate storeGate = new Gate();
-    final ChainStore chains;
-    volatile Duration storeClockError = Duration.ZERO;
+    public final ChainStore chains;
+    public volatile Duration storeClockError = Duration.ZERO;
 
     private final Path folder;
     private final ServerCnxnFactory store;
@@ -44,7 +50,7 @@ final class LogCluster implements AutoCloseable {
     private final Map<Integer, BookieHost> running = new HashMap<>();
     private final Deque<AutoCloseable> opened = new ArrayDeque<>();
 
-    LogCluster(Path folder, int nodes) throws Exception {
+    public LogCluster(Path folder, int nodes) throws Exception {
         this.folder = folder;
         store = ServerCnxnFactory.createFactory(new InetSocketAddress("127.0.0.1", 0), 0);
         File files = folder.resolve("store").toFile();
@@ -66,12 +72,12 @@ final class LogCluster implements AutoCloseable {
         addNodes(nodes);
     }
 
-    static ConditionFactory eventually() {
+    public static ConditionFactory eventually() {
         return Awaitility.await().pollInterval(Duration.ofMillis(10)).atMost(Duration.ofSeconds(30));
     }
 
     /** A test that counts on one ledger adds its spare nodes after writing, or a slow first write would move the log. */
-    void addNodes(int count) throws IOException {
+    public void addNodes(int count) throws IOException {
         for (int i = 0; i < count; i++) {
             gates.add(new Gate());
             start(gates.size() - 1);
@@ -82,30 +88,30 @@ final class LogCluster implements AutoCloseable {
         return gates.get(node);
     }
 
-    Path disk(int node) {
+    public Path disk(int node) {
         return folder.resolve("node" + node);
     }
 
     /** A client with nothing cached, as in another process. */
-    BookieLogs newLogs() {
+    public BookieLogs newLogs() {
         return closedAtEnd(new BookieLogs(config(Map.of()), session, members::table));
     }
 
     /** Its writers begin a new ledger several times a second, and it expires nothing by itself. */
-    BookieLogs rollingOften() {
+    public BookieLogs rollingOften() {
         return closedAtEnd(new BookieLogs(config(Map.of("retention", "1s")), session, members::table));
     }
 
-    BookieHost bookie(int node) {
+    public BookieHost bookie(int node) {
         return Objects.requireNonNull(running.get(node));
     }
 
     /** With nothing cached, as in another process. */
-    ChainStore newChains() {
+    public ChainStore newChains() {
         return new ChainStore(session);
     }
 
-    BookieLogs repairing(int node) {
+    public BookieLogs repairing(int node) {
         BookieLogs logs = closedAtEnd(
                 new BookieLogs(config(Map.of("node.id", "" + node, "repair.delay", "300ms")), session, members::table));
         logs.startRepair();
@@ -113,39 +119,39 @@ final class LogCluster implements AutoCloseable {
     }
 
     /** A writer whose table stays as it is now, like one that is cut off. */
-    BookieLogs newStaleLogs() {
+    public BookieLogs newStaleLogs() {
         Table table = members.table();
         return closedAtEnd(new BookieLogs(config(Map.of()), session, () -> table));
     }
 
-    Bookies newBookies() {
+    public Bookies newBookies() {
         Budget budget = Budget.of(config(Map.of()));
         return closedAtEnd(Bookies.forReading(Optional.empty(), members::table, budget, budget.newAllocator()));
     }
 
-    WrittenLog write(int node) {
+    public WrittenLog write(int node) {
         return write(node, newLogs());
     }
 
-    WrittenLog write(int node, Logs logs) {
+    public WrittenLog write(int node, Logs logs) {
         return new WrittenLog(logs, members.member(node).incarnation().logId());
     }
 
-    Chain chain(WrittenLog log) {
+    public Chain chain(WrittenLog log) {
         return chains.read(log.id).join();
     }
 
-    Ledger lastLedger(WrittenLog log) {
+    public Ledger lastLedger(WrittenLog log) {
         List<Ledger> ledgers = chain(log).ledgers();
         return ledgers.get(ledgers.size() - 1);
     }
 
-    void stop(int node) throws IOException {
+    public void stop(int node) throws IOException {
         Objects.requireNonNull(running.remove(node)).close();
         gate(node).reset();
     }
 
-    void start(int node) throws IOException {
+    public void start(int node) throws IOException {
         startWithoutJoining(node)
                 .admit(members.join(node, "machine" + node, gate(node).address())
                         .joinedAt());
@@ -162,19 +168,19 @@ final class LogCluster implements AutoCloseable {
         return host;
     }
 
-    void restart(int node) throws IOException {
+    public void restart(int node) throws IOException {
         stop(node);
         start(node);
     }
 
-    void restartEmpty(int node) throws IOException {
+    public void restartEmpty(int node) throws IOException {
         stop(node);
         FileUtils.deleteDirectory(disk(node).toFile());
         start(node);
     }
 
     /** Copies the disk of a quiet but running bookie, which has had no chance to tidy up. */
-    Path snapshot(int node) throws IOException {
+    public Path snapshot(int node) throws IOException {
         Path copy = Files.createTempDirectory(folder, "snapshot");
         // The index goes first, so that it knows of nothing which the files lack.
         for (String part : List.of("bookie/index", "bookie/entries")) {
@@ -184,7 +190,7 @@ final class LogCluster implements AutoCloseable {
         return copy;
     }
 
-    void restartFrom(int node, Path snapshot) throws IOException {
+    public void restartFrom(int node, Path snapshot) throws IOException {
         stop(node);
         FileUtils.deleteDirectory(disk(node).toFile());
         Files.move(snapshot, disk(node));

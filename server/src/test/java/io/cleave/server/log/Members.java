@@ -19,13 +19,13 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /** Tables that differ only in their members, which is all that the log looks at. */
-final class Members {
+public final class Members {
     private final Map<Integer, Member> members = new TreeMap<>();
     private long version;
     private volatile Table table = Table.UNSEEDED;
 
     /** One node on each machine named, with ids from 0. */
-    static Members on(String... machines) {
+    public static Members on(String... machines) {
         Members members = new Members();
         for (int node = 0; node < machines.length; node++) {
             members.join(node, machines[node], new Address("127.0.0.1", node + 1));
@@ -33,11 +33,11 @@ final class Members {
         return members;
     }
 
-    Table table() {
+    public Table table() {
         return table;
     }
 
-    Member member(int node) {
+    public Member member(int node) {
         return Objects.requireNonNull(table.member(node));
     }
 
@@ -47,31 +47,31 @@ final class Members {
         return incarnation;
     }
 
-    Incarnation rejoin(int node) {
+    public Incarnation rejoin(int node) {
         return join(node, member(node).info().machine(), member(node).info().bookie());
     }
 
-    Members evict(int node) {
+    public Members evict(int node) {
         return put(new Member(member(node).info(), 0, member(node).incarnation(), false, false));
     }
 
-    Members drain(int node) {
+    public Members drain(int node) {
         return put(new Member(member(node).info(), 0, member(node).incarnation(), true, true));
     }
 
     /** The table as it would be with the ring's one partition still to be inherited from {@code writer}. */
-    Table inheritingFrom(Incarnation writer) {
+    public Table inheritingFrom(Incarnation writer) {
         return with(
                 List.of(),
                 new Partition(0, HashRange.ALL, Incarnation.NONE, 1, List.of(new Tenure(writer, 1))),
                 List.of());
     }
 
-    Table notYetBurying(Incarnation writer) {
+    public Table notYetBurying(Incarnation writer) {
         return with(List.of(writer), table.partitions().get(0), List.of());
     }
 
-    Table resumingCopyFrom(Incarnation stagedIn) {
+    public Table resumingCopyFrom(Incarnation stagedIn) {
         Child child = new Child(1, HashRange.ALL, Incarnation.NONE, stagedIn, 0, 0, 0);
         return with(
                 List.of(),

@@ -12,11 +12,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 
 /** A log that a test writes. Each entry is one record, whose bytes follow from the entry's number. */
-final class WrittenLog implements Logs.Listener {
-    final long id;
-    volatile long durable;
+public final class WrittenLog implements Logs.Listener {
+    public final long id;
+    public volatile long durable;
     volatile boolean fenced;
-    long appended;
+    public long appended;
 
     private final Logs.Writer writer;
     private final List<Integer> sizes = new ArrayList<>();
@@ -26,7 +26,7 @@ final class WrittenLog implements Logs.Listener {
         this.writer = logs.open(id, this);
     }
 
-    WrittenLog append(int entries, int bytesEach) {
+    public WrittenLog append(int entries, int bytesEach) {
         for (int i = 0; i < entries; i++) {
             sizes.add(bytesEach);
             writer.append(ByteBuffer.wrap(entry(appended++)));
@@ -34,25 +34,25 @@ final class WrittenLog implements Logs.Listener {
         return this;
     }
 
-    WrittenLog save(int entries) {
+    public WrittenLog save(int entries) {
         return save(entries, 500);
     }
 
-    WrittenLog save(int entries, int bytesEach) {
+    public WrittenLog save(int entries, int bytesEach) {
         append(entries, bytesEach);
         LogCluster.eventually().until(() -> durable == appended);
         return this;
     }
 
-    void checkpointed(long replayFrom) {
+    public void checkpointed(long replayFrom) {
         writer.checkpointed(replayFrom);
     }
 
-    void abandon() {
+    public void abandon() {
         writer.abandon();
     }
 
-    byte[] entry(long entry) {
+    public byte[] entry(long entry) {
         byte[] record = record(entry);
         return ByteBuffer.allocate(Integer.BYTES + record.length)
                 .putInt(record.length)
@@ -60,7 +60,7 @@ final class WrittenLog implements Logs.Listener {
                 .array();
     }
 
-    void checkReadable(LogReader reader, long entries) {
+    public void checkReadable(LogReader reader, long entries) {
         List<CompletableFuture<byte[]>> whole = LongStream.range(0, entries)
                 .mapToObj(entry -> reader.readEntry(id, entry))
                 .toList();

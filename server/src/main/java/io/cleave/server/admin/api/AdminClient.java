@@ -2,7 +2,7 @@ package io.cleave.server.admin.api;
 
 import io.cleave.client.Credentials;
 import io.cleave.core.ring.Address;
-import io.cleave.server.log.CopyReport;
+import io.cleave.server.log.upkeep.CopyReport;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;

@@ -1,0 +1,98 @@
+package io.cleave.server.log.bookie;
+
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import io.cleave.server.log.disk.DamageException;
+import io.cleave.server.log.disk.EntryStore;
+import io.cleave.server.log.wire.EntryIds;
+import io.cleave.server.log.wire.Envelope;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On a bookie, answers a read of one record: cuts it out and gives it a checksum of its own. The first read of an entry
+ * checks all of it. Later ones read only the {@link EntryBlocks blocks} that they need.
+ */
+final class RecordCutter {
+    private static final int LEAST_BYTES_WORTH_BLOCKS = 8 * 1024;
+
+    private record Key(long ledgerId, long entry) {}
+
+    private final EntryStore store;
+    private final Cache<Key, EntryBlocks> checked;
+
+    RecordCutter(EntryStore store, long heapBytes) {
+        this.store = store;
+        checked = CacheBuilder.newBuilder()
+                .maximumWeight(heapBytes)
+                .<Key, EntryBlocks>weigher((key, blocks) -> blocks.heapBytes())
+                .build();
+    }
+
+    /** Empty if the bookie lacks the entry. */
+    Optional<ByteBuf> cut(long ledgerId, long recordId) throws IOException {
+        try (OpenFiles files = new OpenFiles()) {
+            return cut(files, ledgerId, recordId)
+                    .map(record -> Envelope.stored(ledgerId).wrapFlat(recordId, record));
+        }
+    }
+
+    /** Whoever wants to know why a record can't be had must ask for it alone. */
+    byte[] cutOrEmpty(OpenFiles files, long ledgerId, long recordId) {
+        try {
+            ByteBuf record = cut(files, ledgerId, recordId).orElse(Unpooled.EMPTY_BUFFER);
+            byte[] bytes = ByteBufUtil.getBytes(record);
+            record.release();
+            return bytes;
+        } catch (IOException | RuntimeException e) {
+            return new byte[0];
+        }
+    }
+
+    private Optional<ByteBuf> cut(OpenFiles files, long ledgerId, long recordId) throws IOException {
+        Key key = new Key(ledgerId, EntryIds.entryOf(recordId));
+        int position = EntryIds.positionOf(recordId);
+        ByteBuf record = fromBlocks(files, key, position);
+        if (record != null) {
+            return Optional.of(record);
+        }
+        Optional<ByteBuf> stored = store.read(ledgerId, key.entry());
+        return stored.isEmpty() ? stored : Optional.of(fromWholeEntry(stored.get(), key, position));
+    }
+
+    private @Nullable ByteBuf fromBlocks(OpenFiles files, Key key, int position) {
+        EntryBlocks blocks = checked.getIfPresent(key);
+        try {
+            return blocks == null ? null : blocks.readRecord(files, position);
+        } catch (IOException damagedOrMoved) {
+            checked.invalidate(key);
+            return null;
+        }
+    }
+
+    private ByteBuf fromWholeEntry(ByteBuf stored, Key key, int position) throws IOException {
+        try {
+            ByteBuf payload = Envelope.stored(key.ledgerId()).unwrap(key.entry(), stored);
+            if (payload == null) {
+                throw new DamageException("entry " + key.entry() + " was damaged before it was stored", null);
+            }
+            if (payload.readableBytes() >= LEAST_BYTES_WORTH_BLOCKS) {
+                int header = stored.readableBytes() - payload.readableBytes();
+                store.locate(key.ledgerId(), key.entry())
+                        .map(entry -> new EntryBlocks.Place(entry.file(), entry.offset() + header))
+                        .ifPresent(place -> checked.put(key, new EntryBlocks(place, payload)));
+            }
+            ByteBuf record = Envelope.recordAt(payload, position);
+            if (record == null) {
+                throw new IOException("entry " + key.entry() + " has no record at " + position);
+            }
+            return record.retain();
+        } finally {
+            stored.release();
+        }
+    }
+}

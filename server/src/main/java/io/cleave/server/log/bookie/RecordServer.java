@@ -1,0 +1,69 @@
+package io.cleave.server.log.bookie;
+
+import io.cleave.core.protocol.Network;
+import io.cleave.core.protocol.Records;
+import io.cleave.core.ring.Address;
+import io.cleave.server.log.wire.Budget;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+
+/** On a bookie, answers {@code BulkReader}s. What it has no room for it drops, and they turn to another copy. */
+public final class RecordServer implements AutoCloseable {
+    /** Small enough not to hold up a hand-over's chunk, which may share the connection. */
+    private static final int FULL_ANSWER_BYTES = 128 << 10;
+
+    private static final int MAX_QUEUED = 256;
+
+    private final RecordCutter cutter;
+    private final Network network;
+    private final ThreadPoolExecutor threads;
+
+    public RecordServer(RecordCutter cutter, Network network, Budget budget) {
+        this.cutter = cutter;
+        this.network = network;
+        threads = new ThreadPoolExecutor(
+                budget.threads(),
+                budget.threads(),
+                1,
+                TimeUnit.MINUTES,
+                new ArrayBlockingQueue<>(MAX_QUEUED),
+                new DefaultThreadFactory("bookie-records", true),
+                new ThreadPoolExecutor.DiscardPolicy());
+        threads.allowCoreThreadTimeOut(true);
+    }
+
+    public void receive(Address from, Records.Wanted wanted) {
+        if (wanted.ledgers().size() == wanted.records().size()) {
+            threads.execute(() -> network.send(from, find(wanted)));
+        }
+    }
+
+    /** Waits, since the bookie's index must not be closed under a read. */
+    @Override
+    public void close() {
+        threads.shutdown();
+        threads.getQueue().clear();
+        try {
+            threads.awaitTermination(30, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private Records.Found find(Records.Wanted wanted) {
+        List<byte[]> found = new ArrayList<>();
+        try (OpenFiles files = new OpenFiles()) {
+            for (int i = 0, bytes = 0; i < wanted.records().size() && bytes < FULL_ANSWER_BYTES; i++) {
+                byte[] record = cutter.cutOrEmpty(
+                        files, wanted.ledgers().get(i), wanted.records().get(i));
+                found.add(record);
+                bytes += record.length;
+            }
+        }
+        return Records.Found.of(wanted.id(), found);
+    }
+}

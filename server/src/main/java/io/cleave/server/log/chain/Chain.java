@@ -1,0 +1,127 @@
+package io.cleave.server.log.chain;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * A log's ledgers in order, as the store keeps them. The last is open while the log is written; so is the one before it
+ * during a roll, from when the writer joins a new ledger until it records where it switched.
+ *
+ * <p>Every change may be applied twice, since the store's answer can be lost. The writer's changes do nothing once the
+ * chain is closing, so a closer knows every ledger that can ever hold an acknowledged entry.
+ *
+ * @param end the number of entries, once closed
+ * @param lastLedgerId of the last ledger that ever joined, so that one that has left can't join again
+ */
+public record Chain(State state, List<Ledger> ledgers, long end, long lastLedgerId) {
+    public static final Chain UNWRITTEN = new Chain(State.WRITING, List.of(), Ledger.UNKNOWN, 0);
+
+    /** Stands for a chain that has been removed from the store. It must never pass for an empty or an unwritten log. */
+    public static final Chain REMOVED = new Chain(State.CLOSED, List.of(), Long.MAX_VALUE, 0);
+
+    public enum State {
+        WRITING,
+        CLOSING,
+        CLOSED
+    }
+
+    public Chain join(Ledger next) {
+        if (state != State.WRITING || next.id() <= lastLedgerId) {
+            return this;
+        }
+        Ledger joined = ledgers.isEmpty() ? next.startingAt(0) : next;
+        return new Chain(
+                state, Stream.concat(ledgers.stream(), Stream.of(joined)).toList(), end, next.id());
+    }
+
+    /** Records that the writer has left {@code ended} for the last ledger. */
+    public Chain switchFrom(Ledger ended) {
+        List<Ledger> open = openLedgers();
+        if (state != State.WRITING || open.size() < 2 || open.get(0).id() != ended.id()) {
+            return this;
+        }
+        return new Chain(state, replaceOpen(List.of(ended, open.get(1).startingAt(ended.end()))), end, lastLedgerId);
+    }
+
+    public Chain closing() {
+        return state == State.WRITING ? new Chain(State.CLOSING, ledgers, end, lastLedgerId) : this;
+    }
+
+    /** Takes the open ledgers with their ends found. The first closer to get here decides. */
+    public Chain closed(List<Ledger> recovered) {
+        if (state == State.CLOSED) {
+            return this;
+        }
+        long entries =
+                recovered.isEmpty() ? 0 : recovered.get(recovered.size() - 1).end();
+        return new Chain(State.CLOSED, replaceOpen(recovered), entries, lastLedgerId);
+    }
+
+    /** Changes which copies an ended ledger has. */
+    public Chain repair(long ledgerId, UnaryOperator<Ledger> change) {
+        return withEach(each -> each.id() == ledgerId ? change.apply(each) : each);
+    }
+
+    public Chain withEach(UnaryOperator<Ledger> change) {
+        return new Chain(state, ledgers.stream().map(change).toList(), end, lastLedgerId);
+    }
+
+    /** Drops the oldest ledgers, as long as they are of that age and hold no entry that a replay needs. */
+    public Chain expire(Duration age, long replayFrom) {
+        List<Ledger> kept = ledgers.stream()
+                .dropWhile(ledger -> !ledger.isOpen() && ledger.ageMs() >= age.toMillis() && ledger.end() <= replayFrom)
+                .toList();
+        return new Chain(state, kept, end, lastLedgerId);
+    }
+
+    public long firstKept() {
+        return ledgers.isEmpty() ? Math.max(0, end) : ledgers.get(0).first();
+    }
+
+    /** Of a ledger that this log's writer began. An old chain can only say no too often. */
+    public boolean hasDropped(long ledgerId) {
+        return ledgers.isEmpty()
+                ? ledgerId <= lastLedgerId
+                : ledgerId < ledgers.get(0).id();
+    }
+
+    public boolean isSpent() {
+        return state == State.CLOSED && ledgers.isEmpty();
+    }
+
+    public Optional<Ledger> ledger(long id) {
+        return ledgers.stream().filter(ledger -> ledger.id() == id).findFirst();
+    }
+
+    public List<Ledger> openLedgers() {
+        return ledgers.stream().filter(Ledger::isOpen).toList();
+    }
+
+    /**
+     * Where to look for an entry. Open ledgers are only a guess, because the chain may have grown since it was read.
+     */
+    public List<Ledger> holding(long entry) {
+        List<Ledger> found = new ArrayList<>(2);
+        for (int i = ledgers.size() - 1; i >= 0; i--) {
+            Ledger ledger = ledgers.get(i);
+            if (ledger.mayHold(entry)) {
+                found.add(ledger);
+            }
+            if (ledger.first() != Ledger.UNKNOWN && ledger.first() <= entry) {
+                break;
+            }
+        }
+        return found;
+    }
+
+    private List<Ledger> replaceOpen(List<Ledger> replacements) {
+        return Stream.concat(
+                        ledgers.stream().filter(ledger -> !ledger.isOpen()),
+                        replacements.stream().filter(ledger -> ledger.first() != ledger.end()))
+                .toList();
+    }
+}

@@ -1,0 +1,125 @@
+package io.cleave.server.log.chain;
+
+import io.cleave.core.table.Incarnation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * The entries of a log from {@code first} up to {@code end}, and the bookies that hold them. A bookie knows an entry by
+ * its number in the log, and entry n has the same bytes in whichever ledger it turns up. Until the end is known the
+ * ledger is open, and its copies are the fixed ensemble that the writer uses.
+ *
+ * @param ageMs it ended at least this long ago, as counted by {@code Ages}
+ */
+public record Ledger(long id, long first, long end, List<Copy> copies, long ageMs) {
+    public static final long UNKNOWN = -1;
+    public static final int COPIES = 3;
+    public static final int SERIALS = 1 << 15;
+
+    private static final int VERSION_SHIFT = 31;
+    private static final int ENTRIES_PER_STRIPE = 64;
+
+    /**
+     * Ids grow with the table version that the writer saw, which lets a bookie tell the ledgers that began after it
+     * started from those that it may have forgotten. Only a node's live incarnation makes ids, so none is used twice.
+     */
+    public static long id(long tableVersion, int writer, int serial) {
+        return tableVersion << VERSION_SHIFT | (long) writer * SERIALS | serial;
+    }
+
+    public static long tableVersion(long id) {
+        return id >>> VERSION_SHIFT;
+    }
+
+    public static int writer(long id) {
+        return (int) (id / SERIALS & Incarnation.MAX_NODE_ID);
+    }
+
+    public static Ledger on(long id, List<Integer> ensemble) {
+        List<Copy> copies = ensemble.stream()
+                .map(node -> new Copy(node, 0, tableVersion(id), false, 0))
+                .toList();
+        return new Ledger(id, UNKNOWN, UNKNOWN, copies, 0);
+    }
+
+    /** Two, except in a cluster of one node. */
+    public static int quorum(int ensembleSize) {
+        return Math.min(2, ensembleSize);
+    }
+
+    public List<Integer> nodes() {
+        return copies.stream().map(Copy::node).toList();
+    }
+
+    public boolean isOpen() {
+        return end == UNKNOWN;
+    }
+
+    boolean mayHold(long entry) {
+        return entry >= first && (isOpen() || entry < end);
+    }
+
+    public Ledger startingAt(long entry) {
+        return new Ledger(id, entry, end, copies, ageMs);
+    }
+
+    /** Takes, for each place in the ensemble, the entry below which that bookie is known to have everything. */
+    public Ledger endingAt(long entry, IntToLongFunction wholeAt) {
+        List<Copy> known = new ArrayList<>();
+        for (Copy copy : copies) {
+            long whole = Math.max(first, Math.min(entry, wholeAt.applyAsLong(known.size())));
+            known.add(new Copy(copy.node(), whole, copy.asOf(), false, 0));
+        }
+        return new Ledger(id, first, entry, List.copyOf(known), 0);
+    }
+
+    public Ledger agedAtLeast(long millis) {
+        return isOpen() || millis <= ageMs ? this : new Ledger(id, first, end, copies, millis);
+    }
+
+    /** The first, second or third choice. Neighbouring entries go to the same bookie, whose disk has read ahead. */
+    public Copy copyToRead(long entry, int choice) {
+        return copies.get((int) ((entry / ENTRIES_PER_STRIPE + choice) % copies.size()));
+    }
+
+    public Optional<Copy> copyOn(int node) {
+        return copies.stream().filter(copy -> copy.node() == node).findFirst();
+    }
+
+    public Ledger with(Copy copy) {
+        List<Copy> all = Stream.concat(without(copy.node()).copies.stream(), Stream.of(copy))
+                .toList();
+        return new Ledger(id, first, end, all, ageMs);
+    }
+
+    public boolean vouchesFor(int node, long entry) {
+        return copyOn(node).filter(copy -> entry < copy.whole()).isPresent();
+    }
+
+    /** Takes back what was known of a copy, so that repair goes through all of it. */
+    public Ledger doubting(int node) {
+        return copyOn(node)
+                .map(copy -> with(new Copy(node, first, copy.asOf(), false, copy.scrubbedAtAgeMs())))
+                .orElse(this);
+    }
+
+    public Ledger scrubbedOn(int node) {
+        return copyOn(node).map(copy -> with(copy.scrubbedAt(ageMs))).orElse(this);
+    }
+
+    public long unscrubbedMs(Copy copy) {
+        return ageMs - copy.scrubbedAtAgeMs();
+    }
+
+    public Ledger without(int node) {
+        return new Ledger(
+                id,
+                first,
+                end,
+                copies.stream().filter(copy -> copy.node() != node).toList(),
+                ageMs);
+    }
+}

@@ -1,0 +1,100 @@
+package io.cleave.server.log.chain;
+
+import io.cleave.core.table.Member;
+import io.cleave.core.table.Table;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+
+/**
+ * Chooses the bookies for a ledger: the healthiest, one to a machine.
+ *
+ * <p>In a cluster of three machines or more, two copies never share a machine. If only two machines are up, the third
+ * place goes to a bookie that is down and the ledger is written on two of three, because two acknowledgements from one
+ * machine would be worth one. A smaller cluster has to double up, and spreads its copies as well as it can.
+ */
+public final class Placement {
+    /** What a writer has seen of a bookie, which is news sooner than the table is. */
+    public enum Health {
+        FINE(0),
+        STUCK_LATELY(2),
+        STUCK(8);
+
+        private final int cost;
+
+        Health(int cost) {
+            this.cost = cost;
+        }
+    }
+
+    private static final int DRAINING = 3;
+    private static final int DOWN = 16;
+    private static final int SHARING_BY_NEED = 1;
+    private static final int SHARING_BY_CHOICE = 100;
+    private static final int MISSING = 1_000;
+
+    private final Table table;
+    private final IntFunction<Health> health;
+    private final int sharing;
+
+    public Placement(Table table, IntFunction<Health> health) {
+        this.table = table;
+        this.health = health;
+        this.sharing = hasMachineForEachCopy(table) ? SHARING_BY_CHOICE : SHARING_BY_NEED;
+    }
+
+    public static boolean hasMachineForEachCopy(Table table) {
+        return table.members().stream()
+                        .map(member -> member.info().machine())
+                        .distinct()
+                        .limit(Ledger.COPIES)
+                        .count()
+                == Ledger.COPIES;
+    }
+
+    /** Among equals it avoids the writer's own machine and bookie, which fail just when the log must be recovered. */
+    public List<Integer> choose(Member writer, Random random) {
+        List<Member> candidates = new ArrayList<>(table.members());
+        Collections.shuffle(candidates, random);
+        List<Member> chosen = new ArrayList<>();
+        while (chosen.size() < Ledger.COPIES && !candidates.isEmpty()) {
+            Member best = Collections.min(
+                    candidates,
+                    Comparator.<Member>comparingInt(member -> costOfAdding(member, chosen))
+                            .thenComparing(member -> sameMachine(member, writer))
+                            .thenComparing(member -> member.id() == writer.id()));
+            candidates.remove(best);
+            chosen.add(best);
+        }
+        return chosen.stream().map(Member::id).toList();
+    }
+
+    /** Zero for three healthy bookies on three machines, and more the further an ensemble is from that. */
+    public int cost(List<Integer> ensemble) {
+        List<Member> counted = new ArrayList<>();
+        int cost = 0;
+        for (int node : ensemble) {
+            Member member = table.member(node);
+            if (member != null) {
+                cost += costOfAdding(member, counted);
+                counted.add(member);
+            }
+        }
+        return cost + MISSING * (Ledger.COPIES - counted.size());
+    }
+
+    private int costOfAdding(Member member, List<Member> chosen) {
+        int cost = member.live() ? health.apply(member.id()).cost + (member.draining() ? DRAINING : 0) : DOWN;
+        for (Member other : chosen) {
+            cost += sameMachine(member, other) ? sharing : 0;
+        }
+        return cost;
+    }
+
+    public static boolean sameMachine(Member one, Member other) {
+        return one.info().machine().equals(other.info().machine());
+    }
+}

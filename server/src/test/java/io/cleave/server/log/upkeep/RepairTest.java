@@ -1,0 +1,188 @@
+package io.cleave.server.log.upkeep;
+
+import static io.cleave.server.log.LogCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.server.log.BadDiskTest;
+import io.cleave.server.log.BookieLogs;
+import io.cleave.server.log.LogCluster;
+import io.cleave.server.log.WrittenLog;
+import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.log.wire.Bookies;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test ends by asking the bookies themselves for their copies, rather than believing the chain. */
+class RepairTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aLedgerWrittenOnTwoOfThreeGetsItsThirdCopy() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            BookieLogs logs = cluster.repairing(0);
+            WrittenLog log = cluster.write(0, logs).save(10);
+            cluster.stop(2);
+            cluster.members.evict(2);
+            log.save(100);
+            assertThat(logs.copies().join().problems())
+                    .singleElement()
+                    .asString()
+                    .contains("short of copies", "nodes [2] are down");
+
+            cluster.start(2);
+            awaitThreeCopies(cluster, log);
+            assertThat(logs.copies().join().problems()).isEmpty();
+        }
+    }
+
+    @Test
+    void emptyAndOldDisksAreRefilledAlsoWhenRolledBackToBeforeARepair() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(50);
+            Path old = cluster.snapshot(2);
+            cluster.repairing(0).close(log.save(50).id).join();
+            cluster.restartEmpty(1);
+            awaitThreeCopies(cluster, log);
+
+            cluster.restartFrom(2, old);
+            awaitThreeCopies(cluster, log);
+        }
+    }
+
+    @Test
+    void whatADiskLostIsMadeAgainInALargeClusterToo() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(100);
+            cluster.addNodes(6);
+            cluster.repairing(0).close(log.id).join();
+            awaitThreeCopies(cluster, log);
+
+            cluster.restartEmpty(cluster.lastLedger(log).nodes().get(0));
+
+            awaitThreeCopies(cluster, log);
+        }
+    }
+
+    @Test
+    void threeMachinesAreLostOneAfterAnotherAndNothingWithThem() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(100);
+            cluster.newLogs().close(log.id).join();
+            cluster.addNodes(3);
+            IntStream.range(0, 6).forEach(cluster::repairing);
+            for (int node = 0; node < 3; node++) {
+                cluster.stop(node);
+                cluster.members.evict(node);
+                awaitThreeCopies(cluster, log);
+            }
+            log.checkReadable(cluster.newLogs(), 100);
+        }
+    }
+
+    @Test
+    void aDrainingNodeEndsUpHoldingNothing() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            BookieLogs logs = cluster.repairing(0);
+            WrittenLog log = cluster.write(0, logs).save(100);
+            cluster.addNodes(1);
+            cluster.members.drain(1);
+
+            eventually().until(() -> logs.copies().join().draining().equals(Map.of(1, 0)));
+            cluster.stop(1);
+            awaitThreeCopies(cluster, log);
+        }
+    }
+
+    @Test
+    void damageThatAReaderComesAcrossIsRepaired() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(200, 3_000).save(1);
+            BookieLogs logs = cluster.repairing(0);
+            logs.close(log.id).join();
+            awaitThreeCopies(cluster, log);
+            cluster.stop(1);
+            BadDiskTest.damage(cluster.disk(1), ".log", 2_000, 50_021);
+            cluster.start(1);
+            eventually().until(() -> logs.copies().join().shortLedgers() == 0);
+
+            log.checkReadable(logs, 201);
+            awaitThreeCopies(cluster, log);
+        }
+    }
+
+    @Test
+    void copiesThatRotUnreadOneAfterAnotherAreFoundByTheScrub() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(200, 3_000).save(1);
+            BookieLogs logs = cluster.repairing(0);
+            logs.close(log.id).join();
+            awaitThreeCopies(cluster, log);
+
+            for (int node = 0; node < 3; node++) {
+                BadDiskTest.damage(cluster.disk(node), ".log", 2_000, 50_021);
+                growOlder(cluster, log);
+                scrub(cluster, 0, 1, 2);
+                eventually().until(() -> logs.copies().join().shortLedgers() == 0);
+            }
+
+            awaitThreeCopies(cluster, log);
+        }
+    }
+
+    @Test
+    void theScrubLeavesSoundCopiesAloneAndARestartNeitherCountsAsOneNorUndoesOne() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(100);
+            BookieLogs logs = cluster.repairing(0);
+            logs.close(log.id).join();
+            awaitThreeCopies(cluster, log);
+            growOlder(cluster, log);
+            scrub(cluster, 0, 1);
+
+            cluster.restart(1);
+            cluster.restart(2);
+            awaitThreeCopies(cluster, log);
+            assertThat(logs.copies().join().longestUnscrubbedMs()).isEqualTo(Scrubber.PERIOD.toMillis());
+            Ledger before = cluster.lastLedger(log);
+            scrub(cluster, 2);
+
+            assertThat(cluster.lastLedger(log)).isEqualTo(before.scrubbedOn(2));
+            assertThat(logs.copies().join().longestUnscrubbedMs()).isZero();
+        }
+    }
+
+    private static void growOlder(LogCluster cluster, WrittenLog log) {
+        long age = cluster.lastLedger(log).ageMs() + Scrubber.PERIOD.toMillis();
+        cluster.chains
+                .update(log.id, chain -> chain.withEach(ledger -> ledger.agedAtLeast(age)))
+                .join();
+    }
+
+    private static void scrub(LogCluster cluster, int... nodes) throws Exception {
+        for (int node : nodes) {
+            new Scrubber(node, cluster.members::table, cluster.newChains(), cluster.bookie(node), 64 << 20).round();
+        }
+    }
+
+    private static void awaitThreeCopies(LogCluster cluster, WrittenLog log) {
+        eventually().until(() -> {
+            Ledger ledger = cluster.chain(log).ledgers().get(0);
+            return !ledger.isOpen()
+                    && ledger.copies().size() == 3
+                    && RepairPlan.soundCopies(ledger, cluster.members.table()) == 3;
+        });
+        Ledger ledger = cluster.chain(log).ledgers().get(0);
+        assertThat(ledger.end()).isEqualTo(log.appended);
+        Bookies bookies = cluster.newBookies();
+        for (int node : ledger.nodes()) {
+            for (long entry = 0; entry < ledger.end(); entry++) {
+                assertThat(bookies.read(node, ledger.id(), entry).join().payload())
+                        .isEqualTo(log.entry(entry));
+            }
+        }
+    }
+}
