@@ -53,10 +53,10 @@ An entry with a bad checksum counts as "unknown". A read error that might pass c
 
 ## Damaged and full disks
 
-A bookie whose journal can't be replayed moves the journal to `bookie/damaged-*` and starts with the rest. If its index
-is corrupt it moves everything there. Nothing is deleted. We first meant to do this after any failure to start, but a
-port in use or a full disk can strike every node at once, and three bookies that start empty would agree that a log is
-empty. So only proven damage is set aside, and anything else stops the start with an error.
+A bookie starts with every sound entry that its files hold, and passes over what is damaged. If its index is corrupt, it
+makes another from the files. We first meant to start empty after any failure to start, but a port in use or a full disk can
+strike every node at once, and three bookies that start empty would agree that a log is empty. So only proven damage is
+passed over, and anything else stops the start with an error.
 
 With 1 GiB (or 5%) of its disk left, a bookie turns writers and repair away, and still serves reads and recovery. If the
 disk fills up all the same, the bookie stops, and its node with it.
