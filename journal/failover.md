@@ -101,7 +101,9 @@ average 41 to 91), with data in memory. Every run kept every promise.
 \* Its p99 was over 6 s before the kill.
 
 Three more kills after the change cost 823, 627 and 553 ms. In the last, 62 ms passed from the evidence to the eviction,
-172 more to the heir's being named, and 157 more to its adoption. No single step is large any more.
+172 more to the heir's being named, and 157 more to its adoption. No single step is large any more. The build with
+4 rounds was only ever run while other clusters filled the cores, with a p99 of 0.2 to 11 s before the kill, so it has no
+usable figure yet.
 
 Of seven more runs with 1,000 clients after the change, six waited 1.2 to 2.7 s. One waited 7.0 s, like one of the runs
 before it. In both the load's own generator was late, by 1.6 and 0.7 s, and in ours even other nodes' topics were barely
