@@ -24,7 +24,7 @@ the wait before the next, until 20 calm seconds have passed.
 
 - A copy notes its progress four times a second, and each note went to nine neighbours of each node. Notes that change
   no route now gather for 2 s.
-- A small bookie flushes every 10 s instead of every second, unless 2 MB have arrived.
+- A small bookie flushed every 10 s instead of every second, unless 2 MB had arrived. Now [none flushes](bookie-files.md).
 - The lab gives such crowded nodes a linger of 156 ms. The hot node waits a fifth of that.
 
 ## A recovery that starved itself

@@ -53,10 +53,9 @@ An entry with a bad checksum counts as "unknown". A read error that might pass c
 
 ## Damaged and full disks
 
-A bookie starts with every sound entry that its files hold, and passes over what is damaged. If its index is corrupt, it
-makes another from the files. We first meant to start empty after any failure to start, but a port in use or a full disk can
-strike every node at once, and three bookies that start empty would agree that a log is empty. So only proven damage is
-passed over, and anything else stops the start with an error.
+A damaged frame costs one entry, and a damaged index is made again from [the files](bookie-files.md). A bookie never starts
+empty by its own choice: a port in use or a full disk can strike every node at once, and three empty bookies would agree that
+a log is empty. So any other failure, such as a file that the disk refuses to read, stops the start with an error.
 
 With 1 GiB (or 5%) of its disk left, a bookie turns writers and repair away, and still serves reads and recovery. If the
 disk fills up all the same, the bookie stops, and its node with it.

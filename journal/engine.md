@@ -15,7 +15,9 @@ Twelve JVMs on 16 cores, 750 appends/s each, 2 ms of batching, fsync on:
 | memory for each JVM | 222 MB | 790-840 MB |
 | p99 | 3.4-3.8 ms | 119-189 ms |
 
-So the bytes live on BookKeeper bookies, one inside each node.
+So the bytes live on BookKeeper bookies, one inside each node. Their storage has since become
+[our own](bookie-files.md), so what this page says of journals, flushes and caches is history. `git log` finds that code
+before commit `aecb92d`.
 
 ## Its bookies, but not its ledger client
 
@@ -110,10 +112,4 @@ connections and thread, and use BookKeeper's third protocol. Appends use the com
 second one. That one can't serve recovery: its client throws on the answer "unknown", and matches answers to requests by
 entry id, so it could take a plain read's answer for a fencing read's.
 
-BookKeeper's read cache is off. A test showed it serving a damaged entry after repair had replaced it.
-
-## Not done
-
-Every byte is written twice, to the journal and to an entry log. The four parties above used 1.2 to 1.4 ms of CPU for
-each entry together. A storage that indexes the journal's own files would halve the disk traffic, and is the next thing
-to try if the disk is the limit.
+BookKeeper's read cache was turned off. A test showed it serving a damaged entry after repair had replaced it.

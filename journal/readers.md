@@ -137,7 +137,7 @@ had garbage on its disk where its index said an entry was. Readers had turned to
 BookKeeper adds to its write cache without a lock, and adds again if the caches were swapped meanwhile. A thread that
 loses the CPU for a whole flush finishes its first attempt in a cache that has been emptied, in room that later entries
 get too. The next flush writes the mixture, and points the index at it. Our flushes are 2 MB, so a few milliseconds are
-enough. `GuardedCache` makes the emptying wait, and its test fails with the stock cache. An overloaded run of
+enough. A lock made the emptying wait, and its test failed with the stock cache. (Bookies now have [no such cache](bookie-files.md).) An overloaded run of
 node-loss.yaml afterwards read 4 million records without meeting a bad copy.
 
 ## Wrong guesses

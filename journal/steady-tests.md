@@ -27,7 +27,8 @@ then. The same could have hung a network fault or failed `PartsIT`, so nothing u
 
 One more did fail, when the suite was first run on two cores. `DisksIT.corruptedFilesAreNeverServed` found no file of
 records to damage, since a small bookie flushes only every 10 s and the drill had got there in 5. It now waits for the
-flush, and its damage and checks are the same.
+flush, and its damage and checks are the same. (Since bookies [stopped flushing](bookie-files.md), it restarts the node
+cleanly instead, which writes out the index.)
 
 **What was left.** Fault tests keep their limits, timing, workloads and seeds, so some chance remains.
 
