@@ -136,8 +136,11 @@ can count as whole until a reader or the scrub meets the hole, and `cleave statu
 | 828398e | 803 | 200 | 740,105 | 159, 11 | 20 | no rule objected; finding 6 |
 | bf9e96b | 804 | 200 | 749,614 | 193, 32 | 22 | passed |
 | bf9e96b | 805 | 190 | 903,938 | 226, 29 | 13 | passed |
+| c86e4bc | 806 | 190 | 966,542 | 208, 10 | 27 | passed |
+| 9907928 | 807 | 130 | 669,231 | 182, 22 | 21 | passed |
 
-Each seed was new and was run once. In 802 the resets went both ways, and the node was evicted only as silent.
+Each seed was new and was run once. In 802 the resets went both ways, and the node was evicted only as silent. In 806 a paced
+split delayed the final read until all had expired, so only its live readers count. Every round therefore needs an odd seed.
 
 **The new checks can fail.** Each of these was put into a copy of the code:
 
