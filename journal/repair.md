@@ -21,7 +21,7 @@ writer ends one that needs it.
 Since [every start is distrusted](distrusting-bookies.md), every restart puts all of a bookie's copies in doubt.
 
 - *Read everything again.* Sure, but at a gentle 8 MiB/s a terabyte takes a day and a half, after every restart.
-- *Ask the bookie for its list of entries.* The storage that we use doesn't implement that call.
+- *Ask the bookie for its list of entries.* BookKeeper's storage, which we used then, doesn't implement that call.
 - *Ask for the entry that was written last.* Disks roll back in order, so this is one read for each ledger. We chose it.
 
 The chain records, for each copy, how far it was whole and as of which table version. The last entry proves nothing once
@@ -85,4 +85,4 @@ vanished is made again on any free machine, as if the node had gone. That was ru
 ## What failed
 
 The test for damaged files failed at first, with repair reporting success. The bookie's read cache still held the bad
-entry, and went on serving it. The cache is now off.
+entry, and went on serving it. We turned the cache off, and [today's bookies](bookie-files.md) have none.

@@ -84,10 +84,12 @@ node may go on serving expired records until the bookies have deleted them.
 | --- | --- |
 | the table's history | `table.history` commits (50,000), trimmed at every 256th |
 | chains | the ledgers of one retention period; none once a closed log has expired |
-| producers' state | 10,000 for a topic, and each is [forgotten after an idle day](producers.md) |
+| producers' state | 10,000 for a topic, and each is [forgotten after an idle day](producers.md), or sooner in a crowd |
 | the store's files | three snapshots and their logs, with a snapshot every 10,000 to 20,000 writes |
 
 ## An hour
+
+This was run on BookKeeper's storage, and hasn't been repeated on [our own](bookie-files.md), which has no journals.
 
     CLEAVE_SERVER_OPTS=-Dzookeeper.snapCount=2000 CLEAVE_NODE_OPTS='-Xms64m -Xmx256m -XX:SoftMaxHeapSize=128m' \
       ./cleave lab soak --dir /dev/shm/soak --for 1h --retention 2m
@@ -121,7 +123,7 @@ thirds cut across those rounds, in each of which the disks swing by 100 MiB. By 
 495. The index is a sawtooth of RocksDB's logs and compactions. The one file that would have grown for years is RocksDB's
 manifest, by 5 KB an hour here, and it has since been capped at 1 MB.
 
-**A node's heap still creeps,** by about 0.45 MiB an hour. A fifth of that is BookKeeper, which remembers each deleted ledger
+**A node's heap still creeps,** by about 0.45 MiB an hour. A fifth of that is BookKeeper's storage, which remembered each deleted ledger
 for a week, in 120 bytes; ledgers end 240 times as often here as by default. The rest seems to be arrays of longs and bytes.
 Topics' indexes, which grow with the logarithm of their history, would fit that, but we haven't shown it.
 

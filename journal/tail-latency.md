@@ -120,6 +120,7 @@ had made the lab late.
 Four full runs afterwards, on a 32-core machine, had worst seconds of 26, 9.9, 8.0 and 8.6 ms. The host was busy during the
 first, whose slow appends were spread over five seconds and matched no collection or fsync.
 
-Nothing but those four sizes keeps the stall away, and two things can still meet it. A stock client that sends requests of
-over 256 KB makes such arrays, on the front's threads. And a copy whose round trips take 50 ms or more asks for chunks of
-up to 1 MB, which are built on the giver's own thread. Appends there are already waiting longer than the stall.
+The journal's buffer has since [gone](bookie-files.md). Nothing but the other three sizes keeps the stall away, and two things
+can still meet it. A stock client that sends requests of over 256 KB makes such arrays, on the front's threads. And a copy
+whose round trips take 50 ms or more asks for chunks of up to 1 MB, which are built on the giver's own thread.
+Appends there are already waiting longer than the stall.

@@ -9,7 +9,7 @@ public final class EntryIds {
     private static final long RECORD = 1L << 62;
     private static final long RECEIPT = 1L << 61;
 
-    /** Leaves room for headers in the 4 MiB that a position can name and that a small bookie can cache. */
+    /** Leaves room for headers in the 4 MiB that a position can name. */
     public static final int MAX_ENTRY_BYTES = (1 << POSITION_BITS) - 4096;
 
     /** No log reaches this. */
