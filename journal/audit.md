@@ -1,10 +1,10 @@
 # The audit
 
 An independent review listed what the documents promise, before reading the code, and built a check from outside that
-shares no workload, fault schedule or rule with the lab. It uses the lab only to start processes and to cut cables. Four
-later reviews, each by somebody new, repeated it and extended it to what had changed.
+shares no workload, fault schedule or rule with the lab. It uses the lab only to start processes and to cut cables. Five
+later reviews, each by somebody new, repeated it, and extended it where the system had changed. [The last](#the-last-round) passed `9907928`.
 
-    lab/audit.sh 200 811 812    # seconds of faults, then seeds; about five minutes, and about eight cores for each seed
+    lab/audit.sh 200 812 813    # seconds of faults, then seeds; about five minutes, and about eight cores for each seed
 
 Even seeds keep records for 15 s, and every third has slow gossip. Seeds from 100 up add the clients and episodes of
 [the second round](#the-second-round), and from 800 up also those of [the third](#the-third-round). Clocks jump only where
@@ -67,8 +67,8 @@ asks for a split, move or merge every 0.4 s, and aborts one in four. Meanwhile `
 
 Cuts are two-way, one-way, or leave a node its log and its clients but no news. At the end a new client reads everything back.
 
-`RulesTest` spoils a sound record in 26 ways, and each is named. All runs below were on 16 cores of a 32-core machine that
-other work overloaded, with data in memory. Times there mean nothing. Counts of appends include those that were refused.
+`RulesTest` spoils a sound record in 26 ways, and each is named. All runs below were on 14 or 16 cores of a 32-core machine,
+mostly overloaded, with data in memory. Times there mean nothing. Counts of appends include those that were refused.
 
 ## The first round
 
@@ -155,6 +155,43 @@ split delayed the final read until all had expired, so only its live readers cou
 
 Apart from the runs, each file of a small index was deleted, and was shortened, zeroed and changed at up to 300 places. The
 bookie's store started with every entry each time. `IndexDamageTest` keeps a few of those places.
+
+## The last round
+
+After the last fix, a sixth review compared the README and [guarantees](../docs/guarantees.md) with the list above, read the
+rules, and ran three new seeds, once each and with the audit unchanged. **`9907928` passed all three, and nothing was found.**
+Each had 200 s of faults, with jumping clocks and a full restart. 809 and 810 ran side by side.
+
+| seed | appends | acknowledged | read back at the end | changes seen done, aborted | evicted as gone | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 809 | 720,510 | 368,156 | 368,436 | 220, 18 | 18 | passed |
+| 810 | 743,047 | 384,475 | none: all had expired | 217, 19 | 26 | passed, on its live readers only |
+| 811 | 1,081,847 | 434,158 | 434,476 | 244, 17 | 29 | passed |
+
+Nearly all the appends that weren't acknowledged are `Crowd`'s, turned away as they should be. The 280 and 318 records beyond
+those acknowledged are among the 1,233 and 1,230 whose fate was `UNKNOWN`. In 810 one slow move, which kept making progress,
+put off the final read by 75 s, as in 806. So that seed says nothing of a record that no live reader had fetched.
+
+**What these runs didn't reach.** Ten minutes deal only part of `Saboteur`'s deck. Its strike at a hand-over came once, at a
+merge within one node, though `Ambusher` killed a taker five times and other faults fell among the operator's changes. Only
+809 scribbled on an index's table file, and no bookie reported that. The lease and the grace were 3 s, not the defaults.
+Data was in memory, so nothing here tests the bookies' syncs.
+
+**Where the rules see less than the list suggests:**
+
+- The store's refusal of a low fence or an old version (9) is judged by its effects, in the history and the rings. The audit
+  sends no such write, and freezing a coordinator needn't draw one. `TableWriterTest` sends them.
+- A look whose fence and version are both lower is put down to a deposed holder and skipped. So a restart into an older table
+  (11) would show later, as `forked history`, and not at once.
+- `split stuck` (10) trusts the coordinator's own count. By the audit's clock, every split must end within 100 s of the last
+  appends' answers.
+- Only our client says which node acknowledged (4). The operator never sets out to repeat a request with its key (27).
+- `Mourner` accepts an expiry without asking the record's age, and takes any other failure for a deletion (18).
+- A kcat that fails, exits or falls behind draws no complaint. None failed or exited here.
+- No rule demands a least amount of evidence, as 806 and 810 show. Read the summary, and not only the verdict.
+
+Two things that guarantees says were missing from both lists above: that appends go on while the store or every coordinator is
+away (`ControlPlaneIT`), and that racing seeders make one ring (`TableWriterTest`). The audit checks neither.
 
 ## The report of two owners at scale
 
