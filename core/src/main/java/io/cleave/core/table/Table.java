@@ -164,14 +164,29 @@ public final class Table {
         return version() == 0 ? Ring.UNKNOWN.routeOf(hash) : partitionOf(hash).route();
     }
 
+    /**
+     * Whether a client whose ring is at version {@code since} should be told of this one without having been refused.
+     * A live giver serves until it seals, and sends its clients on when it does. Sent ahead of that, they would only wait
+     * at the taker, and for longest when the giver is overloaded, which is just when they come asking.
+     */
+    public boolean hasNewsSince(long since) {
+        if (ringVersion() <= since) {
+            return false;
+        }
+        List<Partition> changed = changedSince(since);
+        return changed.isEmpty() || !changed.stream().allMatch(partition -> isStillWithGiver(partition, since));
+    }
+
+    private boolean isStillWithGiver(Partition partition, long since) {
+        List<Tenure> lineage = partition.lineage();
+        return lineage.size() == 1
+                && lineage.get(0).epoch() <= since
+                && isLive(lineage.get(0).holder());
+    }
+
     /** What a client needs whose ring is at version {@code since}. */
     public RingUpdate ringSince(long since) {
-        List<Route> routes = new ArrayList<>();
-        for (Partition partition : partitions()) {
-            if (partition.epoch() > since) {
-                routes.add(partition.route());
-            }
-        }
+        List<Route> routes = changedSince(since).stream().map(Partition::route).toList();
         List<RingUpdate.Endpoint> endpoints = routes.stream()
                 .map(Route::node)
                 .distinct()
@@ -181,5 +196,15 @@ public final class Table {
                         new RingUpdate.Endpoint(member.id(), member.info().kafka()))
                 .toList();
         return new RingUpdate(since, ringVersion(), routes, endpoints);
+    }
+
+    private List<Partition> changedSince(long since) {
+        List<Partition> changed = new ArrayList<>();
+        for (Partition partition : partitions()) {
+            if (partition.epoch() > since) {
+                changed.add(partition);
+            }
+        }
+        return changed;
     }
 }

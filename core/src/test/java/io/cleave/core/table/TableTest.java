@@ -3,6 +3,7 @@ package io.cleave.core.table;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.Route;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class TableTest {
     private static final int SHARES = 8;
+    private static final Incarnation GIVER = new Incarnation(7, 2);
     private static final Table SEEDED =
             Table.UNSEEDED.apply(commitAfter(Table.UNSEEDED, List.of(new Change.Seed("test", SHARES))));
 
@@ -23,6 +25,28 @@ class TableTest {
 
         assertThat(table.ringSince(1).routes()).containsExactly(new Route(moved.range(), 7, 2));
         assertThat(table.ringSince(0).routes()).hasSize(SHARES);
+    }
+
+    @Test
+    void aClientThatOnlyAsksIsNotSentAheadOfALiveGiver() {
+        Table joined = after(SEEDED, new Change.PutMember(member(GIVER, true)));
+        Partition given = joined.partitions().get(3).passedTo(GIVER, joined.ringVersion() + 1);
+        Table serving = after(joined, new Change.PutPartition(given));
+        long known = serving.ringVersion();
+        Partition moving = given.passedTo(new Incarnation(8, 1), known + 1);
+        Table cutOver = after(serving, new Change.PutPartition(moving));
+
+        assertThat(serving.hasNewsSince(known)).isFalse();
+        assertThat(cutOver.hasNewsSince(known)).isFalse();
+        assertThat(cutOver.hasNewsSince(known - 1))
+                .as("its route isn't the giver's")
+                .isTrue();
+        assertThat(List.of(
+                        new Change.PutPartition(moving.settled()),
+                        new Change.PutMember(member(GIVER, false)),
+                        new Change.PutPartition(moving.passedTo(new Incarnation(9, 1), known + 2)),
+                        new Change.PutPartition(joined.partitions().get(4).passedTo(GIVER, known + 2))))
+                .allMatch(change -> after(cutOver, change).hasNewsSince(known));
     }
 
     /** A commit is checked only around what it puts. That must come to the same as looking at the whole ring. */
@@ -75,6 +99,15 @@ class TableTest {
         Split.Terms terms = new Split.Terms(0, false, Split.Terms.NO_NEIGHBOUR, "operator", "key " + id);
         return new Split(
                 id, 0, Incarnation.NONE, phase, List.of(), terms, 0, new Split.Timeline(0, 0, endedAtMs, 0, ""));
+    }
+
+    private static Table after(Table table, Change change) {
+        return table.apply(commitAfter(table, List.of(change)));
+    }
+
+    private static Member member(Incarnation incarnation, boolean live) {
+        Address address = new Address("test", 1);
+        return new Member(new NodeInfo(incarnation.node(), "", address, address, address), 0, incarnation, live, false);
     }
 
     private static HashRange anyRange(Random random) {

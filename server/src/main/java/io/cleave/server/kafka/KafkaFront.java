@@ -76,7 +76,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 broker, logs, watches, ringUpdates, new Takers(self.id(), tables), budgets.responses(), limits);
         listOffsets = new ListOffsetsApi(broker, logs, ringUpdates);
         RingWaits ringWaits = new RingWaits(LONGEST_WAIT_FOR_A_RING);
-        context.tables().onChange(table -> ringWaits.ringChanged(table.ringVersion()));
+        context.tables().onChange(table -> ringWaits.tableChanged(table::hasNewsSince));
         metadata = new MetadataApi(self, tables, context.tables()::refresh, directory, ringUpdates, ringWaits);
         topicAdmin = new TopicAdminApi(directory, controller);
         port = new KafkaPort(limits, budgets, context.config().keys(), Dispatcher::new);

@@ -98,7 +98,7 @@ public final class MetadataApi {
 
     private void answerWithRing(Request request) {
         MetadataResponseData response = new MetadataResponseData();
-        ringUpdates.attach(request, response);
+        ringUpdates.attachIfNews(request, response);
         request.answer(response);
     }
 
@@ -119,7 +119,9 @@ public final class MetadataApi {
             }
             response.topics().add(described);
         }
-        if (request.ringVersion().isPresent() && !ringUpdates.attach(request, response)) {
+        boolean told =
+                topics.isEmpty() ? ringUpdates.attachIfNews(request, response) : ringUpdates.attach(request, response);
+        if (request.ringVersion().isPresent() && !told) {
             // A ring-aware client asks only when it suspects a change, so this node may be behind as well.
             refreshTable.run();
         }

@@ -33,6 +33,11 @@ public final class RingUpdates {
         return behind;
     }
 
+    /** For a client that only asks, and hasn't been refused. */
+    boolean attachIfNews(Request request, ApiMessage response) {
+        return tables.get().hasNewsSince(request.ring()) && attach(request, response);
+    }
+
     private synchronized RawTaggedField update(Table table, long since) {
         if (table.ringVersion() != cachedVersion || bySince.size() > MAX_CACHED) {
             bySince.clear();

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 
 /**
  * Holds clients' questions until there is a newer ring to tell them of. Asking again and again instead, a thousand
@@ -19,15 +20,15 @@ public final class RingWaits {
     /** For each wait, the ring version that its client has. */
     private final Map<CompletableFuture<Void>, Long> held = new HashMap<>();
 
-    private long ringVersion;
+    private LongPredicate hasNewsSince = known -> false;
 
     public RingWaits(Duration longest) {
         this.longest = longest;
     }
 
-    /** Completes, on any thread, once the ring is newer than {@code known} or the question may be held no longer. */
+    /** Completes, on any thread, once there is news since ring {@code known} or the question may be held no longer. */
     synchronized CompletableFuture<Void> newerThan(long known) {
-        if (known < ringVersion || held.size() >= MAX_HELD) {
+        if (hasNewsSince.test(known) || held.size() >= MAX_HELD) {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Void> wait = new CompletableFuture<>();
@@ -36,15 +37,15 @@ public final class RingWaits {
                 .whenComplete((done, failure) -> forget(wait));
     }
 
-    public synchronized void ringChanged(long version) {
-        if (version > ringVersion) {
-            ringVersion = version;
-            Map.copyOf(held).forEach((wait, known) -> {
-                if (known < ringVersion) {
-                    wait.complete(null);
-                }
-            });
-        }
+    /** @param hasNewsSince whether a client with that ring version should now be answered */
+    public synchronized void tableChanged(LongPredicate hasNewsSince) {
+        this.hasNewsSince = hasNewsSince;
+        Map<Long, Boolean> verdicts = new HashMap<>();
+        Map.copyOf(held).forEach((wait, known) -> {
+            if (verdicts.computeIfAbsent(known, hasNewsSince::test)) {
+                wait.complete(null);
+            }
+        });
     }
 
     private synchronized void forget(CompletableFuture<Void> wait) {

@@ -11,13 +11,13 @@ class RingWaitsTest {
 
     @Test
     void aQuestionIsHeldUntilTheRingIsNewerThanItsOwn() {
-        waits.ringChanged(5);
+        waits.tableChanged(known -> known < 5);
         var level = waits.newerThan(5);
         var ahead = waits.newerThan(6);
         assertThat(waits.newerThan(4)).isDone();
         assertThat(level).isNotDone();
 
-        waits.ringChanged(6);
+        waits.tableChanged(known -> known < 6);
         assertThat(level).isDone();
         assertThat(ahead).isNotDone();
     }
@@ -33,7 +33,7 @@ class RingWaitsTest {
                 .noneMatch(wait -> wait.isDone());
         assertThat(waits.newerThan(0)).isDone();
 
-        waits.ringChanged(1);
+        waits.tableChanged(known -> known < 1);
         assertThat(waits.newerThan(1)).isNotDone();
     }
 }
