@@ -92,3 +92,31 @@ append that an heir never would.
 A refusal carries the new route, so the retry travels during the pause and is waiting at the taker when it adopts. The
 taker holds a request for 250 ms at most. It serves without waiting for ADOPT to be durable, since the appends follow it
 in the same log and wait for themselves.
+
+## Clients that came too early
+
+All of that assumes that clients learn of the cutover from the giver's refusal. At 400 nodes, an heir that was a second
+behind with its appends then had to give half of them away, and some waited 5.5 s. Its answers were so slow that its clients
+had gone looking for a newer ring. They found the cutover, left a giver that was still serving, and waited at the taker
+through the last passes, which took 3.8 s. That run had 138,766 refused attempts, where one like it had about 2,600.
+
+| option | verdict |
+| --- | --- |
+| Skip the last open pass when passes are slow | It saves one pass of two and a half, and the clients still wait for the rest. |
+| Have the client stay with an old owner that still answers | It can't tell a slow giver from a dead one, and the table can. |
+| **Don't tell a client that only asks, while the only news is an unfinished hand-over from a live giver** | chosen (`Table.hasNewsSince`) |
+
+An eviction, an adoption or any other change of route makes it news again. The price: if the giver and the coordinator both stop
+just after the seal, the giver's clients wait for its eviction or a new coordinator, though the taker already serves.
+
+`extra/slow-giver.yaml` stages it, by delaying the giver's packets so that appends take about 600 ms anyway. Timed alternately
+on an idle 32-core machine, with every promise kept:
+
+| ms | before, `9907928` | after |
+| --- | --- | --- |
+| worst one-second p99 | 1,450; 1,540; 1,442; 1,073 | 1,319; 909; 692; 832 |
+| worst wait | 1,483; 1,581; 1,491; 1,204 | 1,425; 1,212; 840; 922 |
+| from asking for the seal until adopting | 358; 438; 355; 356 | 861; 541; 405; 363 |
+
+The last row got worse, presumably because the giver now has appends to finish when the seal comes. The change hasn't been run
+at 400 nodes.
