@@ -1,8 +1,8 @@
 # The audit
 
 An independent review listed what the documents promise, before reading the code, and built a check from outside that
-shares no workload, fault schedule or rule with the lab. It uses the lab only to start processes and to cut cables. Five
-later reviews, each by somebody new, repeated it, and extended it where the system had changed. [The last](#the-last-round) passed `9907928`.
+shares no workload, fault schedule or rule with the lab. It uses the lab only to start processes and to cut cables. Six
+later reviews, each by somebody new, repeated it, and extended it where the system had changed. [The last](#the-last-round) passed `b11bbed`.
 
     lab/audit.sh 200 812 813    # seconds of faults, then seeds; about five minutes, and about eight cores for each seed
 
@@ -156,9 +156,9 @@ split delayed the final read until all had expired, so only its live readers cou
 Apart from the runs, each file of a small index was deleted, and was shortened, zeroed and changed at up to 300 places. The
 bookie's store started with every entry each time. `IndexDamageTest` keeps a few of those places.
 
-## The last round
+## The fourth round
 
-After the last fix, a sixth review compared the README and [guarantees](../docs/guarantees.md) with the list above, read the
+A sixth review compared the README and [guarantees](../docs/guarantees.md) with the list above, read the
 rules, and ran three new seeds, once each and with the audit unchanged. **`9907928` passed all three, and nothing was found.**
 Each had 200 s of faults, with jumping clocks and a full restart. 809 and 810 ran side by side.
 
@@ -192,6 +192,25 @@ Data was in memory, so nothing here tests the bookies' syncs.
 
 Two things that guarantees says were missing from both lists above: that appends go on while the store or every coordinator is
 away (`ControlPlaneIT`), and that racing seeders make one ring (`TableWriterTest`). The audit checks neither.
+
+## The last round
+
+One more fix followed: [clients aren't sent ahead of a live giver](hand-over.md#clients-that-came-too-early). A seventh review
+read it, and ran two new seeds, once each and with the audit unchanged. **`b11bbed` passed both.** Each had 200 s of faults,
+with jumping clocks, while the test suite shared the machine.
+
+| seed | appends | acknowledged | `UNKNOWN` | read back at the end | changes seen done, aborted | evicted as gone | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 813 | 1,086,717 | 433,644 | 621 | 433,737 | 299, 26 | 25 | passed |
+| 815 | 941,383 | 413,990 | 1,309 | 414,432 | 270, 10 | 27 | passed |
+
+A taker was killed four times, and 813 struck two splits, one by cutting its giver and a coordinator off from news. 815 killed
+all nodes at once, but neither seed drew a full restart with the store, or cut a giver off from its clients alone.
+
+Reading found no way to a wrong answer, or to an old ring for good: a refusal always brings the ring, and a giver knows of the
+cutover before it seals. The price named there is a little wider, though. A client that can't reach a live giver waits until the
+adoption is committed, and so for any coordinator or store that is away just then. Stock clients, and ours when new or
+refused for another reason, can still be sent ahead.
 
 ## The report of two owners at scale
 
@@ -230,3 +249,6 @@ Those that changed up to the second round were checked by a review that hadn't c
 Later, no real process could be made to forget a producer within 10 minutes. So the two tests of that in `KcatIT` and
 `StockJavaIT` became `CrowdedTopicIT`, whose node has a clock that can be put forward, and `Crowd` tests that nobody is pushed
 out. Forgetting amid lost answers is left to `AppenderModelTest`.
+
+`RingWaitsTest` kept every assertion when the last fix changed it, but now supplies the comparison of versions itself.
+`TableTest` checks the real one, except for a client that is ahead of the node and for a ring that changed no route.
