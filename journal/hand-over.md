@@ -106,8 +106,9 @@ through the last passes, which took 3.8 s. That run had 138,766 refused attempts
 | Have the client stay with an old owner that still answers | It can't tell a slow giver from a dead one, and the table can. |
 | **Don't tell a client that only asks, while the only news is an unfinished hand-over from a live giver** | chosen (`Table.hasNewsSince`) |
 
-An eviction, an adoption or any other change of route makes it news again. The price: if the giver and the coordinator both stop
-just after the seal, the giver's clients wait for its eviction or a new coordinator, though the taker already serves.
+An eviction, an adoption or any other change of route makes it news again. The price: a client that can't reach a
+live giver waits until the adoption is committed, and so through any outage of the coordinator just then. Stock clients, and ours
+when they are new, can still come early.
 
 `extra/slow-giver.yaml` stages it, by delaying the giver's packets so that appends take about 600 ms anyway. Timed alternately
 on an idle 32-core machine, with every promise kept:

@@ -50,7 +50,11 @@ of the distance from 20,000 is the rate itself, since a log's writes cost the sa
 on the way gave 33,000 to 38,000 appends a core-second, with p99s of 91 to 255 ms.
 
 Single runs afterwards had a p99 of 23 ms and 20,900 appends a core-second at 150,000, and 47 ms and 25,200 at 175,000. So
-**both halves of the goal together are not shown**, and an idle machine has yet to be tried.
+both halves of the goal together weren't shown there.
+
+On an idle 32-core machine, 200,000 a second then held a p99 of 13 to 17 ms in three runs of three, at 24,000 appends a
+core-second. We guessed that 215,000 would pass both, but it gave 26,100 to 26,700 with stalls in every run. So **the goal is missed
+by 4%**. [docs/performance.md](../docs/performance.md#higher-rates) has the runs.
 
 ## What is left
 

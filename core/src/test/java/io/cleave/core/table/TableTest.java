@@ -38,6 +38,10 @@ class TableTest {
 
         assertThat(serving.hasNewsSince(known)).isFalse();
         assertThat(cutOver.hasNewsSince(known)).isFalse();
+        assertThat(serving.hasNewsSince(known + 1)).as("the client is ahead").isFalse();
+        assertThat(joined.hasNewsSince(SEEDED.ringVersion()))
+                .as("no route changed")
+                .isTrue();
         assertThat(cutOver.hasNewsSince(known - 1))
                 .as("its route isn't the giver's")
                 .isTrue();
