@@ -8,9 +8,6 @@ import io.cleave.lab.os.Threads;
 import io.cleave.server.admin.api.AdminClient;
 import io.cleave.server.admin.api.SplitView;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +35,7 @@ final class Ambusher {
     private final Random random;
     private final Pen pen;
     private final CleaveClient flooder;
-    private final ArrayDeque<Runnable> deck = new ArrayDeque<>();
+    private final Deck deck;
 
     Ambusher(LocalCluster cluster, Saboteur saboteur, Meddler meddler, OwnClients own, Evidence evidence, long seed) {
         this.cluster = cluster;
@@ -50,26 +47,19 @@ final class Ambusher {
         this.random = new Random(new SplittableRandom(~seed).nextLong());
         this.pen = new Pen("flood", evidence, seed);
         this.flooder = own.connect("flood", OwnClients.PATIENT);
+        this.deck = new Deck(
+                random,
+                this::falseAlarms,
+                this::ownerThenHeir,
+                this::takerThenHeir,
+                this::takerThenHeir,
+                this::controllerAway,
+                () -> floodAnd(saboteur::restartAll),
+                () -> floodAnd(this::killNodesTwice));
     }
 
     Runnable draw() {
-        if (deck.isEmpty()) {
-            List<Runnable> episodes = new ArrayList<>(List.of(
-                    this::falseAlarms,
-                    this::ownerThenHeir,
-                    this::takerThenHeir,
-                    this::takerThenHeir,
-                    this::controllerAway,
-                    () -> floodAnd(saboteur::restartAll),
-                    () -> floodAnd(this::killNodesTwice)));
-            Collections.shuffle(episodes, random);
-            deck.addAll(episodes);
-        }
-        Runnable episode = deck.remove();
-        return () -> {
-            saboteur.await("it serves", () -> admin.status().serving());
-            episode.run();
-        };
+        return deck.draw();
     }
 
     /** Heirs read ahead in the log of a node that goes on writing, and then fails while they still hold that replay. */

@@ -101,13 +101,13 @@ public final class Audit {
         List<Runnable> turns = List.of(saboteur::episode);
         if (seed >= FIRST_HARSH_SEED) {
             Ambusher ambusher = new Ambusher(cluster, saboteur, meddler, own, evidence, seed);
-            turns = before(turns, () -> saboteur.play(ambusher.draw()));
+            turns = before(turns, () -> saboteur.playOnceServing(ambusher.draw()));
             new Crowd(cluster.doors(), own, stock, evidence, seed).start(makers);
             Mourner.start(makers, cluster.doors(), evidence);
         }
         if (seed >= FIRST_TRICKY_SEED) {
             Trickster trickster = new Trickster(cluster, network, saboteur, meddler, own, evidence, seed);
-            turns = before(turns, () -> saboteur.play(trickster.draw()));
+            turns = before(turns, () -> saboteur.playOnceServing(trickster.draw()));
             Latecomer.start(makers, own, evidence, seed);
             Clocks.start(makers, cluster, evidence, seed);
         }

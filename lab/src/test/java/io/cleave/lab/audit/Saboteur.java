@@ -38,7 +38,7 @@ final class Saboteur {
     /** The only store member whose disk is ever spoiled, since two at once aren't tolerated. */
     private final ServerProcess unluckyMember;
 
-    private final ArrayDeque<Runnable> deck = new ArrayDeque<>();
+    private final Deck deck;
     private final ArrayDeque<Runnable> repairs = new ArrayDeque<>();
 
     Saboteur(LocalCluster cluster, Switchboard network, Meddler meddler, Evidence evidence, long seed) {
@@ -51,33 +51,42 @@ final class Saboteur {
         this.unluckyMember = Crew.any(cluster.storeMembers(), random);
         cluster.nodes().forEach(ServerProcess::saveDisk);
         unluckyMember.saveDisk();
+        this.deck = new Deck(
+                random,
+                this::atHandOver,
+                this::atHandOver,
+                this::atHandOver,
+                this::atHandOver,
+                this::oneAfterAnother,
+                this::oneAfterAnother,
+                this::stutter,
+                this::spoilNode,
+                this::spoilNode,
+                this::spoilStore,
+                this::restartAll,
+                this::loseNodeUntilRepaired,
+                this::drain,
+                this::stopGently);
     }
 
     void episode() {
-        if (deck.isEmpty()) {
-            List<Runnable> episodes = new ArrayList<>(List.of(
-                    this::atHandOver,
-                    this::atHandOver,
-                    this::atHandOver,
-                    this::atHandOver,
-                    this::oneAfterAnother,
-                    this::oneAfterAnother,
-                    this::stutter,
-                    this::spoilNode,
-                    this::spoilNode,
-                    this::spoilStore,
-                    this::restartAll,
-                    this::loseNodeUntilRepaired,
-                    this::drain,
-                    this::stopGently));
-            Collections.shuffle(episodes, random);
-            deck.addAll(episodes);
-        }
-        play(deck.remove());
+        play(deck.draw());
+    }
+
+    /** For an episode that is aimed at a cluster which is serving. */
+    void playOnceServing(Runnable episode) {
+        play(() -> {
+            awaitServing();
+            episode.run();
+        });
+    }
+
+    private void awaitServing() {
+        await("it serves", () -> admin.status().serving());
     }
 
     /** Runs an episode, and then undoes its faults. */
-    void play(Runnable episode) {
+    private void play(Runnable episode) {
         try {
             episode.run();
         } catch (AdminException e) {
@@ -85,7 +94,7 @@ final class Saboteur {
         }
         undoFaults();
         if (random.nextInt(3) > 0) {
-            await("it serves", () -> admin.status().serving());
+            awaitServing();
         }
         rest(1500);
     }
@@ -118,7 +127,7 @@ final class Saboteur {
 
     /** Strikes the parties to a hand-over in mid-copy, or within moments of its cutover. */
     private void atHandOver() {
-        await("it serves", () -> admin.status().serving());
+        awaitServing();
         boolean inCopy = random.nextInt(4) == 0;
         repairs.add(() -> await("held splits are released", () -> {
             meddler.releaseAll();

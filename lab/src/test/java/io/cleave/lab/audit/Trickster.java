@@ -8,7 +8,6 @@ import io.cleave.lab.net.Switchboard;
 import io.cleave.server.admin.api.AdminClient;
 import io.cleave.server.config.Setting;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -26,10 +25,9 @@ final class Trickster {
     private final Evidence evidence;
     private final AdminClient admin;
     private final Random random;
-    private final Vandal vandal;
     private final Pen pen;
     private final CleaveClient caller;
-    private final ArrayDeque<Runnable> deck = new ArrayDeque<>();
+    private final Deck deck;
 
     Trickster(
             LocalCluster cluster,
@@ -47,28 +45,21 @@ final class Trickster {
         this.evidence = evidence;
         this.admin = cluster.admin(Duration.ofSeconds(3));
         this.random = new Random(new SplittableRandom(31 * seed).nextLong());
-        this.vandal = new Vandal(cluster, saboteur, evidence, random);
+        Vandal vandal = new Vandal(cluster, saboteur, evidence, random);
         this.pen = new Pen("roll-call", evidence, seed);
         this.caller = own.connect("roll-call", OwnClients.PATIENT);
+        this.deck = new Deck(
+                random,
+                this::killInSuccession,
+                this::bounce,
+                this::refuseWhileAlive,
+                () -> meddler.standBackFor(this::callTheRollAfterEachChange),
+                vandal::whileDown,
+                vandal::whileRunning);
     }
 
     Runnable draw() {
-        if (deck.isEmpty()) {
-            List<Runnable> episodes = new ArrayList<>(List.of(
-                    this::killInSuccession,
-                    this::bounce,
-                    this::refuseWhileAlive,
-                    () -> meddler.standBackFor(this::callTheRollAfterEachChange),
-                    vandal::whileDown,
-                    vandal::whileRunning));
-            Collections.shuffle(episodes, random);
-            deck.addAll(episodes);
-        }
-        Runnable episode = deck.remove();
-        return () -> {
-            saboteur.await("it serves", () -> admin.status().serving());
-            episode.run();
-        };
+        return deck.draw();
     }
 
     /** The later kills fall before, during and after the first eviction, and each is started again at once. */
