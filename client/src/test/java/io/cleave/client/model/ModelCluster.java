@@ -35,12 +35,13 @@ public final class ModelCluster implements Clock {
     private final Map<String, ModelTopic> topics = new HashMap<>();
     private final Map<Integer, Map<String, Long>> sessions = new HashMap<>();
     private final Set<String> rejected = new HashSet<>();
-    private Ring ring = Ring.of(
+    private Ring ring = Ring.UNKNOWN.apply(new RingUpdate(
+            0,
             1,
             IntStream.range(0, PARTITIONS)
                     .mapToObj(i -> new Route(HashRange.evenShare(i, PARTITIONS), 0, 1))
                     .toList(),
-            Map.of());
+            List.of()));
     private int sessionIds;
     private long nanos;
 

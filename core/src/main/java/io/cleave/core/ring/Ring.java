@@ -15,7 +15,8 @@ import java.util.TreeMap;
  */
 public final class Ring {
     /** What a client has before it has heard from a node. */
-    public static final Ring UNKNOWN = of(0, List.of(new Route(HashRange.ALL, -1, 0)), Map.of());
+    public static final Ring UNKNOWN =
+            new Ring(0, List.of(new Route(HashRange.ALL, -1, 0)), Collections.emptySortedMap());
 
     private final long version;
     private final List<Route> routes;
@@ -25,11 +26,6 @@ public final class Ring {
         this.version = version;
         this.routes = routes;
         this.endpoints = endpoints;
-    }
-
-    public static Ring of(long version, List<Route> routes, Map<Integer, Address> endpoints) {
-        HashRange.checkCoverage(routes, Route::range);
-        return new Ring(version, List.copyOf(routes), Collections.unmodifiableSortedMap(new TreeMap<>(endpoints)));
     }
 
     public long version() {

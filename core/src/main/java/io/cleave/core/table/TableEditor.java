@@ -26,8 +26,6 @@ final class TableEditor {
     private final List<Incarnation> evicted;
     private final List<Partition> partitions;
     private final Map<Long, Split> splits = new LinkedHashMap<>();
-    private final boolean editsMembers;
-    private final boolean editsRing;
     private String clusterId;
     private Leader leader;
     private long nextId;
@@ -39,9 +37,8 @@ final class TableEditor {
         this.commit = commit;
         before.splits().forEach(split -> splits.put(split.id(), split));
         evicted = new ArrayList<>(before.evicted());
-        editsMembers = has(Change.PutMember.class);
-        editsRing = has(Change.Seed.class) || has(Change.PutPartition.class);
-        members = editsMembers ? new ArrayList<>(before.members()) : before.members();
+        boolean editsRing = has(Change.Seed.class) || has(Change.PutPartition.class);
+        members = has(Change.PutMember.class) ? new ArrayList<>(before.members()) : before.members();
         partitions = editsRing ? new ArrayList<>(before.partitions()) : before.partitions();
         clusterId = before.clusterId();
         leader = before.leader();
@@ -63,13 +60,18 @@ final class TableEditor {
                 commit.version(),
                 commit.ringVersion(),
                 leader,
-                editsMembers ? Collections.unmodifiableList(members) : members,
+                frozen(members, before.members()),
                 List.copyOf(evicted),
-                editsRing ? Collections.unmodifiableList(partitions) : partitions,
+                frozen(partitions, before.partitions()),
                 List.copyOf(splits.values()),
                 nextId,
                 seededPartitions,
                 policy);
+    }
+
+    /** A list that wasn't edited stays the very same object, which tells readers of the table to skip it. */
+    private static <T> List<T> frozen(List<T> list, List<T> original) {
+        return list == original ? original : Collections.unmodifiableList(list);
     }
 
     private boolean has(Class<? extends Change> kind) {

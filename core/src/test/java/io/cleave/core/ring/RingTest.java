@@ -6,21 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class RingTest {
-    private static final Map<Integer, Address> NODES = Map.of(0, new Address("a", 1), 1, new Address("b", 1));
     private static final HashRange LOW = HashRange.evenShare(0, 2);
     private static final HashRange HIGH = HashRange.evenShare(1, 2);
-    private final Ring before = Ring.of(1, List.of(new Route(HashRange.ALL, 0, 1)), NODES);
-    private final Ring after = Ring.of(2, List.of(new Route(LOW, 0, 1), new Route(HIGH, 1, 2)), NODES);
+    private final Ring before = ring(1, new Route(HashRange.ALL, 0, 1));
+    private final Ring after = ring(2, new Route(LOW, 0, 1), new Route(HIGH, 1, 2));
 
     @Test
     void anUpdateNeedsOnlyWhatMoved() {
         RingUpdate update = new RingUpdate(1, 2, List.of(new Route(HIGH, 1, 2)), List.of());
-        assertThat(before.apply(update).routes()).isEqualTo(after.routes());
+        assertThat(before.apply(update).routes()).containsExactly(new Route(LOW, 0, 1), new Route(HIGH, 1, 2));
     }
 
     @Test
@@ -39,12 +37,6 @@ class RingTest {
             assertThatThrownBy(() -> before.apply(new RingUpdate(1, 2, routes, List.of())))
                     .hasMessageContaining("overlap");
         }
-    }
-
-    @Test
-    void aRingWithAGapIsRefused() {
-        assertThatThrownBy(() -> Ring.of(1, List.of(new Route(HIGH, 0, 1)), NODES))
-                .hasMessageContaining("gap");
     }
 
     @Test
@@ -71,6 +63,10 @@ class RingTest {
                 assertThat(ring.routeOf(share(i).last()).node()).isEqualTo(owners[i]);
             }
         }
+    }
+
+    private static Ring ring(long version, Route... routes) {
+        return Ring.UNKNOWN.apply(new RingUpdate(0, version, List.of(routes), List.of()));
     }
 
     private static HashRange share(int index) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.Ring;
+import io.cleave.core.ring.RingUpdate;
 import io.cleave.core.ring.Route;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
@@ -23,7 +24,6 @@ import io.cleave.server.admin.api.SplitView;
 import io.cleave.server.admin.api.StatusView;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -118,7 +118,7 @@ class RulesTest {
     }
 
     private static Ring ringOwnedBy(int node) {
-        return Ring.of(5, List.of(new Route(HashRange.ALL, node, 5)), Map.of());
+        return Ring.UNKNOWN.apply(new RingUpdate(0, 5, List.of(new Route(HashRange.ALL, node, 5)), List.of()));
     }
 
     /** One partition, which node 3 serves, and one split. Looks are a hundred apart. */
