@@ -34,6 +34,9 @@ public final class Table {
     private final Snapshot state;
     private final Map<Integer, Member> members;
 
+    /** Worked out when it is first wanted, since that visits every partition. Threads that race find the same. */
+    private @Nullable RingNews news;
+
     public Table(Snapshot state) {
         this(state, byId(state.members()));
         if (state.version() > 0) {
@@ -129,7 +132,7 @@ public final class Table {
         return partitions().get(HashRange.floorIndex(partitions(), Partition::range, hash));
     }
 
-    /** In hash order: those that a node's incarnations own, or may be giving away. */
+    /** In hash order: a node's own, and everybody's unsettled ones, among which are any that it is giving away. */
     public List<Partition> partitionsConcerning(int node) {
         List<Partition> found = new ArrayList<>();
         for (Partition partition : partitions()) {
@@ -164,24 +167,17 @@ public final class Table {
         return version() == 0 ? Ring.UNKNOWN.routeOf(hash) : partitionOf(hash).route();
     }
 
-    /**
-     * Whether a client whose ring is at version {@code since} should be told of this one without having been refused.
-     * A live giver serves until it seals, and sends its clients on when it does. Sent ahead of that, they would only wait
-     * at the taker, and for longest when the giver is overloaded, which is just when they come asking.
-     */
+    /** Whether a client whose ring is at version {@code since} should be told of this one. See {@link RingNews}. */
     public boolean hasNewsSince(long since) {
         if (ringVersion() <= since) {
             return false;
         }
-        List<Partition> changed = changedSince(since);
-        return changed.isEmpty() || !changed.stream().allMatch(partition -> isStillWithGiver(partition, since));
-    }
-
-    private boolean isStillWithGiver(Partition partition, long since) {
-        List<Tenure> lineage = partition.lineage();
-        return lineage.size() == 1
-                && lineage.get(0).epoch() <= since
-                && isLive(lineage.get(0).holder());
+        RingNews known = news;
+        if (known == null) {
+            known = RingNews.of(this);
+            news = known;
+        }
+        return known.concerns(since);
     }
 
     /** What a client needs whose ring is at version {@code since}. */

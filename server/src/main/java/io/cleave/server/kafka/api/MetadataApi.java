@@ -38,7 +38,10 @@ public final class MetadataApi {
 
     private final NodeInfo self;
     private final Supplier<Table> tables;
+
+    /** A ring-aware client asks only when it suspects a change. If there is none to tell, this node may be behind too. */
     private final Runnable refreshTable;
+
     private final TopicDirectory directory;
     private final RingUpdates ringUpdates;
     private final RingWaits ringWaits;
@@ -66,9 +69,8 @@ public final class MetadataApi {
                     .thenAccept(topics -> request.on(thread, () -> answer(request, topics, topic -> Errors.NONE)));
             return;
         }
-        if (asked.topics().isEmpty()
-                && asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.AWAIT_RING)) {
-            ringWaits.newerThan(request.ring()).thenRun(() -> request.on(thread, () -> answerWithRing(request)));
+        if (asked.topics().isEmpty() && request.ringVersion().isPresent()) {
+            handleRingQuestion(request, asked, thread);
             return;
         }
         Set<String> topics = new LinkedHashSet<>();
@@ -96,20 +98,33 @@ public final class MetadataApi {
         };
     }
 
-    private void answerWithRing(Request request) {
-        MetadataResponseData response = new MetadataResponseData();
-        ringUpdates.attachIfNews(request, response);
+    private void handleRingQuestion(Request request, MetadataRequestData asked, Executor thread) {
+        if (asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.AWAIT_RING)) {
+            ringWaits.newerThan(request.ring()).thenRun(() -> request.on(thread, () -> answerWithRing(request)));
+        } else if (!answerWithRing(request)) {
+            refreshTable.run();
+        }
+    }
+
+    /**
+     * Says whether there was news. When a node falls silent every client asks this, so the answer lists no brokers. A
+     * ring has its own addresses.
+     */
+    private boolean answerWithRing(Request request) {
+        MetadataResponseData response = responseFrom(tables.get());
+        boolean told = ringUpdates.attachIfNews(request, response);
         request.answer(response);
+        return told;
+    }
+
+    private static MetadataResponseData responseFrom(Table table) {
+        return new MetadataResponseData().setClusterId(table.clusterId().isEmpty() ? null : table.clusterId());
     }
 
     private void answer(Request request, Set<String> topics, Function<String, Errors> errors) {
         Table table = tables.get();
         MetadataResponseData response =
-                new MetadataResponseData().setClusterId(table.clusterId().isEmpty() ? null : table.clusterId());
-        // When a node falls silent, every client asks for the ring alone. A ring has its own addresses.
-        if (request.ringVersion().isEmpty() || !topics.isEmpty()) {
-            response.setControllerId(controllerId(table)).setBrokers(brokers(table));
-        }
+                responseFrom(table).setControllerId(controllerId(table)).setBrokers(brokers(table));
         for (String topic : topics) {
             Errors error = errors.apply(topic);
             MetadataResponseTopic described =
@@ -119,10 +134,7 @@ public final class MetadataApi {
             }
             response.topics().add(described);
         }
-        boolean told =
-                topics.isEmpty() ? ringUpdates.attachIfNews(request, response) : ringUpdates.attach(request, response);
-        if (request.ringVersion().isPresent() && !told) {
-            // A ring-aware client asks only when it suspects a change, so this node may be behind as well.
+        if (request.ringVersion().isPresent() && !ringUpdates.attach(request, response)) {
             refreshTable.run();
         }
         request.answer(response);

@@ -25,17 +25,21 @@ public final class RingUpdates {
 
     /** Returns whether the request named a ring older than this node's, and so got an update. */
     public boolean attach(Request request, ApiMessage response) {
+        return attach(tables.get(), request, response);
+    }
+
+    /** For a client that only asks, and hasn't been refused. */
+    boolean attachIfNews(Request request, ApiMessage response) {
         Table table = tables.get();
+        return table.hasNewsSince(request.ring()) && attach(table, request, response);
+    }
+
+    private boolean attach(Table table, Request request, ApiMessage response) {
         boolean behind = request.ringVersion().isPresent() && request.ring() < table.ringVersion();
         if (behind) {
             response.unknownTaggedFields().add(update(table, request.ring()));
         }
         return behind;
-    }
-
-    /** For a client that only asks, and hasn't been refused. */
-    boolean attachIfNews(Request request, ApiMessage response) {
-        return tables.get().hasNewsSince(request.ring()) && attach(request, response);
     }
 
     private synchronized RawTaggedField update(Table table, long since) {

@@ -40,9 +40,8 @@ public final class RingWaits {
     /** @param hasNewsSince whether a client with that ring version should now be answered */
     public synchronized void tableChanged(LongPredicate hasNewsSince) {
         this.hasNewsSince = hasNewsSince;
-        Map<Long, Boolean> verdicts = new HashMap<>();
         Map.copyOf(held).forEach((wait, known) -> {
-            if (verdicts.computeIfAbsent(known, hasNewsSince::test)) {
+            if (hasNewsSince.test(known)) {
                 wait.complete(null);
             }
         });

@@ -1,0 +1,31 @@
+package io.cleave.core.table;
+
+import java.util.List;
+
+/**
+ * Which clients should be told of a ring without having been refused. A live giver serves until it seals, and sends its
+ * clients on when it does. Sent ahead of that, they would only wait at the taker, and for longest when the giver is
+ * overloaded, which is just when they come asking.
+ *
+ * @param lastChange the newest epoch of any partition
+ * @param lastNews the newest epoch of any partition's server, which is its giver as long as that one lives and holds it
+ */
+record RingNews(long lastChange, long lastNews) {
+    static RingNews of(Table table) {
+        long lastChange = Long.MIN_VALUE;
+        long lastNews = Long.MIN_VALUE;
+        for (Partition partition : table.partitions()) {
+            List<Tenure> lineage = partition.lineage();
+            boolean stillWithGiver =
+                    lineage.size() == 1 && table.isLive(lineage.get(0).holder());
+            lastChange = Math.max(lastChange, partition.epoch());
+            lastNews = Math.max(lastNews, stillWithGiver ? lineage.get(0).epoch() : partition.epoch());
+        }
+        return new RingNews(lastChange, lastNews);
+    }
+
+    /** For a client whose ring is older than the table's. One that lacks no route may as well have the new version. */
+    boolean concerns(long since) {
+        return since < lastNews || since >= lastChange;
+    }
+}
