@@ -1,6 +1,7 @@
 package io.cleave.server.log.disk;
 
 import io.cleave.server.Disk;
+import io.cleave.server.Sparingly;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -10,10 +11,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,7 @@ public final class EntryStore implements AutoCloseable {
     private final EntryFiles files;
     private final Syncer syncer;
     private final ByteBufAllocator allocator;
+    private final Sparingly damageReports = new Sparingly(Duration.ofMinutes(1));
 
     private EntryStore(Path folder, Index index, ByteBufAllocator allocator, long queueBytes) throws IOException {
         this.folder = folder;
@@ -45,7 +47,7 @@ public final class EntryStore implements AutoCloseable {
         try {
             return open(folder, root.resolve("index"), allocator, queueBytes);
         } catch (DamageException e) {
-            LOG.error("the bookie's index is damaged, so all its files are read to make it again", e);
+            // The index has marked itself, and now starts empty.
             return open(folder, root.resolve("index"), allocator, queueBytes);
         }
     }
@@ -139,30 +141,13 @@ public final class EntryStore implements AutoCloseable {
             throws IOException {
         Index index = new Index(indexFolder);
         try {
-            catchUp(index, folder);
+            CatchUp.run(index, folder);
             EntryStore store = new EntryStore(folder, index, allocator, queueBytes);
             store.syncer.start();
             return store;
         } catch (IOException | RuntimeException e) {
             index.close();
             throw e;
-        }
-    }
-
-    private static void catchUp(Index index, Path folder) throws IOException {
-        Index.Mark mark = index.mark();
-        for (FileId file : EntryFiles.list(folder)) {
-            if (file.number() < mark.fileNumber()) {
-                continue;
-            }
-            // A process that was killed leaves writes which a power loss could still take.
-            Disk.sync(file.in(folder));
-            try (FileChannel channel = FileChannel.open(file.in(folder))) {
-                Scanner frames = new Scanner(channel, file, file.number() == mark.fileNumber() ? mark.offset() : 0);
-                for (Place place = frames.next(); place != null; place = frames.next()) {
-                    index.add(List.of(place));
-                }
-            }
         }
     }
 
@@ -176,13 +161,20 @@ public final class EntryStore implements AutoCloseable {
         try (FileChannel channel = FileChannel.open(path)) {
             if (!Frames.read(channel, place.file(), place.offset(), place.length(), entry)
                     || !Frames.placeOf(entry, place.file(), place.offset()).equals(place)) {
-                throw new DamageException(path + " is damaged at byte " + place.offset(), null);
+                throw reported(place, path + " is damaged at byte " + place.offset(), null);
             }
             return entry.retainedSlice();
         } catch (NoSuchFileException e) {
-            throw new DamageException(path + " has gone", e);
+            throw reported(place, path + " has gone", e);
         } finally {
             entry.release();
         }
+    }
+
+    private DamageException reported(Place place, String damage, @Nullable Throwable cause) {
+        if (damageReports.isDue()) {
+            LOG.warn("the bookie can't read entry {} of ledger {}: {}", place.id(), place.ledgerId(), damage);
+        }
+        return new DamageException(damage, cause);
     }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.apache.commons.io.FileUtils;
@@ -18,12 +19,15 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A RocksDB with no log of its own, so that after a crash it is as it was at some earlier moment. Once it has met damage
  * in its files it starts empty the next time. Thread-safe, also against being closed, which would otherwise crash the JVM.
  */
 final class Rocks implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(Rocks.class);
     private static final String DAMAGED = "DAMAGED";
     private static final long MB = 1 << 20;
     private static final long MOST_BYTES_CHECKED = 256 * MB;
@@ -44,11 +48,13 @@ final class Rocks implements AutoCloseable {
     private final Options options = smallOptions();
     private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
+    private final AtomicBoolean damageReported = new AtomicBoolean();
     private final RocksDB db;
 
     Rocks(Path folder) throws IOException {
         this.folder = folder;
         if (Files.exists(folder.resolve(DAMAGED))) {
+            LOG.warn("the bookie's index is damaged, so all its files are read to make it again");
             // Moved first, so that a crash in the middle leaves no half of a database in its place.
             FileUtils.deleteDirectory(discarded().toFile());
             Files.move(folder, discarded());
@@ -129,6 +135,9 @@ final class Rocks implements AutoCloseable {
         String message = String.valueOf(failure.getMessage());
         if (!corrupt && !message.contains("No such file") && !message.contains("does not exist")) {
             return new IOException("the index failed: " + message, failure);
+        }
+        if (!damageReported.getAndSet(true)) {
+            LOG.error("the bookie has met damage in its index, which only a start mends: {}", message);
         }
         Files.write(folder.resolve(DAMAGED), new byte[0], StandardOpenOption.CREATE);
         return new DamageException("the index is damaged, and the next start makes it again: " + message, failure);

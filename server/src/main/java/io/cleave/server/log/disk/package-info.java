@@ -4,6 +4,6 @@
  *
  * <p>{@code EntryStore} is the way in. Its {@code Syncer} gathers entries, the {@code Appender} writes them as
  * {@code Frames} to one of the {@code EntryFiles}, and the {@code Index} then learns each one's {@code Place}. The
- * files are the truth. Whatever the index has lost, a {@code Scanner} finds in them again.
+ * files are the truth. Whatever the index has lost, {@code CatchUp} finds in them again with a {@code Scanner}.
  */
 package io.cleave.server.log.disk;

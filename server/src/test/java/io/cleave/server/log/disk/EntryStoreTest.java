@@ -210,6 +210,19 @@ class EntryStoreTest {
         }
     }
 
+    /** A large index isn't checked at a start, which goes by the mark that a read has left. */
+    @Test
+    void anIndexThatWasMarkedAsDamagedIsMadeAgainThoughItLooksSound() throws Exception {
+        save(entry(LEDGER, 0, 100));
+        store.forget(LEDGER);
+        Path marker = Files.createFile(root.resolve("index/DAMAGED"));
+        close();
+        open();
+
+        assertThat(read(LEDGER, 0)).isEqualTo(entry(LEDGER, 0, 100));
+        assertThat(marker).doesNotExist();
+    }
+
     @Test
     void theFileBeingWrittenIsNeverOfferedForDeletion() throws Exception {
         save(entry(LEDGER, 0, 100));
