@@ -42,7 +42,7 @@ public final class RecordServer implements AutoCloseable {
         }
     }
 
-    /** Waits, since the bookie's index must not be closed under a read. */
+    /** Waits for the reads that have begun, since the bookie is closed next. */
     @Override
     public void close() {
         threads.shutdown();

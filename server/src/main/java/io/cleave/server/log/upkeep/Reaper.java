@@ -34,7 +34,7 @@ public final class Reaper implements AutoCloseable {
         thread.start();
     }
 
-    /** Waits, because the bookie's index must not be closed under a pass. */
+    /** Waits, so that nothing is deleted once the bookie has let go of its folder. */
     @Override
     public void close() {
         Blocking.stop(thread);

@@ -12,11 +12,10 @@ import io.cleave.server.log.wire.Envelope;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -30,26 +29,23 @@ import org.slf4j.LoggerFactory;
  * through any that is damaged. The chains also say when each was last read, so a restart loses one ledger's progress.
  */
 public final class Scrubber implements AutoCloseable {
-    static final Duration PERIOD = Duration.ofDays(2);
-
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
-
-    /** Before each round, so also after a start, when a node has better things to do. */
-    private static final Duration REST = Duration.ofMinutes(15);
 
     /** Small entries cost system calls rather than bytes. */
     private static final int LEAST_CHARGE_BYTES = 2048;
 
     private static final int BYTES_BETWEEN_SLEEPS = 32 << 10;
 
-    private record Due(long logId, long ledgerId, long unscrubbedMs) {}
+    interface Sleeper {
+        void sleep(Duration time) throws InterruptedException;
+    }
 
     private final int self;
     private final Supplier<Table> tables;
     private final ChainStore chains;
     private final DistrustingBookie bookie;
     private final long bytesPerSecond;
-    private final Thread thread = new Thread(this::run, "log-scrub");
+    private final Thread thread = new Thread(() -> run(time -> Thread.sleep(time.toMillis())), "log-scrub");
     private long charged;
 
     public Scrubber(int self, Supplier<Table> tables, ChainStore chains, BookieHost host, long bytesPerSecond) {
@@ -65,25 +61,19 @@ public final class Scrubber implements AutoCloseable {
         thread.start();
     }
 
-    /** Waits, because the bookie's index must not be closed under a read. */
+    /** Waits, because a read from a bookie that has been closed would pass for damage. */
     @Override
     public void close() {
         Blocking.stop(thread);
     }
 
-    /** Blocks. Goes through every copy that is due, beginning with the one that has waited longest. */
+    /** Blocks. Goes through every copy that is due. */
     void round() throws InterruptedException, ExecutionException, TimeoutException {
-        List<Due> due = new ArrayList<>();
+        Map<Long, Chain> byLog = new TreeMap<>();
         for (long logId : await(chains.logIds())) {
-            for (Ledger ledger : await(chains.read(logId)).ledgers()) {
-                ledger.copyOn(self)
-                        .map(ledger::unscrubbedMs)
-                        .filter(millis -> millis >= PERIOD.toMillis())
-                        .ifPresent(millis -> due.add(new Due(logId, ledger.id(), millis)));
-            }
+            byLog.put(logId, await(chains.read(logId)));
         }
-        due.sort(Comparator.comparingLong(Due::unscrubbedMs).reversed());
-        for (Due copy : due) {
+        for (ScrubPlan.Due copy : ScrubPlan.due(self, byLog)) {
             Optional<Ledger> ledger = await(chains.read(copy.logId())).ledger(copy.ledgerId());
             if (ledger.isPresent() && isBelievedSound(ledger.get())) {
                 scrub(copy.logId(), ledger.get());
@@ -91,11 +81,12 @@ public final class Scrubber implements AutoCloseable {
         }
     }
 
-    private void run() {
+    /** Rests and scrubs by turns, until it is interrupted. */
+    void run(Sleeper sleeper) {
+        Random random = new Random();
         try {
             while (true) {
-                // Nodes that started together shouldn't all read the chains together.
-                Thread.sleep(new Random().nextLong(REST.toMillis(), 3 * REST.toMillis()));
+                sleeper.sleep(ScrubPlan.rest(random));
                 try {
                     round();
                 } catch (ExecutionException | TimeoutException | RuntimeException e) {

@@ -3,6 +3,8 @@ package io.cleave.server.log.upkeep;
 import static io.cleave.server.log.LogCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.Invariant;
+import io.cleave.core.table.Table;
 import io.cleave.server.log.BadDiskTest;
 import io.cleave.server.log.BookieLogs;
 import io.cleave.server.log.LogCluster;
@@ -10,7 +12,10 @@ import io.cleave.server.log.WrittenLog;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.wire.Bookies;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,8 +63,7 @@ class RepairTest {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
             WrittenLog log = cluster.write(0).save(100);
             cluster.addNodes(6);
-            cluster.repairing(0).close(log.id).join();
-            awaitThreeCopies(cluster, log);
+            closedWithThreeCopies(cluster, log);
 
             cluster.restartEmpty(cluster.lastLedger(log).nodes().get(0));
 
@@ -101,9 +105,7 @@ class RepairTest {
     void damageThatAReaderComesAcrossIsRepaired() throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
             WrittenLog log = cluster.write(0).save(200, 3_000).save(1);
-            BookieLogs logs = cluster.repairing(0);
-            logs.close(log.id).join();
-            awaitThreeCopies(cluster, log);
+            BookieLogs logs = closedWithThreeCopies(cluster, log);
             cluster.stop(1);
             BadDiskTest.damage(cluster.disk(1), ".log", 2_000, 50_021);
             cluster.start(1);
@@ -118,9 +120,7 @@ class RepairTest {
     void copiesThatRotUnreadOneAfterAnotherAreFoundByTheScrub() throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
             WrittenLog log = cluster.write(0).save(200, 3_000).save(1);
-            BookieLogs logs = cluster.repairing(0);
-            logs.close(log.id).join();
-            awaitThreeCopies(cluster, log);
+            BookieLogs logs = closedWithThreeCopies(cluster, log);
 
             for (int node = 0; node < 3; node++) {
                 BadDiskTest.damage(cluster.disk(node), ".log", 2_000, 50_021);
@@ -137,16 +137,14 @@ class RepairTest {
     void theScrubLeavesSoundCopiesAloneAndARestartNeitherCountsAsOneNorUndoesOne() throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
             WrittenLog log = cluster.write(0).save(100);
-            BookieLogs logs = cluster.repairing(0);
-            logs.close(log.id).join();
-            awaitThreeCopies(cluster, log);
+            BookieLogs logs = closedWithThreeCopies(cluster, log);
             growOlder(cluster, log);
             scrub(cluster, 0, 1);
 
             cluster.restart(1);
             cluster.restart(2);
             awaitThreeCopies(cluster, log);
-            assertThat(logs.copies().join().longestUnscrubbedMs()).isEqualTo(Scrubber.PERIOD.toMillis());
+            assertThat(logs.copies().join().longestUnscrubbedMs()).isEqualTo(ScrubPlan.PERIOD.toMillis());
             Ledger before = cluster.lastLedger(log);
             scrub(cluster, 2);
 
@@ -155,8 +153,40 @@ class RepairTest {
         }
     }
 
+    @Test
+    void theScrubRestsBeforeEachRoundAndOutlivesOneThatFails() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(10);
+            closedWithThreeCopies(cluster, log);
+            growOlder(cluster, log);
+            List<Boolean> dueAtRests = new ArrayList<>();
+            Supplier<Table> failingInFirstRound = () -> {
+                Invariant.check(dueAtRests.size() != 1, "this round is meant to fail");
+                return cluster.members.table();
+            };
+
+            new Scrubber(1, failingInFirstRound, cluster.newChains(), cluster.bookie(1), 64 << 20).run(time -> {
+                dueAtRests.add(
+                        !ScrubPlan.due(1, Map.of(log.id, cluster.chain(log))).isEmpty());
+                if (dueAtRests.contains(false) || dueAtRests.size() == 10) {
+                    throw new InterruptedException();
+                }
+            });
+
+            assertThat(dueAtRests).startsWith(true, true).endsWith(false);
+        }
+    }
+
+    /** Returns the logs of node 0, which go on repairing. */
+    private static BookieLogs closedWithThreeCopies(LogCluster cluster, WrittenLog log) {
+        BookieLogs logs = cluster.repairing(0);
+        logs.close(log.id).join();
+        awaitThreeCopies(cluster, log);
+        return logs;
+    }
+
     private static void growOlder(LogCluster cluster, WrittenLog log) {
-        long age = cluster.lastLedger(log).ageMs() + Scrubber.PERIOD.toMillis();
+        long age = cluster.lastLedger(log).ageMs() + ScrubPlan.PERIOD.toMillis();
         cluster.chains
                 .update(log.id, chain -> chain.withEach(ledger -> ledger.agedAtLeast(age)))
                 .join();
