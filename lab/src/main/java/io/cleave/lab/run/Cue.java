@@ -1,5 +1,6 @@
 package io.cleave.lab.run;
 
+import io.cleave.core.table.Phase;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.history.RunRecord;
 import io.cleave.lab.history.RunRecord.Happening;
@@ -11,6 +12,8 @@ import java.util.List;
 
 /** What has become of one event so far. */
 final class Cue {
+    private static final String MARGIN = ", at least ";
+
     private final Event event;
     private String detail = "the event above it never fired";
     private long firedAt = RunRecord.NEVER;
@@ -64,10 +67,19 @@ final class Cue {
                 return new Happening(action.word(), why, true, RunRecord.NEVER, endedAt);
             }
             if (late > -LabClock.SECOND) {
-                String margin = "%s, at least %.1f ms before %s ended".formatted(detail, -late / 1e3, at.phase());
-                return new Happening(action.word(), margin, true, firedAt, endedAt);
+                return new Happening(action.word(), withMargin(detail, -late, at.phase()), true, firedAt, endedAt);
             }
         }
         return new Happening(action.word(), detail, action.isFault(), firedAt, endedAt);
+    }
+
+    static String withMargin(String detail, long micros, Phase phase) {
+        return detail + MARGIN + "%.1f ms before %s ended".formatted(micros / 1e3, phase);
+    }
+
+    /** What all parts of a run must agree on. Each has a margin of its own. */
+    static String withoutMargin(String detail) {
+        int margin = detail.indexOf(MARGIN);
+        return margin < 0 ? detail : detail.substring(0, margin);
     }
 }

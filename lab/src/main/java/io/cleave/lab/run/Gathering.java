@@ -95,7 +95,7 @@ public final class Gathering {
         return Report.of(workload, run, findings(), skew);
     }
 
-    /** A fault is judged by the parts that ran its victims, and all of them must have struck the same ones together. */
+    /** A fault is judged by the parts that ran its victims. */
     private Happening happening(int event) {
         Happening operators = operator.run().events().get(event);
         if (!operators.fault()) {
@@ -103,8 +103,12 @@ public final class Gathering {
         }
         List<PartResult> struck =
                 parts.stream().filter(part -> namesOwnProcess(part, event)).toList();
-        List<Happening> accounts = (struck.isEmpty() ? parts : struck)
-                .stream().map(part -> part.run().events().get(event)).toList();
+        return together((struck.isEmpty() ? parts : struck)
+                .stream().map(part -> part.run().events().get(event)).toList());
+    }
+
+    /** One fault from several parts' accounts of it, which must all have struck the same victims at about one time. */
+    static Happening together(List<Happening> accounts) {
         Happening first = accounts.stream()
                 .min(Comparator.comparingLong(Happening::firedAt))
                 .orElseThrow();
@@ -112,7 +116,8 @@ public final class Gathering {
             return first;
         }
         for (Happening other : accounts) {
-            if (!other.detail().equals(first.detail()) || other.firedAt() - first.firedAt() > SAME_STRIKE) {
+            boolean sameVictims = Cue.withoutMargin(other.detail()).equals(Cue.withoutMargin(first.detail()));
+            if (!sameVictims || other.firedAt() - first.firedAt() > SAME_STRIKE) {
                 String why = "the parts disagreed: %s, and %.1f s later %s"
                         .formatted(first.detail(), (other.firedAt() - first.firedAt()) / 1e6, other.detail());
                 return new Happening(first.action(), why, true, RunRecord.NEVER, RunRecord.NEVER);
