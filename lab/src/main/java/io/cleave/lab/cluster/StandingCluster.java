@@ -51,6 +51,11 @@ public final class StandingCluster implements AutoCloseable {
         return Files.isDirectory(folder) && !servers(folder).isEmpty();
     }
 
+    /** Unlike the lab's other clusters, which leave only their logs and configurations behind. */
+    public static boolean holdsData(Path folder) {
+        return exists(folder) && servers(folder).stream().anyMatch(server -> Files.exists(server.data()));
+    }
+
     /** Where a secure cluster's keys are. */
     public KeyFolder keys() {
         return new KeyFolder(folder.resolve("keys"));

@@ -2,6 +2,8 @@ package io.cleave.lab.command;
 
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.cluster.StandingCluster;
+import io.cleave.lab.os.LabException;
 import io.cleave.lab.soak.Soak;
 import io.cleave.server.config.Setting;
 import java.nio.file.Path;
@@ -35,6 +37,9 @@ final class SoakCommand extends PlainCommand {
     int run() throws InterruptedException {
         Duration lasting = duration("--for", length);
         Duration kept = duration("--retention", retention);
+        if (StandingCluster.holdsData(folder)) {
+            throw new LabException(folder + " holds a cluster's data, which a soak would delete; give another folder");
+        }
         ClusterSpec spec = ClusterSpec.ofNodes(4)
                 .withMachines(4)
                 .with(Setting.RETENTION, retention)
