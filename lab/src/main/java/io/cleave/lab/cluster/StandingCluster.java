@@ -51,7 +51,7 @@ public final class StandingCluster implements AutoCloseable {
         return Files.isDirectory(folder) && !servers(folder).isEmpty();
     }
 
-    /** Unlike the lab's other clusters, which leave only their logs and configurations behind. */
+    /** False after a finished run or soak, which leaves only its logs and configurations behind. */
     public static boolean holdsData(Path folder) {
         return exists(folder) && servers(folder).stream().anyMatch(server -> Files.exists(server.data()));
     }
