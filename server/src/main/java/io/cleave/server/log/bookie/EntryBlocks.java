@@ -1,11 +1,11 @@
 package io.cleave.server.log.bookie;
 
+import io.cleave.server.log.disk.Sweep;
 import io.cleave.server.log.wire.Envelope;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Objects;
@@ -43,20 +43,19 @@ final class EntryBlocks {
     }
 
     /** Fails if the file no longer holds the bytes that were checked. The thread's next read may overwrite the result. */
-    ByteBuf readRecord(OpenFiles files, int position) throws IOException {
-        FileChannel file = files.get(place.file());
+    ByteBuf readRecord(Sweep sweep, int position) throws IOException {
         int within = position % BLOCK_BYTES;
-        ByteBuf blocks = read(file, position, Integer.BYTES);
+        ByteBuf blocks = read(sweep, position, Integer.BYTES);
         ByteBuf record = Envelope.recordAt(blocks, within);
         if (record == null) {
             long bytes = Integer.BYTES + Integer.toUnsignedLong(blocks.getInt(within));
-            record = Envelope.recordAt(read(file, position, bytes), within);
+            record = Envelope.recordAt(read(sweep, position, bytes), within);
         }
         return Objects.requireNonNull(record);
     }
 
     /** The whole blocks around a stretch of the payload. */
-    private ByteBuf read(FileChannel file, int from, long bytes) throws IOException {
+    private ByteBuf read(Sweep sweep, int from, long bytes) throws IOException {
         if (from + bytes > length) {
             throw new IOException("the entry has no record at " + from);
         }
@@ -66,7 +65,7 @@ final class EntryBlocks {
         ByteBuffer blocks = size > SCRATCH_BYTES
                 ? ByteBuffer.allocate(size)
                 : SCRATCH.get().clear().limit(size);
-        file.read(blocks, place.offset() + (long) first * BLOCK_BYTES);
+        sweep.fill(blocks, place.file(), place.offset() + (long) first * BLOCK_BYTES);
         for (int block = first; block <= last; block++) {
             if (checksum(blocks.slice((block - first) * BLOCK_BYTES, sizeOf(block))) != checksums[block]) {
                 throw new IOException(place.file() + " has changed since it was checked");

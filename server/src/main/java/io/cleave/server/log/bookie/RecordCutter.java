@@ -2,14 +2,18 @@ package io.cleave.server.log.bookie;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import io.cleave.core.protocol.Records;
 import io.cleave.server.log.disk.DamageException;
 import io.cleave.server.log.disk.EntryStore;
+import io.cleave.server.log.disk.Sweep;
 import io.cleave.server.log.wire.EntryIds;
 import io.cleave.server.log.wire.Envelope;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * checks all of it. Later ones read only the {@link EntryBlocks blocks} that they need.
  */
 final class RecordCutter {
-    private static final int LEAST_BYTES_WORTH_BLOCKS = 8 * 1024;
-
     private record Key(long ledgerId, long entry) {}
 
     private final EntryStore store;
@@ -35,16 +37,32 @@ final class RecordCutter {
 
     /** Empty if the bookie lacks the entry. */
     Optional<ByteBuf> cut(long ledgerId, long recordId) throws IOException {
-        try (OpenFiles files = new OpenFiles()) {
-            return cut(files, ledgerId, recordId)
+        try (Sweep sweep = store.beginSweep()) {
+            return cut(sweep, ledgerId, recordId)
                     .map(record -> Envelope.stored(ledgerId).wrapFlat(recordId, record));
         }
     }
 
-    /** Whoever wants to know why a record can't be had must ask for it alone. */
-    byte[] cutOrEmpty(OpenFiles files, long ledgerId, long recordId) {
+    /**
+     * The first of the wanted records, until they make that many bytes. One that can't be had is empty, and whoever wants
+     * to know why must ask for it alone.
+     */
+    List<byte[]> cutMany(Records.Wanted wanted, int enoughBytes) {
+        List<byte[]> found = new ArrayList<>();
+        try (Sweep sweep = store.beginSweep()) {
+            for (int i = 0, bytes = 0; i < wanted.records().size() && bytes < enoughBytes; i++) {
+                byte[] record = cutOrEmpty(
+                        sweep, wanted.ledgers().get(i), wanted.records().get(i));
+                found.add(record);
+                bytes += record.length;
+            }
+        }
+        return found;
+    }
+
+    private byte[] cutOrEmpty(Sweep sweep, long ledgerId, long recordId) {
         try {
-            ByteBuf record = cut(files, ledgerId, recordId).orElse(Unpooled.EMPTY_BUFFER);
+            ByteBuf record = cut(sweep, ledgerId, recordId).orElse(Unpooled.EMPTY_BUFFER);
             byte[] bytes = ByteBufUtil.getBytes(record);
             record.release();
             return bytes;
@@ -53,21 +71,21 @@ final class RecordCutter {
         }
     }
 
-    private Optional<ByteBuf> cut(OpenFiles files, long ledgerId, long recordId) throws IOException {
+    private Optional<ByteBuf> cut(Sweep sweep, long ledgerId, long recordId) throws IOException {
         Key key = new Key(ledgerId, EntryIds.entryOf(recordId));
         int position = EntryIds.positionOf(recordId);
-        ByteBuf record = fromBlocks(files, key, position);
+        ByteBuf record = fromBlocks(sweep, key, position);
         if (record != null) {
             return Optional.of(record);
         }
-        Optional<ByteBuf> stored = store.read(ledgerId, key.entry());
+        Optional<ByteBuf> stored = store.read(sweep, ledgerId, key.entry());
         return stored.isEmpty() ? stored : Optional.of(fromWholeEntry(stored.get(), key, position));
     }
 
-    private @Nullable ByteBuf fromBlocks(OpenFiles files, Key key, int position) {
+    private @Nullable ByteBuf fromBlocks(Sweep sweep, Key key, int position) {
         EntryBlocks blocks = checked.getIfPresent(key);
         try {
-            return blocks == null ? null : blocks.readRecord(files, position);
+            return blocks == null ? null : blocks.readRecord(sweep, position);
         } catch (IOException damagedOrMoved) {
             checked.invalidate(key);
             return null;
@@ -80,7 +98,7 @@ final class RecordCutter {
             if (payload == null) {
                 throw new DamageException("entry " + key.entry() + " was damaged before it was stored", null);
             }
-            if (payload.readableBytes() >= LEAST_BYTES_WORTH_BLOCKS) {
+            if (payload.readableBytes() >= EntryStore.LARGE_ENTRY_BYTES) {
                 int header = stored.readableBytes() - payload.readableBytes();
                 store.locate(key.ledgerId(), key.entry())
                         .map(entry -> new EntryBlocks.Place(entry.file(), entry.offset() + header))

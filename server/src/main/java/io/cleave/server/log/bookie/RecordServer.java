@@ -5,8 +5,6 @@ import io.cleave.core.protocol.Records;
 import io.cleave.core.ring.Address;
 import io.cleave.server.log.wire.Budget;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -55,15 +53,6 @@ public final class RecordServer implements AutoCloseable {
     }
 
     private Records.Found find(Records.Wanted wanted) {
-        List<byte[]> found = new ArrayList<>();
-        try (OpenFiles files = new OpenFiles()) {
-            for (int i = 0, bytes = 0; i < wanted.records().size() && bytes < FULL_ANSWER_BYTES; i++) {
-                byte[] record = cutter.cutOrEmpty(
-                        files, wanted.ledgers().get(i), wanted.records().get(i));
-                found.add(record);
-                bytes += record.length;
-            }
-        }
-        return Records.Found.of(wanted.id(), found);
+        return Records.Found.of(wanted.id(), cutter.cutMany(wanted, FULL_ANSWER_BYTES));
     }
 }

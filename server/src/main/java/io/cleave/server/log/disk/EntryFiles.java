@@ -26,6 +26,7 @@ final class EntryFiles implements AutoCloseable {
     private static final long STEP_MILLIS = 10;
 
     private final Path folder;
+    private final Access access;
     private final SecureRandom salts = new SecureRandom();
     private @Nullable Appender current;
 
@@ -35,8 +36,9 @@ final class EntryFiles implements AutoCloseable {
     private volatile boolean anotherWanted;
 
     /** @param numberedAfter the index may remember a file that the disk has lost */
-    EntryFiles(Path folder, long numberedAfter) throws IOException {
+    EntryFiles(Path folder, Access access, long numberedAfter) throws IOException {
         this.folder = folder;
+        this.access = access;
         newest = 1 + list(folder).stream().mapToLong(FileId::number).reduce(numberedAfter, Math::max);
     }
 
@@ -56,7 +58,7 @@ final class EntryFiles implements AutoCloseable {
         }
         if (current == null) {
             anotherWanted = false;
-            current = new Appender(folder, new FileId(newest, salts.nextLong()));
+            current = new Appender(folder, new FileId(newest, salts.nextLong()), access);
         }
         return current.writeAndSync(entries);
     }

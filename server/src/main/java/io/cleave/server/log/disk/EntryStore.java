@@ -5,7 +5,6 @@ import io.cleave.server.Sparingly;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -22,10 +21,14 @@ import org.slf4j.LoggerFactory;
 public final class EntryStore implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(EntryStore.class);
 
+    /** A smaller entry is read again for each of its records, and so is worth its place in the page cache. */
+    public static final int LARGE_ENTRY_BYTES = 8 << 10;
+
     /** Where an entry's first byte lies. */
     public record Location(Path file, long offset) {}
 
     private final Path folder;
+    private final Access access;
     private final Index index;
     private final EntryFiles files;
     private final Syncer syncer;
@@ -36,7 +39,8 @@ public final class EntryStore implements AutoCloseable {
         this.folder = folder;
         this.index = index;
         this.allocator = allocator;
-        files = new EntryFiles(folder, index.mark().fileNumber());
+        access = Access.bestIn(folder);
+        files = new EntryFiles(folder, access, index.mark().fileNumber());
         syncer = new Syncer(entries -> index.add(files.writeAndSync(entries)), queueBytes);
     }
 
@@ -81,6 +85,15 @@ public final class EntryStore implements AutoCloseable {
     /** The caller releases it. */
     public Optional<ByteBuf> read(long ledgerId, long id) throws IOException {
         return read(index.find(ledgerId, id));
+    }
+
+    public Sweep beginSweep() {
+        return new Sweep(allocator);
+    }
+
+    /** As {@link #read(long, long)}, for one of a request's many reads. */
+    public Optional<ByteBuf> read(Sweep sweep, long ledgerId, long id) throws IOException {
+        return read(sweep, index.find(ledgerId, id));
     }
 
     /** The ledger's entry with the highest id up to the given one. The caller releases it. */
@@ -152,22 +165,36 @@ public final class EntryStore implements AutoCloseable {
     }
 
     private Optional<ByteBuf> read(Optional<Place> place) throws IOException {
-        return place.isEmpty() ? Optional.empty() : Optional.of(read(place.get()));
+        try (Sweep sweep = beginSweep()) {
+            return read(sweep, place);
+        }
     }
 
-    private ByteBuf read(Place place) throws IOException {
+    private Optional<ByteBuf> read(Sweep sweep, Optional<Place> place) throws IOException {
+        return place.isEmpty()
+                ? Optional.empty()
+                : Optional.of(read(sweep, place.get()).retainedSlice());
+    }
+
+    /** A copy in memory may be older than the entry, so only the disk itself can show damage. */
+    private ByteBuf read(Sweep sweep, Place place) throws IOException {
         Path path = place.file().in(folder);
-        ByteBuf entry = allocator.directBuffer(Frames.HEADER_BYTES + place.length());
-        try (FileChannel channel = FileChannel.open(path)) {
-            if (!Frames.read(channel, place.file(), place.offset(), place.length(), entry)
-                    || !Frames.placeOf(entry, place.file(), place.offset()).equals(place)) {
-                throw reported(place, path + " is damaged at byte " + place.offset(), null);
+        int bytes = Frames.HEADER_BYTES + place.length();
+        try {
+            ByteBuf frame = sweep.kept(path, place.offset(), bytes);
+            if (frame == null && place.length() < LARGE_ENTRY_BYTES) {
+                frame = sweep.read(path, place.offset(), bytes, Access.CACHED);
             }
-            return entry.retainedSlice();
+            if (frame != null && Frames.unwrap(frame, place)) {
+                return frame;
+            }
+            frame = sweep.read(path, place.offset(), bytes, access);
+            if (Frames.unwrap(frame, place)) {
+                return frame;
+            }
+            throw reported(place, path + " is damaged at byte " + place.offset(), null);
         } catch (NoSuchFileException e) {
             throw reported(place, path + " has gone", e);
-        } finally {
-            entry.release();
         }
     }
 

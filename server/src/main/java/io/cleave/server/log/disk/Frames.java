@@ -19,7 +19,6 @@ final class Frames {
     static final int MOST_ENTRY_BYTES = 8 << 20;
 
     private static final int LENGTH_AT = Long.BYTES;
-    private static final int CHECKSUM_AT = LENGTH_AT + Integer.BYTES;
 
     private Frames() {}
 
@@ -46,10 +45,20 @@ final class Frames {
         if (!fill(into.nioBuffer(0, bytes), channel, offset)) {
             return false;
         }
-        into.setIndex(HEADER_BYTES, bytes);
-        return into.getLong(0) == file.salt()
-                && into.getInt(LENGTH_AT) == length
-                && into.getInt(CHECKSUM_AT) == checksumOf(into);
+        return unwrap(into.setIndex(0, bytes), file, length);
+    }
+
+    /** Whether a buffer holds the sound frame that belongs there. If so, its readable bytes are then the entry. */
+    static boolean unwrap(ByteBuf frame, Place place) {
+        return unwrap(frame, place.file(), place.length())
+                && placeOf(frame, place.file(), place.offset()).equals(place);
+    }
+
+    private static boolean unwrap(ByteBuf frame, FileId file, int length) {
+        return frame.readableBytes() == HEADER_BYTES + length
+                && frame.readLong() == file.salt()
+                && frame.readInt() == length
+                && frame.readInt() == checksumOf(frame);
     }
 
     /** False if the file ends first. */

@@ -5,5 +5,8 @@
  * <p>{@code EntryStore} is the way in. Its {@code Syncer} gathers entries, the {@code Appender} writes them as
  * {@code Frames} to one of the {@code EntryFiles}, and the {@code Index} then learns each one's {@code Place}. The
  * files are the truth. Whatever the index has lost, {@code CatchUp} finds in them again with a {@code Scanner}.
+ *
+ * <p>The files are written in whole {@code Blocks}, by a {@code BlockWriter}, so that their {@code Access} can pass the
+ * page cache by. A {@code Sweep} does one request's reading.
  */
 package io.cleave.server.log.disk;

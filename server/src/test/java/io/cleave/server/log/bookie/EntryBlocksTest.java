@@ -3,7 +3,9 @@ package io.cleave.server.log.bookie;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.server.log.disk.Sweep;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
@@ -45,8 +47,8 @@ class EntryBlocksTest {
     }
 
     private static ByteBuf read(EntryBlocks blocks, int position) throws IOException {
-        try (OpenFiles files = new OpenFiles()) {
-            return blocks.readRecord(files, position);
+        try (Sweep sweep = new Sweep(ByteBufAllocator.DEFAULT)) {
+            return blocks.readRecord(sweep, position);
         }
     }
 }

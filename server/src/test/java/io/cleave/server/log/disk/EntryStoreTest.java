@@ -68,6 +68,51 @@ class EntryStoreTest {
     }
 
     @Test
+    void entriesOfAnySizeAreReadAloneInASweepAndAfterAScan() throws Exception {
+        int[] lengths = new Random(2)
+                .ints(150, 4, 19)
+                .map(bits -> (1 << bits) + bits % 3 * 1_001)
+                .toArray();
+        for (int id = 0; id < lengths.length; id++) {
+            save(entry(LEDGER, id, lengths[id]));
+            assertThat(read(LEDGER, id)).isEqualTo(entry(LEDGER, id, lengths[id]));
+        }
+        loseIndex();
+        open();
+
+        try (Sweep sweep = store.beginSweep()) {
+            for (int id = 0; id < lengths.length; id++) {
+                assertThat(bytes(store.read(sweep, LEDGER, id))).isEqualTo(entry(LEDGER, id, lengths[id]));
+            }
+        }
+    }
+
+    @Test
+    void aSweepFindsAnEntryThatWasWrittenAfterItHadReadAhead() throws Exception {
+        save(entry(LEDGER, 0, 10_000), entry(LEDGER, 1, 10_000));
+        try (Sweep sweep = store.beginSweep()) {
+            bytes(store.read(sweep, LEDGER, 0));
+            bytes(store.read(sweep, LEDGER, 1));
+            save(entry(LEDGER, 2, 10_000));
+
+            assertThat(bytes(store.read(sweep, LEDGER, 2))).isEqualTo(entry(LEDGER, 2, 10_000));
+        }
+    }
+
+    @Test
+    void aLargeEntryThatItsFileHasLostTheEndOfIsDamage() throws Exception {
+        save(entry(LEDGER, 0, 10_000), entry(LEDGER, 1, 20_000));
+        for (int left : new int[] {19_000, 4_096, 1, 0}) {
+            try (RandomAccessFile file = new RandomAccessFile(fileOf(0).toFile(), "rw")) {
+                file.setLength(frameOf(1) + left);
+            }
+
+            assertThat(read(LEDGER, 0)).isEqualTo(entry(LEDGER, 0, 10_000));
+            assertThatThrownBy(() -> store.read(LEDGER, 1)).isInstanceOf(DamageException.class);
+        }
+    }
+
+    @Test
     void anIndexThatACrashLeftBehindCatchesUp() throws Exception {
         save(entry(LEDGER, 0, 100));
         close();

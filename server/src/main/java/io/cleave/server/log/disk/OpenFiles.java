@@ -1,4 +1,4 @@
-package io.cleave.server.log.bookie;
+package io.cleave.server.log.disk;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
