@@ -63,7 +63,7 @@ record Sizing(int nodes, int cores, boolean inFleet) {
         return inFleet && !isCrowded() && (cores < 6 || 2 * nodes > cores);
     }
 
-    /** CPU follows log entries rather than appends, so crowded nodes batch for longer: 400 on 32 cores, for 156 ms. */
+    /** CPU follows log entries rather than appends, so crowded nodes batch for longer, up to 40 ms. */
     Map<Setting, String> settings() {
         if (isSnug()) {
             return Map.of(Setting.LOG_LINGER, 20 * nodes / cores + "ms");
@@ -73,7 +73,7 @@ record Sizing(int nodes, int cores, boolean inFleet) {
         }
         return Map.of(
                 Setting.SMALL, "true",
-                Setting.LOG_LINGER, Math.max(8, Math.min(160, nodes * nodes / (cores * cores))) + "ms",
+                Setting.LOG_LINGER, Math.max(8, Math.min(40, nodes * nodes / (cores * cores))) + "ms",
                 Setting.NODE_TIMEOUT, Math.min(10_000, 2_000 + 400 * nodes / cores) + "ms");
     }
 
