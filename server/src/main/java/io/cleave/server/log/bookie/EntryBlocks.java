@@ -1,6 +1,6 @@
 package io.cleave.server.log.bookie;
 
-import io.cleave.server.log.disk.Sweep;
+import io.cleave.server.log.disk.Visit;
 import io.cleave.server.log.wire.Envelope;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -30,6 +30,7 @@ final class EntryBlocks {
     private final Place place;
     private final int length;
     private final int[] checksums;
+    private volatile boolean revisited;
 
     EntryBlocks(Place place, ByteBuf payload) {
         this.place = place;
@@ -43,19 +44,24 @@ final class EntryBlocks {
     }
 
     /** Fails if the file no longer holds the bytes that were checked. The thread's next read may overwrite the result. */
-    ByteBuf readRecord(Sweep sweep, int position) throws IOException {
+    ByteBuf readRecord(Visit visit, int position) throws IOException {
+        if (!revisited && !visit.holds(place.file(), place.offset(), length)) {
+            // An entry that two requests want is likely to be wanted by more.
+            revisited = true;
+            visit.cache(place.file(), place.offset(), length);
+        }
         int within = position % BLOCK_BYTES;
-        ByteBuf blocks = read(sweep, position, Integer.BYTES);
+        ByteBuf blocks = read(visit, position, Integer.BYTES);
         ByteBuf record = Envelope.recordAt(blocks, within);
         if (record == null) {
             long bytes = Integer.BYTES + Integer.toUnsignedLong(blocks.getInt(within));
-            record = Envelope.recordAt(read(sweep, position, bytes), within);
+            record = Envelope.recordAt(read(visit, position, bytes), within);
         }
         return Objects.requireNonNull(record);
     }
 
     /** The whole blocks around a stretch of the payload. */
-    private ByteBuf read(Sweep sweep, int from, long bytes) throws IOException {
+    private ByteBuf read(Visit visit, int from, long bytes) throws IOException {
         if (from + bytes > length) {
             throw new IOException("the entry has no record at " + from);
         }
@@ -65,7 +71,7 @@ final class EntryBlocks {
         ByteBuffer blocks = size > SCRATCH_BYTES
                 ? ByteBuffer.allocate(size)
                 : SCRATCH.get().clear().limit(size);
-        sweep.fill(blocks, place.file(), place.offset() + (long) first * BLOCK_BYTES);
+        visit.fill(blocks, place.file(), place.offset() + (long) first * BLOCK_BYTES);
         for (int block = first; block <= last; block++) {
             if (checksum(blocks.slice((block - first) * BLOCK_BYTES, sizeOf(block))) != checksums[block]) {
                 throw new IOException(place.file() + " has changed since it was checked");

@@ -5,7 +5,7 @@ import com.google.common.cache.CacheBuilder;
 import io.cleave.core.protocol.Records;
 import io.cleave.server.log.disk.DamageException;
 import io.cleave.server.log.disk.EntryStore;
-import io.cleave.server.log.disk.Sweep;
+import io.cleave.server.log.disk.Visit;
 import io.cleave.server.log.wire.EntryIds;
 import io.cleave.server.log.wire.Envelope;
 import io.netty.buffer.ByteBuf;
@@ -37,8 +37,8 @@ final class RecordCutter {
 
     /** Empty if the bookie lacks the entry. */
     Optional<ByteBuf> cut(long ledgerId, long recordId) throws IOException {
-        try (Sweep sweep = store.beginSweep()) {
-            return cut(sweep, ledgerId, recordId)
+        try (Visit visit = store.beginVisit()) {
+            return cut(visit, ledgerId, recordId)
                     .map(record -> Envelope.stored(ledgerId).wrapFlat(recordId, record));
         }
     }
@@ -49,10 +49,10 @@ final class RecordCutter {
      */
     List<byte[]> cutMany(Records.Wanted wanted, int enoughBytes) {
         List<byte[]> found = new ArrayList<>();
-        try (Sweep sweep = store.beginSweep()) {
+        try (Visit visit = store.beginVisit()) {
             for (int i = 0, bytes = 0; i < wanted.records().size() && bytes < enoughBytes; i++) {
                 byte[] record = cutOrEmpty(
-                        sweep, wanted.ledgers().get(i), wanted.records().get(i));
+                        visit, wanted.ledgers().get(i), wanted.records().get(i));
                 found.add(record);
                 bytes += record.length;
             }
@@ -60,9 +60,9 @@ final class RecordCutter {
         return found;
     }
 
-    private byte[] cutOrEmpty(Sweep sweep, long ledgerId, long recordId) {
+    private byte[] cutOrEmpty(Visit visit, long ledgerId, long recordId) {
         try {
-            ByteBuf record = cut(sweep, ledgerId, recordId).orElse(Unpooled.EMPTY_BUFFER);
+            ByteBuf record = cut(visit, ledgerId, recordId).orElse(Unpooled.EMPTY_BUFFER);
             byte[] bytes = ByteBufUtil.getBytes(record);
             record.release();
             return bytes;
@@ -71,21 +71,21 @@ final class RecordCutter {
         }
     }
 
-    private Optional<ByteBuf> cut(Sweep sweep, long ledgerId, long recordId) throws IOException {
+    private Optional<ByteBuf> cut(Visit visit, long ledgerId, long recordId) throws IOException {
         Key key = new Key(ledgerId, EntryIds.entryOf(recordId));
         int position = EntryIds.positionOf(recordId);
-        ByteBuf record = fromBlocks(sweep, key, position);
+        ByteBuf record = fromBlocks(visit, key, position);
         if (record != null) {
             return Optional.of(record);
         }
-        Optional<ByteBuf> stored = store.read(sweep, ledgerId, key.entry());
+        Optional<ByteBuf> stored = store.read(visit, ledgerId, key.entry());
         return stored.isEmpty() ? stored : Optional.of(fromWholeEntry(stored.get(), key, position));
     }
 
-    private @Nullable ByteBuf fromBlocks(Sweep sweep, Key key, int position) {
+    private @Nullable ByteBuf fromBlocks(Visit visit, Key key, int position) {
         EntryBlocks blocks = checked.getIfPresent(key);
         try {
-            return blocks == null ? null : blocks.readRecord(sweep, position);
+            return blocks == null ? null : blocks.readRecord(visit, position);
         } catch (IOException damagedOrMoved) {
             checked.invalidate(key);
             return null;

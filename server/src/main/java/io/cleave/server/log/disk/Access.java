@@ -22,7 +22,7 @@ enum Access {
 
     private static final Logger LOG = LoggerFactory.getLogger(Access.class);
 
-    /** Direct, unless the folder's file system refuses that or has larger blocks. */
+    /** Direct, unless a trial fails, as it does on a file system that refuses that or has larger blocks. */
     static Access bestIn(Path folder) throws IOException {
         Path probe = Files.write(folder.resolve("probe"), new byte[0]);
         try (FileChannel channel = DIRECT.open(probe, StandardOpenOption.WRITE)) {

@@ -13,8 +13,6 @@ import java.util.List;
 
 /** Writes one new file from start to end. Nothing is ever added to a file of an earlier run, whose end may be torn. */
 final class Appender implements AutoCloseable {
-    static final int MOST_ENTRIES_AT_ONCE = 256;
-
     /**
      * A write that lengthens a file makes the file system sync its own records too, which can take several times as long.
      * So the file is lengthened with zeros, for many writes at once. That sends every block to the disk twice, and stops
@@ -33,10 +31,10 @@ final class Appender implements AutoCloseable {
     private long zeroedUpTo;
     private long usualWriteBytes;
 
-    Appender(Path folder, FileId file, Access access) throws IOException {
+    Appender(Path folder, FileId file, Access access, ByteBuffer buffer) throws IOException {
         this.file = file;
         channel = access.open(Files.createFile(file.in(folder)), StandardOpenOption.WRITE);
-        blocks = new BlockWriter(channel);
+        blocks = new BlockWriter(channel, buffer);
         try {
             Disk.sync(folder);
         } catch (IOException e) {

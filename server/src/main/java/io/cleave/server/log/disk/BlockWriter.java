@@ -7,17 +7,23 @@ import java.nio.channels.FileChannel;
 /** Adds any number of bytes to a new file, and writes only whole {@link Blocks}. Nothing is durable until it is synced. */
 final class BlockWriter {
     private static final int BUFFER_BYTES = 256 << 10;
-    private static final ByteBuffer ZEROS = Blocks.allocate(BUFFER_BYTES).asReadOnlyBuffer();
+    private static final ByteBuffer ZEROS = newBuffer().asReadOnlyBuffer();
 
     private final FileChannel channel;
 
     /** The file's end, from the start of a block. A block that is partly filled stays here, and is written again. */
-    private final ByteBuffer tail = Blocks.allocate(BUFFER_BYTES);
+    private final ByteBuffer tail;
 
     private long tailAt;
 
-    BlockWriter(FileChannel channel) {
+    /** @param buffer from {@link #newBuffer}. Only a collection frees one, so it is passed on from file to file */
+    BlockWriter(FileChannel channel, ByteBuffer buffer) {
         this.channel = channel;
+        tail = buffer.clear();
+    }
+
+    static ByteBuffer newBuffer() {
+        return Blocks.allocate(BUFFER_BYTES);
     }
 
     long end() {

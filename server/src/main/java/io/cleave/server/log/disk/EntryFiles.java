@@ -2,6 +2,7 @@ package io.cleave.server.log.disk;
 
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ final class EntryFiles implements AutoCloseable {
 
     private final Path folder;
     private final Access access;
+    private final ByteBuffer buffer = BlockWriter.newBuffer();
     private final SecureRandom salts = new SecureRandom();
     private @Nullable Appender current;
 
@@ -58,7 +60,7 @@ final class EntryFiles implements AutoCloseable {
         }
         if (current == null) {
             anotherWanted = false;
-            current = new Appender(folder, new FileId(newest, salts.nextLong()), access);
+            current = new Appender(folder, new FileId(newest, salts.nextLong()), access, buffer);
         }
         return current.writeAndSync(entries);
     }

@@ -87,13 +87,13 @@ public final class EntryStore implements AutoCloseable {
         return read(index.find(ledgerId, id));
     }
 
-    public Sweep beginSweep() {
-        return new Sweep(allocator);
+    public Visit beginVisit() {
+        return new Visit(allocator);
     }
 
     /** As {@link #read(long, long)}, for one of a request's many reads. */
-    public Optional<ByteBuf> read(Sweep sweep, long ledgerId, long id) throws IOException {
-        return read(sweep, index.find(ledgerId, id));
+    public Optional<ByteBuf> read(Visit visit, long ledgerId, long id) throws IOException {
+        return read(visit, index.find(ledgerId, id));
     }
 
     /** The ledger's entry with the highest id up to the given one. The caller releases it. */
@@ -165,30 +165,30 @@ public final class EntryStore implements AutoCloseable {
     }
 
     private Optional<ByteBuf> read(Optional<Place> place) throws IOException {
-        try (Sweep sweep = beginSweep()) {
-            return read(sweep, place);
+        try (Visit visit = beginVisit()) {
+            return read(visit, place);
         }
     }
 
-    private Optional<ByteBuf> read(Sweep sweep, Optional<Place> place) throws IOException {
+    private Optional<ByteBuf> read(Visit visit, Optional<Place> place) throws IOException {
         return place.isEmpty()
                 ? Optional.empty()
-                : Optional.of(read(sweep, place.get()).retainedSlice());
+                : Optional.of(read(visit, place.get()).retainedSlice());
     }
 
-    /** A copy in memory may be older than the entry, so only the disk itself can show damage. */
-    private ByteBuf read(Sweep sweep, Place place) throws IOException {
+    /** What the visit read ahead may be older than the entry, so damage is judged by a new read of the disk. */
+    private ByteBuf read(Visit visit, Place place) throws IOException {
         Path path = place.file().in(folder);
         int bytes = Frames.HEADER_BYTES + place.length();
         try {
-            ByteBuf frame = sweep.kept(path, place.offset(), bytes);
+            ByteBuf frame = visit.kept(path, place.offset(), bytes);
             if (frame == null && place.length() < LARGE_ENTRY_BYTES) {
-                frame = sweep.read(path, place.offset(), bytes, Access.CACHED);
+                frame = visit.read(path, place.offset(), bytes, Access.CACHED);
             }
             if (frame != null && Frames.unwrap(frame, place)) {
                 return frame;
             }
-            frame = sweep.read(path, place.offset(), bytes, access);
+            frame = visit.read(path, place.offset(), bytes, access);
             if (Frames.unwrap(frame, place)) {
                 return frame;
             }

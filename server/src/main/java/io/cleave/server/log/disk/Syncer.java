@@ -22,6 +22,8 @@ final class Syncer implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(2);
     private static final Duration PATIENCE_AT_CLOSE = Duration.ofSeconds(30);
 
+    private static final int MOST_ENTRIES_AT_ONCE = 256;
+
     /** So that the number of queued entries is bounded too. */
     private static final int LEAST_CHARGE_BYTES = 1024;
 
@@ -125,7 +127,7 @@ final class Syncer implements AutoCloseable {
             wait();
         }
         List<Queued> batch = new ArrayList<>();
-        while (!queue.isEmpty() && batch.size() < Appender.MOST_ENTRIES_AT_ONCE) {
+        while (!queue.isEmpty() && batch.size() < MOST_ENTRIES_AT_ONCE) {
             batch.add(queue.remove());
         }
         return batch;

@@ -7,6 +7,6 @@
  * files are the truth. Whatever the index has lost, {@code CatchUp} finds in them again with a {@code Scanner}.
  *
  * <p>The files are written in whole {@code Blocks}, by a {@code BlockWriter}, so that their {@code Access} can pass the
- * page cache by. A {@code Sweep} does one request's reading.
+ * page cache by. A {@code Visit} does one request's reading.
  */
 package io.cleave.server.log.disk;

@@ -3,7 +3,7 @@ package io.cleave.server.log.bookie;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cleave.server.log.disk.Sweep;
+import io.cleave.server.log.disk.Visit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -47,8 +47,8 @@ class EntryBlocksTest {
     }
 
     private static ByteBuf read(EntryBlocks blocks, int position) throws IOException {
-        try (Sweep sweep = new Sweep(ByteBufAllocator.DEFAULT)) {
-            return blocks.readRecord(sweep, position);
+        try (Visit visit = new Visit(ByteBufAllocator.DEFAULT)) {
+            return blocks.readRecord(visit, position);
         }
     }
 }

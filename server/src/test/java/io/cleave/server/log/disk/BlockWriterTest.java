@@ -33,7 +33,7 @@ class BlockWriterTest {
         ByteArrayOutputStream added = new ByteArrayOutputStream();
         Random random = new Random(1);
         try (FileChannel channel = access.open(path, StandardOpenOption.WRITE)) {
-            BlockWriter writer = new BlockWriter(channel);
+            BlockWriter writer = new BlockWriter(channel, BlockWriter.newBuffer());
             for (int length : new int[] {1, 4_095, 4_096, 100, 262_044, 262_144, 0, 7, 700_001, 3_000, 3_000}) {
                 byte[] bytes = new byte[length];
                 random.nextBytes(bytes);

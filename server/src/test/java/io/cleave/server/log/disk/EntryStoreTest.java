@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -38,16 +38,21 @@ class EntryStoreTest {
     @TempDir
     Path root;
 
+    /** Pooled, as a bookie's is, but with no caches for threads, which would look like leaks. */
+    private final PooledByteBufAllocator allocator = new PooledByteBufAllocator(true, 0, 1, 8192, 9, 0, 0, false);
+
     private EntryStore store;
 
     @BeforeEach
     void open() throws IOException {
-        store = EntryStore.open(root, UnpooledByteBufAllocator.DEFAULT, 1 << 20);
+        store = EntryStore.open(root, allocator, 1 << 20);
     }
 
     @AfterEach
     void close() throws IOException {
         store.close();
+        assertThat(allocator.metric().directArenas().get(0).numActiveAllocations())
+                .isZero();
     }
 
     @Test
@@ -68,7 +73,7 @@ class EntryStoreTest {
     }
 
     @Test
-    void entriesOfAnySizeAreReadAloneInASweepAndAfterAScan() throws Exception {
+    void entriesOfAnySizeAreReadAloneInAVisitAndAfterAScan() throws Exception {
         int[] lengths = new Random(2)
                 .ints(150, 4, 19)
                 .map(bits -> (1 << bits) + bits % 3 * 1_001)
@@ -80,22 +85,22 @@ class EntryStoreTest {
         loseIndex();
         open();
 
-        try (Sweep sweep = store.beginSweep()) {
+        try (Visit visit = store.beginVisit()) {
             for (int id = 0; id < lengths.length; id++) {
-                assertThat(bytes(store.read(sweep, LEDGER, id))).isEqualTo(entry(LEDGER, id, lengths[id]));
+                assertThat(bytes(store.read(visit, LEDGER, id))).isEqualTo(entry(LEDGER, id, lengths[id]));
             }
         }
     }
 
     @Test
-    void aSweepFindsAnEntryThatWasWrittenAfterItHadReadAhead() throws Exception {
+    void aVisitFindsAnEntryThatWasWrittenAfterItHadReadAhead() throws Exception {
         save(entry(LEDGER, 0, 10_000), entry(LEDGER, 1, 10_000));
-        try (Sweep sweep = store.beginSweep()) {
-            bytes(store.read(sweep, LEDGER, 0));
-            bytes(store.read(sweep, LEDGER, 1));
+        try (Visit visit = store.beginVisit()) {
+            bytes(store.read(visit, LEDGER, 0));
+            bytes(store.read(visit, LEDGER, 1));
             save(entry(LEDGER, 2, 10_000));
 
-            assertThat(bytes(store.read(sweep, LEDGER, 2))).isEqualTo(entry(LEDGER, 2, 10_000));
+            assertThat(bytes(store.read(visit, LEDGER, 2))).isEqualTo(entry(LEDGER, 2, 10_000));
         }
     }
 

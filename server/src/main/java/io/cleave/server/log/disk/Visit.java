@@ -10,10 +10,10 @@ import java.nio.file.StandardOpenOption;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reads of one request, on one thread. It keeps the stretch of file that it read last, and reads ahead a little when
- * the request is working its way through a file. The kernel would read megabytes ahead, and writes would wait behind them.
+ * The reads of one request, on one thread. It keeps the stretch of file that it read last. When direct reads work their way
+ * through a file it reads ahead a little, where the kernel would read megabytes and make writes wait behind them.
  */
-public final class Sweep implements AutoCloseable {
+public final class Visit implements AutoCloseable {
     private static final int AHEAD_BYTES = 256 << 10;
     private static final int LONGEST_SKIP_BYTES = 64 << 10;
 
@@ -31,11 +31,22 @@ public final class Sweep implements AutoCloseable {
     private final OpenFiles files = new OpenFiles();
     private @Nullable Stretch last;
 
-    public Sweep(ByteBufAllocator allocator) {
+    public Visit(ByteBufAllocator allocator) {
         this.allocator = allocator;
     }
 
-    /** For a few bytes, which go through the page cache. They may be out of date or missing, so the caller checks them. */
+    public boolean holds(Path file, long offset, int bytes) {
+        return kept(file, offset, bytes) != null;
+    }
+
+    /** Brings a stretch into the page cache with one read, unless that would be a long one. */
+    public void cache(Path file, long offset, int bytes) throws IOException {
+        if (bytes <= AHEAD_BYTES) {
+            read(file, offset, bytes, Access.CACHED);
+        }
+    }
+
+    /** For a few bytes, which go through the page cache. The caller checks them, since they may be old or missing. */
     public void fill(ByteBuffer buffer, Path file, long offset) throws IOException {
         ByteBuf kept = kept(file, offset, buffer.remaining());
         if (kept == null) {
