@@ -100,7 +100,7 @@ final class PartCommand extends PlainCommand {
     int firstPort;
 
     @Option(
-            names = {"--setting", "--set"},
+            names = "--setting",
             paramLabel = "KEY=VALUE",
             description = "A setting for every server, such as node.timeout=2s.")
     Map<String, String> settings = new HashMap<>();
