@@ -22,9 +22,6 @@ import org.jspecify.annotations.Nullable;
  * that it would hold back retention is the work paced by the clock.
  */
 final class Checkpointer {
-    /** Other bytes for each byte of checkpoint. More would spare the disks and lengthen a failover. */
-    private static final int PACE = 3;
-
     /** What reading one more entry costs an heir, in bytes, however small the entry is. */
     private static final int ENTRY_COST = 2048;
 
@@ -46,6 +43,7 @@ final class Checkpointer {
     private final long maxAgeNanos;
     private final Deque<Sweep> sweeps = new ArrayDeque<>();
     private final Bookmarks bookmarks;
+    private final CheckpointPace pace;
     private long beganAtEntry;
     private long beganAtSize;
     private long paidUpToSize;
@@ -58,6 +56,7 @@ final class Checkpointer {
         this.clock = clock;
         leastGrowth = settings.checkpointBytes();
         bookmarks = new Bookmarks(leastGrowth / MARKS_PER_LEAST_GROWTH);
+        pace = new CheckpointPace(clock.nanos());
         maxAgeNanos = settings.checkpointAge().toNanos();
         dueAtNanos = clock.nanos() + maxAgeNanos;
     }
@@ -86,7 +85,7 @@ final class Checkpointer {
         if (sweeps.isEmpty()) {
             return;
         }
-        long earned = Math.min(MAX_STEP_BYTES, (size() - paidUpToSize) / PACE);
+        long earned = Math.min(MAX_STEP_BYTES, pace.earnedBy(size() - paidUpToSize, now));
         long share = Math.max(earned, leastGrowth / MOST_STEPS_PER_LEAST_GROWTH);
         advance(sweeps.removeFirst(), overdue ? Math.max(share, OVERDUE_STEP_BYTES) : share);
         paidUpToSize = size();
@@ -103,7 +102,7 @@ final class Checkpointer {
      * checkpointing those bytes would have taken, which at most doubles the next replay.
      */
     void inherited(long bytes) {
-        restUntilSize = Math.max(restUntilSize, size()) + (PACE + 1) * bytes;
+        restUntilSize = Math.max(restUntilSize, size()) + (CheckpointPace.USUAL + 1) * bytes;
     }
 
     /** The stage's earlier records may lie before this checkpoint's start, and its range behind the sweep. */
