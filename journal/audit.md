@@ -1,8 +1,9 @@
 # The audit
 
 An independent review listed what the documents promise, before reading the code, and built a check from outside that
-shares no workload, fault schedule or rule with the lab. It uses the lab only to start processes and to cut cables. Six
-later reviews, each by somebody new, repeated it, and extended it where the system had changed. [The last](#the-last-round) passed `b11bbed`.
+shares no workload, fault schedule or rule with the lab. It uses the lab only to start processes and to cut cables. Seven
+later reviews, each by somebody new, repeated it, and extended it where the system had changed. In [the last](#the-last-round),
+`09f9e5e` passed five seeds. A sixth failed, because the audit gave a paced copy less time than its pace asked.
 
     lab/audit.sh 200 812 813    # seconds of faults, then seeds; about five minutes, and about eight cores for each seed
 
@@ -67,8 +68,8 @@ asks for a split, move or merge every 0.4 s, and aborts one in four. Meanwhile `
 
 Cuts are two-way, one-way, or leave a node its log and its clients but no news. At the end a new client reads everything back.
 
-`RulesTest` spoils a sound record in 26 ways, and each is named. All runs below were on 14 or 16 cores of a 32-core machine,
-mostly overloaded, with data in memory. Times there mean nothing. Counts of appends include those that were refused.
+`RulesTest` spoils a sound record in 26 ways, and each is named. Until the last round, all runs were on 14 or 16 cores of a 32-core
+machine, mostly overloaded, with data in memory. Times there mean nothing. Counts of appends include those that were refused.
 
 ## The first round
 
@@ -193,7 +194,7 @@ Data was in memory, so nothing here tests the bookies' syncs.
 Two things that guarantees says were missing from both lists above: that appends go on while the store or every coordinator is
 away (`ControlPlaneIT`), and that racing seeders make one ring (`TableWriterTest`). The audit checks neither.
 
-## The last round
+## The fifth round
 
 One more fix followed: [clients aren't sent ahead of a live giver](hand-over.md#clients-that-came-too-early). A seventh review
 read it, and ran two new seeds, once each and with the audit unchanged. **`b11bbed` passed both.** Each had 200 s of faults,
@@ -211,6 +212,43 @@ Reading found no way to a wrong answer, or to an old ring for good: a refusal al
 cutover before it seals. The price named there is a little wider, though. A client that can't reach a live giver waits until the
 adoption is committed, and so for any coordinator or store that is away just then. Stock clients, and ours when new or
 refused for another reason, can still be sent ahead.
+
+## The last round
+
+Bookies then began to pass the page cache by, a very fast log to checkpoint more slowly, and questions for the ring alone to be
+answered in one place. An eighth review found that the documents promise nothing new, and ran six new seeds on `09f9e5e`, once
+each and with the audit unchanged. **Five passed, and one failed through a flaw in the audit. No fault was found in Cleave.**
+
+They ran three at a time on 28 cores, for 200 s of faults, with jumping clocks. **Data was on a real disk** (ext4), and no bookie
+fell back to the page cache. The last three were chosen for drawing a full restart and damaged files early. All six had both, and
+in 816, 818 and 843 a node and a store member also came back from that restart with an old or empty disk.
+
+| seed | appends | acknowledged | `UNKNOWN` | read back at the end | changes seen done, aborted | evicted as gone | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 816 | 954,487 | 416,770 | 1,456 | 19,403: the rest had expired | 226, 14 | 26 | passed |
+| 817 | 967,486 | 409,495 | 894 | 409,763 | 212, 13 | 14 | passed |
+| 818 | 1,206,392 | 491,099 | 396 | never reached | 192, 17 | 14 | **failed**; finding 7 |
+| 827 | 963,235 | 435,152 | 1,480 | 435,583 | 257, 22 | 24 | passed |
+| 835 | 979,022 | 421,854 | 1,099 | 422,137 | 268, 17 | 26 | passed |
+| 843 | 886,802 | 405,909 | 1,336 | 406,413 | 218, 20 | 24 | passed |
+
+**7. The audit waits 100 s for open splits, whatever their pace. Not mended.** In 818 its operator had paced a merge at
+between 101 and 120 topics a second, going by the size of the pulls. That copied 14,301 topics in 139 s, none of them twice, and
+was completed. Its progress was recorded at least every 0.4 s, through a failover. This is what
+[guarantees](../docs/guarantees.md#3-a-split-ends) allows, but the audit had given up by then; 806 and 810 had come close.
+
+It then judged a record with no final read, while its writers still ran, and so also reported `lost`, `end ahead`, `invented`
+and `unanswered`. The first two compare with that read, and the others with a list of appends that was still growing. The few
+that were printed all fit this, but a real one among them can't be ruled out. No other rule objected. The seed wasn't run again,
+and **its verdict stays a failure, explained.** The flaw can fail a sound run, but not pass a bad one.
+
+**The slower checkpoints** begin far above the audit's load, so `workloads/extra/high-rate-faults.yaml` was written and run once,
+alone on 28 cores. It sends 130,000 appends a second, with about 45 MB of payload to one log. In mid-split the owner was killed,
+its heir 7 s later, and everything 12 s after that. Every promise was kept, all 10,253,750 appends were read back, and the split
+was completed with no topic copied twice. The three replays of that log read 38, 41 and 43 MB. Reading found no way to a wrong
+one: the pace only sizes a checkpoint's steps, and a replay's start moves only with what has been written.
+
+**Not reached:** a power loss. Killing a process tests neither the syncs nor the rewriting of a file's last block.
 
 ## The report of two owners at scale
 
@@ -250,5 +288,9 @@ Later, no real process could be made to forget a producer within 10 minutes. So 
 `StockJavaIT` became `CrowdedTopicIT`, whose node has a clock that can be put forward, and `Crowd` tests that nobody is pushed
 out. Forgetting amid lost answers is left to `AppenderModelTest`.
 
-`RingWaitsTest` kept every assertion when the last fix changed it, but now supplies the comparison of versions itself.
+`RingWaitsTest` kept every assertion when the fifth round's fix changed it, but now supplies the comparison of versions itself.
 `TableTest` checks the real one, except for a client that is ahead of the node and for a ring that changed no route.
+
+The last review checked two more. `Deck` deals the same episodes in the same order for a seed, after the same waits. And the parts
+of a run may now differ in how long before a phase's end they struck, but must still agree on the victims, strike together, and
+each land within the phase. Both are as strict.
