@@ -235,7 +235,7 @@ in 816, 818 and 843 a node and a store member also came back from that restart w
 **7. The audit waits 100 s for open splits, whatever their pace. Not mended.** In 818 its operator had paced a merge at
 between 101 and 120 topics a second, going by the size of the pulls. That copied 14,301 topics in 139 s, none of them twice, and
 was completed. Its progress was recorded at least every 0.4 s, through a failover. This is what
-[guarantees](../docs/guarantees.md#3-a-split-ends) allows, but the audit had given up by then; 806 and 810 had come close.
+[guarantees](../docs/guarantees.md#3-a-split-ends) allows, but the audit had given up by then. Slow copies had delayed 806 and 810 too.
 
 It then judged a record with no final read, while its writers still ran, and so also reported `lost`, `end ahead`, `invented`
 and `unanswered`. The first two compare with that read, and the others with a list of appends that was still growing. The few
