@@ -6,7 +6,7 @@ they were measured at the time. [The architecture](../docs/architecture.md) says
 | about | files |
 | --- | --- |
 | the split | [the hand-over](hand-over.md), [choosing the cut](choosing-the-cut.md), [fencing and intent records](fencing-and-intent-records.md), [spreading the table](gossip.md), [splitting unasked](automatic-splits.md) |
-| the log | [its engine](engine.md), [a bookie's files](bookie-files.md), [one log a node](one-log-a-node.md), [its layout](log-layout.md), [batching](batching.md) |
+| the log | [its engine](engine.md), [a bookie's files](bookie-files.md), [the page cache](page-cache.md), [one log a node](one-log-a-node.md), [its layout](log-layout.md), [batching](batching.md) |
 | failures | [noticing them](failure-detection.md), [shortening a failover](failover.md), [stopping without one](rolling-restarts.md) |
 | bad disks | [bookies](distrusting-bookies.md), [store members](store-disks.md), [repair](repair.md) |
 | forgetting | [retention](retention.md), [deleting topics](deleting-topics.md), [producers](producers.md) |

@@ -23,6 +23,7 @@ A throwaway build kept the entry logs in memory. At 150,000 appends a second, on
 BookKeeper still serves the port, and its client still carries entries. Behind its `Bookie` interface is `log/disk`.
 
 - One thread writes what has arrived to the current file, syncs it, indexes it and answers. That file is the one that is read.
+  It is written [past the page cache](page-cache.md), which it wasn't yet for the figures below.
 - Each entry is a frame with a checksum and the file's random salt. A scan steps over a torn or damaged frame to the next
   salt, so damage costs one entry. A torn second copy of an entry can't hide the first.
 - The index is RocksDB without its log, and holds only synced entries. Every 64 MB it notes how far it has got, and a start

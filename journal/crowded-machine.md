@@ -25,7 +25,7 @@ the wait before the next, until 20 calm seconds have passed.
 - A copy notes its progress four times a second, and each note went to nine neighbours of each node. Notes that change
   no route now gather for 2 s.
 - A small bookie flushed every 10 s instead of every second, unless 2 MB had arrived. Now [none flushes](bookie-files.md).
-- The lab gives such crowded nodes a linger of 156 ms. The hot node waits a fifth of that.
+- The lab gave such crowded nodes a linger of 156 ms, and [later 40](#a-linger-that-outlived-its-reason). The hot node waits a fifth of that.
 
 ## A recovery that starved itself
 
@@ -51,3 +51,17 @@ apart, and the second run also had faster failover and was on another 32-core ma
 | `recovery_s`, limit 120 | never | 7.3 |
 | moves to even out the nodes | 1,019 | 67 |
 | the median node's memory, MiB, limit 250 | 149 | 157 |
+
+## A linger that outlived its reason
+
+A later run missed `recovery_s` though nothing was slow to recover. Calm means a p99 under 100 ms, or twice the hot topics' before the
+split, and the linger alone kept the quiet topics at 153 ms. It had been chosen for BookKeeper's storage. By arithmetic it saves
+less than it seems to: a quiet node gets ten appends a second, so it writes four entries a second with 156 ms and seven with 40.
+
+The lab's cap is now 40 ms. The workload and its limits are as they were. With the [direct writes](page-cache.md) of the same day, one
+run had a p99 of 40 ms over all topics and 17 on the hot ones, where it had been 153 and 65, and recovered in 1.8 s. The servers took 22
+cores over the run, where they had taken 17 to 19.
+
+That run also counted 4,077 topics as copied twice, and we had put such counts down to a destination that gave up on the old
+copy. The givers' logs say otherwise. The split went on where it had stopped, and repeated 57. The rest were chunks of the moves that evened
+out the nodes afterwards, each sent more than once. A taker asks again after 250 ms, which a node with a twelfth of a core can take to answer.

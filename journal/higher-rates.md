@@ -56,6 +56,30 @@ On an idle 32-core machine, 200,000 a second then held a p99 of 13 to 17 ms in t
 core-second. We guessed that 215,000 would pass both, but it gave 26,100 to 26,700 with stalls in every run. So **the goal is missed
 by 4%**. [docs/performance.md](../docs/performance.md#higher-rates) has the runs.
 
+## Slower checkpoints
+
+[Direct writes](page-cache.md) relieved the kernel, and left the hot owner's thread as the limit. Over a third of its work was
+checkpoints, since they are paced by the log's growth: at 215,000 appends a second it wrote all 50,000 topics several times a second.
+That keeps an heir's replay short, which matters less than keeping up.
+
+| option | |
+| --- | --- |
+| a slower pace at every rate | It would lengthen every failover, also at Kestrel's rate, where the thread has time to spare. |
+| a share of the thread's time | A starved machine would get the longest replays, and its failovers are already near their limit. |
+| **12 MB a second at most, but a twelfth of the growth at least** | chosen: nothing changes below about 60,000 appends a second on one node |
+
+The fixed pace is in `4e8fd54`, and went in `09f9e5e`. The two were timed alternately on all of an idle 32-core machine, whose speed
+wandered by a third from minute to minute, with 12 or 14 s on the clock.
+
+| | fixed pace | slower at high rates |
+| --- | --- | --- |
+| **215,000 a second:** p99, ms | 56, 47, 45 | 8.6, **32**, 6.9 |
+| appends per core-second | 25,700, 24,600, 24,600 | 31,000, **23,600**, 34,600 |
+| **150,000 a second, and the hot owner frozen:** longest wait, ms | 1,262, 1,204, 1,073 | 1,044, 1,106, 1,188 |
+
+We expected to pay in the failover, whose replay is twice as long at that rate, and can't see it. Heirs replay
+while they wait to be sure, and then have a backlog to work off with the same thread.
+
 ## What is left
 
 - The hot owner's thread: about a third of it is now cache misses in finding an append's topic.

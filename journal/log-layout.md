@@ -48,6 +48,7 @@ entry's header says where a replay may start, so checkpoints never touch the sto
 
 A cycle is four times the metadata. An heir read between one and two cycles, until replays learned to
 [start in the middle of one](failover.md). The cost is a third more log bytes on a node with many topics.
+At very high rates [the slices are thinner](higher-rates.md#slower-checkpoints), and a cycle up to thirteen times the metadata.
 
 One trap, found on paper: a range adopted in mid-checkpoint may have been staged before the checkpoint began and lie
 behind its sweep. It would be in no complete checkpoint. Adoption therefore adds the range to the sweep.

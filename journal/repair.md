@@ -45,7 +45,7 @@ asking any node. A node does nothing for 15 to 45 minutes after a start or a rou
 heap, sleeping after every 32 KiB, and counts an entry as 2 KiB at least. By arithmetic that covers some 700 GB or 350 million
 entries in two days. A bookie with more is scrubbed more slowly, longest wait first. We haven't timed what writers see of it.
 
-An entry that is still in the page cache is checked there and not on the disk. That matters only if all of a bookie's data fits
+A [small](page-cache.md) entry that is still in the page cache is checked there and not on the disk. That matters only if all of a bookie's data fits
 in memory, and then damage is found after the machine's next restart.
 
 ## Moving copies
