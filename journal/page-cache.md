@@ -6,7 +6,8 @@ With the bookies' [own storage](bookie-files.md), hot-split.yaml's worst seconds
 or two spells with a p99 of 12 to 23 ms, at no fixed time, where a typical second had 6 or 7. We suspected the zeros that
 are written ahead, the change to a new file, the index's flushes and the host's disk. It was none of them.
 
-The figures here are from a 32-core virtual machine with Intel cores and ext4. Every run kept every promise.
+The figures here are from a 32-core virtual machine with Intel cores and ext4. Except in the alternated runs, six of
+them were at times busy with builds and tests. Every run kept every promise.
 
 ## How we found it
 
@@ -17,7 +18,7 @@ disk traffic. One step changed for good at some point of each of three runs: cop
 | --- | --- | --- |
 | that copy, for each write, µs | 4 to 5 | 31 to 44 |
 | its longest in a second, ms | 1 at most | 2 to 4, once 8 and once 15 |
-| the hot topics' p99 before the split, ms | 4.5 to 4.8 | 5.1 to 6.3 |
+| the hot topics' p99 before the split, ms | 4.5 to 4.8 | mostly 5 to 6 |
 
 The 8 and the 15 ms were in the two worst seconds, of 19 and 13 ms, and in the first the load's own process stood still too.
 This machine hands memory that stays free back to its host, and any virtual machine begins with memory that it has never touched. So we
@@ -40,7 +41,7 @@ The busiest topic's 118,000 records, replayed at 50,000 appends a second, one ru
 
 | | records a second | writers' p99 meanwhile, ms |
 | --- | --- | --- |
-| all through the cache, as it was | 151,000 | 5.3 |
+| all through the cache, as it was | 151,000 | 5.8 |
 | direct writes, cached reads | 72,000 | **12** |
 | direct reads, an entry at a time | **46,000** | 5.6 |
 | the same with four threads for two | 50,000 | 5.1 |
