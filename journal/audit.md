@@ -232,7 +232,7 @@ in 816, 818 and 843 a node and a store member also came back from that restart w
 | 835 | 979,022 | 421,854 | 1,099 | 422,137 | 268, 17 | 26 | passed |
 | 843 | 886,802 | 405,909 | 1,336 | 406,413 | 218, 20 | 24 | passed |
 
-**7. The audit waits 100 s for open splits, whatever their pace. Not mended.** In 818 its operator had paced a merge at
+**7. The audit waits 100 s for open splits, whatever their pace.** In 818 its operator had paced a merge at
 between 101 and 120 topics a second, going by the size of the pulls. That copied 14,301 topics in 139 s, none of them twice, and
 was completed. Its progress was recorded at least every 0.4 s, through a failover. This is what
 [guarantees](../docs/guarantees.md#3-a-split-ends) allows, but the audit had given up by then. Slow copies had delayed 806 and 810 too.
@@ -241,6 +241,7 @@ It then judged a record with no final read, while its writers still ran, and so 
 and `unanswered`. The first two compare with that read, and the others with a list of appends that was still growing. The few
 that were printed all fit this, but a real one among them can't be ruled out. No other rule objected. The seed wasn't run again,
 and **its verdict stays a failure, explained.** The flaw can fail a sound run, but not pass a bad one.
+Since then, copies that kept three quarters of their pace throughout the wait, and no others, get a second one.
 
 **The slower checkpoints** begin far above the audit's load, so `workloads/extra/high-rate-faults.yaml` was written and run once,
 alone on 28 cores. It sends 130,000 appends a second, with about 45 MB of payload to one log. In mid-split the owner was killed,

@@ -119,7 +119,7 @@ public final class Audit {
         evidence.tell("no more faults");
         makers.finish();
         saboteur.await("every append is answered", () -> evidence.answers.size() == evidence.sent.size());
-        saboteur.await("no split is open", () -> cluster.admin().status().openSplits() == 0);
+        saboteur.awaitNoOpenSplit();
         saboteur.awaitWhole();
         watchers.finish();
         evidence.tell("all is answered and repaired");

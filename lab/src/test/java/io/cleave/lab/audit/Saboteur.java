@@ -330,6 +330,37 @@ final class Saboteur {
         });
     }
 
+    /** A copy may take as long as its pace asks. So those that kept their pace all along, and no others, get a second wait. */
+    void awaitNoOpenSplit() {
+        List<List<SplitView>> before = new ArrayList<>();
+        await("the splits are listed", () -> before.add(admin.splits()));
+        Callable<Boolean> noneIsOpen = () -> admin.status().openSplits() == 0;
+        try {
+            await("no split is open", noneIsOpen);
+        } catch (IllegalStateException inVain) {
+            List<SplitView> open = admin.splits().stream()
+                    .filter(split -> TableRules.isOpen(split.phase()))
+                    .toList();
+            if (open.isEmpty() || !open.stream().allMatch(split -> keptItsPace(split, before.get(0)))) {
+                throw inVain;
+            }
+            evidence.tell("paced copies go on: " + open);
+            await("no split is open", noneIsOpen);
+        }
+    }
+
+    /** Three quarters of it, since a node's timer makes each pull a little late. */
+    private static boolean keptItsPace(SplitView split, List<SplitView> before) {
+        long least = split.topicsPerSecond() * PATIENCE.toSeconds() * 3 / 4;
+        return least > 0
+                && before.stream()
+                        .anyMatch(earlier -> earlier.id() == split.id() && copied(split) - copied(earlier) >= least);
+    }
+
+    private static long copied(SplitView split) {
+        return split.children().stream().mapToLong(SplitView.ChildView::copied).sum();
+    }
+
     /** Ends the audit if it doesn't happen, since no fault is left to excuse that. */
     void await(String what, Callable<Boolean> condition) {
         if (!Threads.await(PATIENCE, Duration.ofMillis(100), () -> {

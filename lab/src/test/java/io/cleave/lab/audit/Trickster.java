@@ -121,7 +121,7 @@ final class Trickster {
     }
 
     private void callTheRoll() {
-        saboteur.await("no split is open", () -> admin.status().openSplits() == 0);
+        saboteur.awaitNoOpenSplit();
         evidence.followed.stream()
                 .map(topic -> own.append(caller, pen.to(topic)))
                 .toList()
