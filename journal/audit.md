@@ -239,9 +239,14 @@ was completed. Its progress was recorded at least every 0.4 s, through a failove
 
 It then judged a record with no final read, while its writers still ran, and so also reported `lost`, `end ahead`, `invented`
 and `unanswered`. The first two compare with that read, and the others with a list of appends that was still growing. The few
-that were printed all fit this, but a real one among them can't be ruled out. No other rule objected. The seed wasn't run again,
+that were printed all fit this, but a real one among them can't be ruled out. No other rule objected. That audit wasn't run again,
 and **its verdict stays a failure, explained.** The flaw can fail a sound run, but not pass a bad one.
-Since then, copies that kept three quarters of their pace throughout the wait, and no others, get a second one.
+
+Since then, copies that kept three quarters of their pace over the wait, and no others, get a second one. An independent review
+agreed that the audit was wrong and Cleave right, but found that replacement **looser, and mended it**: the second wait was a flat
+100 s again, and now fails as soon as a copy falls below that share, and listing the splits no longer has 100 s of its own.
+It then ran 818 once with the mended wait, for the same 200 s, on 12 shared cores and a real disk. That run passed but never
+reached the second wait, so that code has only been read, and the first run's failure stands.
 
 **The slower checkpoints** begin far above the audit's load, so `workloads/extra/high-rate-faults.yaml` was written and run once,
 alone on 28 cores. It sends 130,000 appends a second, with about 45 MB of payload to one log. In mid-split the owner was killed,

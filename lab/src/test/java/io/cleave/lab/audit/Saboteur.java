@@ -15,7 +15,9 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
@@ -330,31 +332,51 @@ final class Saboteur {
         });
     }
 
-    /** A copy may take as long as its pace asks. So those that kept their pace all along, and no others, get a second wait. */
+    /** A copy may take as long as its pace asks. So those that kept their pace get a second wait, while they keep it. */
     void awaitNoOpenSplit() {
-        List<List<SplitView>> before = new ArrayList<>();
-        await("the splits are listed", () -> before.add(admin.splits()));
-        Callable<Boolean> noneIsOpen = () -> admin.status().openSplits() == 0;
+        long began = System.nanoTime();
+        Map<Long, Long> copiedBefore = new HashMap<>();
         try {
-            await("no split is open", noneIsOpen);
+            await("no split is open", () -> {
+                if (copiedBefore.isEmpty()) {
+                    openSplits().forEach(split -> copiedBefore.put(split.id(), copied(split)));
+                }
+                return admin.status().openSplits() == 0;
+            });
         } catch (IllegalStateException inVain) {
-            List<SplitView> open = admin.splits().stream()
-                    .filter(split -> TableRules.isOpen(split.phase()))
-                    .toList();
-            if (open.isEmpty() || !open.stream().allMatch(split -> keptItsPace(split, before.get(0)))) {
+            List<SplitView> open = openSplits();
+            if (open.isEmpty() || !open.stream().allMatch(split -> keptItsPace(split, copiedBefore, began))) {
                 throw inVain;
             }
             evidence.tell("paced copies go on: " + open);
-            await("no split is open", noneIsOpen);
+            awaitPacedCopies(copiedBefore, began);
+        }
+    }
+
+    private void awaitPacedCopies(Map<Long, Long> copiedBefore, long began) {
+        List<SplitView> behind = new ArrayList<>();
+        await("the paced copies have ended", () -> {
+            openSplits().stream()
+                    .filter(split -> copiedBefore.containsKey(split.id()) && !keptItsPace(split, copiedBefore, began))
+                    .forEach(behind::add);
+            return !behind.isEmpty() || admin.status().openSplits() == 0;
+        });
+        if (!behind.isEmpty()) {
+            throw new IllegalStateException("open for longer than their pace asks: " + behind);
         }
     }
 
     /** Three quarters of it, since a node's timer makes each pull a little late. */
-    private static boolean keptItsPace(SplitView split, List<SplitView> before) {
-        long least = split.topicsPerSecond() * PATIENCE.toSeconds() * 3 / 4;
-        return least > 0
-                && before.stream()
-                        .anyMatch(earlier -> earlier.id() == split.id() && copied(split) - copied(earlier) >= least);
+    private static boolean keptItsPace(SplitView split, Map<Long, Long> copiedBefore, long began) {
+        Long before = copiedBefore.get(split.id());
+        double least = 0.75 * split.topicsPerSecond() * (System.nanoTime() - began) / 1e9;
+        return before != null && least > 0 && copied(split) - before >= least;
+    }
+
+    private List<SplitView> openSplits() {
+        return admin.splits().stream()
+                .filter(split -> TableRules.isOpen(split.phase()))
+                .toList();
     }
 
     private static long copied(SplitView split) {
