@@ -58,7 +58,8 @@ The whole of hot-split.yaml, timed alternately on the idle machine. The old way 
 | server cores | 4.4, 5.1 | 4.1, 4.8 |
 | reading 4.3 million records back and stopping, s | 7.7, 8.8 | 16.5, 17.4 |
 
-[docs/performance.md](../docs/performance.md) has more runs of the final code.
+[docs/performance.md](../docs/performance.md) has six more runs of the final code, three of them on the kind of machine where the spells
+were first seen. None had a spell. One had a single second of 17 ms, so the cache wasn't the only cause.
 
 ## The price
 
