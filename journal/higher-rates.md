@@ -53,8 +53,8 @@ Single runs afterwards had a p99 of 23 ms and 20,900 appends a core-second at 15
 both halves of the goal together weren't shown there.
 
 On an idle 32-core machine, 200,000 a second then held a p99 of 13 to 17 ms in three runs of three, at 24,000 appends a
-core-second. We guessed that 215,000 would pass both, but it gave 26,100 to 26,700 with stalls in every run. So **the goal is missed
-by 4%**. [docs/performance.md](../docs/performance.md#higher-rates) has the runs.
+core-second. We guessed that 215,000 would pass both, but it gave 26,100 to 26,700 with stalls in every run. So **the goal was missed
+by 4%**, until the next section. [docs/performance.md](../docs/performance.md#higher-rates) has the runs.
 
 ## Slower checkpoints
 
