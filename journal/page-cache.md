@@ -4,7 +4,7 @@
 
 With the bookies' [own storage](bookie-files.md), hot-split.yaml's worst seconds were no longer the split's. Each run had one
 or two spells with a p99 of 12 to 23 ms, at no fixed time, where a typical second had 6 or 7. We suspected the zeros that
-are written ahead, the change to a new file, the index's flushes and the host's disk. It was none of them.
+are written ahead, the change to a new file, the index's flushes and the host's disk. It seems to have been none of them.
 
 The figures here are from a 32-core virtual machine with Intel cores and ext4. Except in the alternated runs, six of
 them were at times busy with builds and tests. Every run kept every promise.
@@ -58,8 +58,8 @@ The whole of hot-split.yaml, timed alternately on the idle machine. The old way 
 | server cores | 4.4, 5.1 | 4.1, 4.8 |
 | reading 4.3 million records back and stopping, s | 7.7, 8.8 | 16.5, 17.4 |
 
-[docs/performance.md](../docs/performance.md) has six more runs of the final code, three of them on the kind of machine where the spells
-were first seen. None had a spell. One had a single second of 17 ms, so the cache wasn't the only cause.
+[docs/performance.md](../docs/performance.md) has six more runs of the final code, three of them cut to 30 s and on the kind of machine where the spells
+were first seen. None had a spell. One had a single second of 17 ms, and a later run one of 24, so the cache wasn't the only cause.
 
 ## The price
 
