@@ -246,7 +246,8 @@ Since then, copies that kept three quarters of their pace over the wait, and no 
 agreed that the audit was wrong and Cleave right, but found that replacement **looser, and mended it**: the second wait was a flat
 100 s again, and now fails as soon as a copy falls below that share, and listing the splits no longer has 100 s of its own.
 It then ran 818 once with the mended wait, for the same 200 s, on 12 shared cores and a real disk. That run passed but never
-reached the second wait, so that code has only been read, and the first run's failure stands.
+reached the second wait, so that code has only been read, and the first run's failure stands. A further review read
+the mended wait and found it as strict. It can still fail a sound copy that needs over 200 s.
 
 **The slower checkpoints** begin far above the audit's load, so `workloads/extra/high-rate-faults.yaml` was written and run once,
 alone on 28 cores. It sends 130,000 appends a second, with about 45 MB of payload to one log. In mid-split the owner was killed,
