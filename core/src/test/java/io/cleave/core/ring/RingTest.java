@@ -65,6 +65,12 @@ class RingTest {
         }
     }
 
+    @Test
+    void routesWithAGapAreRefused() {
+        assertThatThrownBy(() -> HashRange.checkCoverage(List.of(new Route(HIGH, 0, 1)), Route::range))
+                .hasMessageContaining("gap");
+    }
+
     private static Ring ring(long version, Route... routes) {
         return Ring.UNKNOWN.apply(new RingUpdate(0, version, List.of(routes), List.of()));
     }
