@@ -49,7 +49,7 @@ The busiest topic's 118,000 records, replayed at 50,000 appends a second, one ru
 
 ## Before and after
 
-The whole of hot-split.yaml, timed alternately on the idle machine. The old way is in `1759387`, and went in `8b53299`.
+The whole of hot-split.yaml, timed alternately on the idle machine, in only two pairs. The old way is in `1759387`, and went in `8b53299`.
 
 | | through the cache | direct |
 | --- | --- | --- |
@@ -60,6 +60,10 @@ The whole of hot-split.yaml, timed alternately on the idle machine. The old way 
 
 [docs/performance.md](../docs/performance.md) has six more runs of the final code, three of them cut to 30 s and on the kind of machine where the spells
 were first seen. None had a spell. One had a single second of 17 ms, and a later run one of 24, so the cache wasn't the only cause.
+
+At high rates the change alone showed no clear gain. In a short pair at 215,000 appends a second the p99 fell from 12 to 8 ms, but in a
+longer pair it **rose from 33 to 78**, nearly all of it before the split. Both saved a tenth of the CPU. Single runs with direct
+writes had p99s of 43 ms at 230,000, 34 at 250,000 and 132 at 290,000. That led to [slower checkpoints](higher-rates.md#slower-checkpoints).
 
 ## The price
 
