@@ -83,6 +83,24 @@ class LayeringTest {
                 .check(SHIPPED);
     }
 
+    /** The session itself only makes empty folders, and a write that is meant to fail. */
+    @Test
+    void everyWriteToTheStoreGoesThroughAFence() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage("io.cleave.lab..")
+                .and()
+                .haveNameNotMatching(".*\\.store\\.(Fence|StoreSession)")
+                .should()
+                .callCodeUnitWhere(DescribedPredicate.<JavaCodeUnitAccess<?>>describe(
+                        "it writes to ZooKeeper",
+                        call -> call.getTarget()
+                                .getFullName()
+                                .matches("org\\.apache\\.zookeeper\\.(ZooKeeper|ZKUtil)"
+                                        + "\\.(create|delete|set|multi|transaction).*")))
+                .check(SHIPPED);
+    }
+
     @Test
     void coreHasNoSocketsFilesOrThreads() {
         noClasses()

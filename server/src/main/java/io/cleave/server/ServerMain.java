@@ -175,9 +175,14 @@ public final class ServerMain {
                 identity,
                 config.keys()));
         StoreSession store = keep(new StoreSession(config, identity::clusterId));
-        StoreVerifier verifier =
-                keep(new StoreVerifier(config, store, identity.marks(), identity::clusterId, LogEngine.ledgersIn(store))
-                        .start());
+        StoreVerifier verifier = keep(new StoreVerifier(
+                        config,
+                        store,
+                        identity.marks(),
+                        identity::clusterId,
+                        LogEngine.ledgersIn(store),
+                        () -> engine.shortLedger(store))
+                .start());
         TableFeed.Source source = new StoredTable(new TableReader(store), identity, verifier);
         TableFeed feed = keep(TableFeed.start(config, peers, source, identity));
         // The first listener, so that no role is told of a table that fails this.

@@ -5,6 +5,7 @@ import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.table.Snapshot;
 import io.cleave.server.config.Config;
 import io.cleave.server.store.Backup;
+import io.cleave.server.store.BackupFile;
 import io.cleave.server.store.NewEpoch;
 import io.cleave.server.store.Restoration;
 import io.cleave.server.store.Retirement;
@@ -49,10 +50,14 @@ public final class TableCommands {
             footer = "%nExample:%n  cleave table backup table.backup --config /etc/cleave/cleave.properties")
     int backup(
             @Parameters(paramLabel = "FILE") Path file,
-            @Option(names = "--config", required = true, paramLabel = "FILE", description = CONFIG) Path config) {
+            @Option(names = "--config", required = true, paramLabel = "FILE", description = CONFIG) Path config,
+            @Option(
+                            names = "--even-if-barred",
+                            description =
+                                    "Also saves a store that is retired or went back, which the cluster doesn't use.")
+                    boolean evenIfBarred) {
         try (StoreSession store = connect(config)) {
-            Backup backup = Backup.take(store);
-            Disk.save(file, Backup.FORMAT, backup);
+            Backup backup = BackupFile.save(file, () -> Backup.take(store, evenIfBarred));
             return done("Saved table version %d of cluster %s. %s"
                     .formatted(
                             backup.table().version(),
@@ -84,8 +89,7 @@ public final class TableCommands {
             }
             try (StoreSession store = connect(config)) {
                 Restoration restoration = new Restoration(store);
-                restoration.checkAllowed(backup);
-                done(Retirement.retireSourceOf(backup, Config.read(config), since.stayedStopped));
+                done(Retirement.retireSourceOf(backup, restoration, Config.read(config), since.stayedStopped));
                 Snapshot table = restoration.restore(backup, since.acceptLoss);
                 return done(
                         "Restored cluster %s as it was at %s, as table version %d, with a retention of %s. Start its processes."

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -31,7 +32,18 @@ public record WitnessQuorum(long epochBeganAt, boolean justMoved) {
 
     /** Empty if there are enough, and otherwise what is being waited for. */
     public Optional<String> shortfall(Table table, Collection<Witness> witnesses) {
-        Map<Integer, String> expected = expected(table);
+        Optional<String> lacking =
+                shortfall(table, witnesses, member -> !member.draining() || table.reliesOnLogOf(member.incarnation()));
+        // A drained node may be switched off, so it is never waited for. While it runs, it knows as much as any other.
+        return justMoved
+                        || lacking.isEmpty()
+                        || shortfall(table, witnesses, member -> true).isPresent()
+                ? lacking
+                : Optional.empty();
+    }
+
+    private Optional<String> shortfall(Table table, Collection<Witness> witnesses, Predicate<Member> counts) {
+        Map<Integer, String> expected = expected(table, counts);
         if (expected.isEmpty()) {
             // A node of an epoch that the store has lost would object, so one has to be asked.
             return table.members().isEmpty() || !witnesses.isEmpty()
@@ -77,14 +89,15 @@ public record WitnessQuorum(long epochBeganAt, boolean justMoved) {
     }
 
     /** The machine of each. */
-    private Map<Integer, String> expected(Table table) {
+    private Map<Integer, String> expected(Table table, Predicate<Member> counts) {
         List<Member> ofThisEpoch = table.members().stream()
                 .filter(member -> member.incarnation().joinedAt() > epochBeganAt)
                 .toList();
-        List<Member> counted = ofThisEpoch.stream()
+        List<Member> wanted = ofThisEpoch.stream().filter(counts).toList();
+        List<Member> counted = wanted.stream()
                 .filter(member -> !table.isBuried(member.incarnation()) || (justMoved && !member.draining()))
                 .toList();
-        return (counted.isEmpty() ? ofThisEpoch : counted)
+        return (!counted.isEmpty() ? counted : !wanted.isEmpty() ? wanted : ofThisEpoch)
                 .stream()
                         .collect(Collectors.toMap(
                                 Member::id, member -> member.info().machine()));

@@ -86,6 +86,22 @@ class WitnessQuorumTest {
     }
 
     @Test
+    void drainedNodesAreNotWaitedFor() {
+        Table drained = after(
+                FIVE,
+                FIVE.members().subList(0, 3).stream()
+                        .map(each -> new Change.PutMember(
+                                new Member(each.info(), each.run(), each.incarnation(), true, true)))
+                        .toArray(Change[]::new));
+        WitnessQuorum afterAMove = new WitnessQuorum(0, true);
+
+        assertThat(USUAL.shortfall(drained, withMarks(3))).isEmpty();
+        assertThat(USUAL.shortfall(drained, withMarks(0, 1, 2))).isEmpty();
+        assertThat(afterAMove.shortfall(drained, withMarks(3, 4))).isEmpty();
+        assertThat(afterAMove.shortfall(drained, withMarks(0, 1, 2, 3))).contains("1 more of nodes [4]");
+    }
+
+    @Test
     void ifAllAreBuriedAllAreCountedOn() {
         Table stopped = bury(evict(FIVE, FIVE.members()), FIVE.members());
 

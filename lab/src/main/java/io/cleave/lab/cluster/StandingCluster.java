@@ -85,12 +85,28 @@ public final class StandingCluster implements AutoCloseable {
         try (Hosts hosts = LoopbackHosts.withFrontDoor(KAFKA_PORT, ADMIN_PORT)) {
             List<Layout.Place> places = new Layout(spec, Sizing.ofThisMachine(spec.nodes()), hosts).founders();
             places.forEach(place -> requireFreePorts(place.name(), place.config()));
+            Files.writeString(foundingMark(), "The first start of this cluster has not finished.\n");
             places.forEach(place -> ServerFolder.create(folder, place.name(), place.settings()));
             if (withGateway) {
                 addGateway();
             }
-            start(true);
+            start();
         }
+    }
+
+    /** Forgets a first start that ended before any process had begun, since it may have configured only some of them. */
+    public void forgetUnstartedFounding() {
+        if (Files.exists(foundingMark())
+                && !holdsData(folder)
+                && servers(folder).stream()
+                        .allMatch(server -> new PidFile(server.path()).process().isEmpty())) {
+            servers(folder).forEach(server -> Folders.delete(server.path()));
+        }
+    }
+
+    /** Exists until the cluster has served once. Until then its store has to be told that it is new. */
+    private Path foundingMark() {
+        return folder.resolve("founding");
     }
 
     public boolean hasGateway() {
@@ -124,9 +140,8 @@ public final class StandingCluster implements AutoCloseable {
             List<Address> nodes = with(Role.NODE).stream()
                     .map(node -> node.config().address(Setting.KAFKA_PORT))
                     .toList();
-            Process process = Programs.startDetached(
+            Process process = pid.startDetached(
                     gateway().command(KAFKA_PORT, GATEWAY_METRICS_PORT, nodes, isSecure() ? keys() : null, sizing));
-            pid.write(process.pid());
             gateway().awaitListening(process, KAFKA_PORT);
         }
     }
@@ -160,7 +175,7 @@ public final class StandingCluster implements AutoCloseable {
 
     /** Starts whichever processes aren't running, and returns once the cluster serves. */
     public void resume() throws IOException {
-        start(false);
+        start();
     }
 
     /** Coordinators first, so that nobody is evicted for leaving, and the store last. Says how many were running. */
@@ -177,7 +192,8 @@ public final class StandingCluster implements AutoCloseable {
         return stopped;
     }
 
-    private void start(boolean founding) throws IOException {
+    private void start() throws IOException {
+        boolean founding = Files.exists(foundingMark());
         Sizing sizing = Sizing.ofThisMachine(nodes());
         List<ServerFolder> down = servers(folder).stream()
                 .filter(server -> new PidFile(server.path()).process().isEmpty())
@@ -186,9 +202,9 @@ public final class StandingCluster implements AutoCloseable {
         Map<ServerFolder, Process> started = new LinkedHashMap<>();
         try {
             for (ServerFolder server : down) {
-                Process process = Programs.startDetached(server.command(List.of(), sizing, founding, List.of()));
-                started.put(server, process);
-                new PidFile(server.path()).write(process.pid());
+                started.put(
+                        server,
+                        new PidFile(server.path()).startDetached(server.command(List.of(), sizing, founding, List.of())));
             }
             List<Address> admin = with(Role.COORDINATOR).stream()
                     .map(server -> server.config().address(Setting.ADMIN_PORT))
@@ -200,6 +216,7 @@ public final class StandingCluster implements AutoCloseable {
                     () -> down.stream()
                             .filter(server ->
                                     !Objects.requireNonNull(started.get(server)).isAlive()));
+            Files.deleteIfExists(foundingMark());
             startGateway(sizing);
         } catch (IOException | RuntimeException e) {
             started.values().forEach(Process::destroyForcibly);

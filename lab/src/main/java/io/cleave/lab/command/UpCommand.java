@@ -59,6 +59,7 @@ public final class UpCommand extends PlainCommand {
                     "--nodes must be at least 3, for three copies of each append, and --partitions at least 1");
         }
         try (StandingCluster cluster = new StandingCluster(folder)) {
+            cluster.forgetUnstartedFounding();
             if (StandingCluster.exists(folder)) {
                 if (nodes != null) {
                     cluster.grow(nodes);

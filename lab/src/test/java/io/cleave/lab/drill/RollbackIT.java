@@ -13,11 +13,15 @@ import io.cleave.lab.cluster.ServerProcess;
 import io.cleave.lab.os.Folders;
 import io.cleave.server.config.Role;
 import io.cleave.server.config.Setting;
+import io.cleave.server.store.StoreException;
+import io.cleave.server.store.StoreSession;
+import io.cleave.server.store.TableReader;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -178,7 +182,11 @@ class RollbackIT {
         drill.client().append("copied", new byte[1]).get();
         CheckedWriter load = drill.load();
         copy.processes().forEach(ServerProcess::kill);
-        for (int i = 0; i < copy.processes().size(); i++) {
+        List<Integer> storeFirst = IntStream.range(0, copy.processes().size())
+                .boxed()
+                .sorted(Comparator.comparing(i -> !copy.processes().get(i).has(Role.STORE)))
+                .toList();
+        for (int i : storeFirst) {
             ServerProcess source = original.processes().get(i);
             copy.processes().get(i).emptyDisk();
             source.freeze();
@@ -197,6 +205,8 @@ class RollbackIT {
             cleave(process, "fork", "--cluster-id", "staging");
         }
         copy.processes().forEach(ServerProcess::start);
+        killCoordinatorsHalfWayThroughTheFork(copy);
+        copy.processes().forEach(ServerProcess::start);
         copy.awaitServing();
 
         assertThat(copy.admin().status().clusterId()).isEqualTo("staging");
@@ -207,6 +217,19 @@ class RollbackIT {
         assertThat(drill.client().endOffset("copied").get()).isEqualTo(1);
         assertThat(Drill.timesLogged(original.processes(), "staging")).isZero();
         load.finishAndCheck();
+    }
+
+    private static void killCoordinatorsHalfWayThroughTheFork(LocalCluster copy) {
+        try (StoreSession store = new StoreSession(copy.storeMembers().get(0).config())) {
+            await("the fork has begun", () -> {
+                try {
+                    return new TableReader(store).version() > 1000;
+                } catch (StoreException starting) {
+                    return false;
+                }
+            });
+            copy.coordinators().forEach(ServerProcess::kill);
+        }
     }
 
     private static void appendToEach(CleaveClient client, List<String> topics, int bytes) {

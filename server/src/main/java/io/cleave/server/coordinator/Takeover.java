@@ -85,13 +85,14 @@ final class Takeover {
         if (store.trust().refusal().isEmpty() || !process.identity().isForking() || !store.isForeign()) {
             return false;
         }
-        String original = reader.load().map(Table::clusterId).orElse("");
+        // Not from the table, which an interrupted attempt may have given the new id already.
+        String original = store.clustersInStore().stream().findFirst().orElse("");
         Optional<StoreRecord.Stored> stored = StoreRecord.read(store, original, null);
         if (stored.isEmpty() || original.equals(process.identity().clusterId())) {
             return false;
         }
         if (stored.get().value().isKnownAt(store.location())
-                || !Witnesses.open(store).list(event -> {}).isEmpty()) {
+                || !Witnesses.open(store, stored.get()).list(event -> {}).isEmpty()) {
             throw new Unfit(("refusing to lead: data.dir was forked, but store.members names a store that cluster %s"
                             + " uses. Give the copy a store of its own, at addresses that the original never had")
                     .formatted(original));

@@ -8,6 +8,7 @@ import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.peer.ClusterIdentity;
 import io.cleave.server.store.StoreSession;
 import io.cleave.server.util.ConfigException;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
@@ -48,6 +49,14 @@ public interface LogEngine extends AutoCloseable {
     static LongPredicate ledgersIn(StoreSession store) {
         return ledgerId ->
                 ChainStore.ofUncheckedStore(store).knowsLedger(ledgerId).join();
+    }
+
+    /**
+     * Names a ledger of which this node's disk has some entries, but fewer than the store says. It blocks, and the store
+     * needn't be trusted yet. It throws {@link java.util.concurrent.CompletionException} if it can't tell yet.
+     */
+    default Optional<String> shortLedger(StoreSession store) {
+        return Optional.empty();
     }
 
     /** The id of the disk that this node runs on, which tells it from another node at the same address. */

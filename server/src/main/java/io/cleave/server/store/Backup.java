@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZKUtil;
 import org.apache.zookeeper.ZooKeeper;
 
@@ -30,29 +31,69 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
     /** @param path below the cluster's root */
     public record Znode(String path, byte[] data) {}
 
-    /** Reads until the table is the same before and after, so that the chains go with it. */
     public static Backup take(StoreSession session) {
+        return take(session, false);
+    }
+
+    /**
+     * Reads until the table and the store's record are the same before and after, so that the chains go with them.
+     *
+     * @param evenIfBarred whether an operator wants this very copy, although the cluster doesn't use it
+     */
+    public static Backup take(StoreSession session, boolean evenIfBarred) {
         Layout layout = new Layout(session.root());
         TableReader reader = new TableReader(session);
         for (int attempt = 0; attempt < ATTEMPTS; attempt++) {
             session.catchUp();
-            Table table =
-                    reader.load().orElseThrow(() -> new StoreException("there is no table under " + layout.root()));
+            StoreRecord.Stored stored = recordIn(session, evenIfBarred);
+            Table table = reader.load().orElseThrow(() -> noTable(session));
+            if (!stored.path().equals(layout.marker(table.clusterId()))) {
+                throw new StoreException("a fork of this store is unfinished; start a coordinator of the new cluster");
+            }
             boolean running = session.call(client -> client.exists(layout.lease(), false)) != null
                     || !stillRunning(table.snapshot()).isEmpty();
             List<Znode> others = session.call(client -> readOthers(client, layout));
-            if (reader.version() == table.version()) {
-                if (!running) {
-                    // The table may be about to move, and this store may be out of reach when it should be retired.
-                    Witnesses.clear(session);
-                    StoreRecord.read(session, table.clusterId(), null)
-                            .ifPresent(stored -> StoreRecord.replace(
-                                    session, stored, stored.value().backedUpAt(table.version())));
-                }
+            Fence unchanged = Fence.ofRecord(session, stored).andAtVersion(layout.table(), table.version());
+            Fence.Answer answer = running
+                    ? unchanged.attempt(List.of())
+                    : unchanged.andWithout(layout.lease()).attempt(markComplete(session, stored, table));
+            if (answer.outcome() == Fence.Outcome.WRITTEN) {
                 return new Backup(System.currentTimeMillis(), running, table.snapshot(), others);
             }
         }
         throw new StoreException("the table keeps changing; try again when no split or failover is under way");
+    }
+
+    /** The table may be about to move, and this store may be out of reach when it should be retired. */
+    private static List<Op> markComplete(StoreSession session, StoreRecord.Stored stored, Table table) {
+        return Stream.concat(
+                        Witnesses.clearing(session).stream(),
+                        Stream.of(stored.replacement(stored.value().backedUpAt(table.version()))))
+                .toList();
+    }
+
+    private static StoreRecord.Stored recordIn(StoreSession session, boolean evenIfBarred) {
+        StoreRecord.Stored stored = session.clustersInStore().stream()
+                .findFirst()
+                .flatMap(clusterId -> StoreRecord.read(session, clusterId, null))
+                .orElseThrow(() -> {
+                    new TableReader(session).load(); // Has a better message for another version's store.
+                    return noTable(session);
+                });
+        StoreRecord record = stored.value();
+        if (record.isBarred() && !evenIfBarred) {
+            String why = record.isRetired()
+                    ? "is retired, because the table was moved. Set " + record.movedTo()
+                    : "is barred, because %s. Settle that first".formatted(record.objection());
+            throw new StoreException(
+                    "no backup was taken: the store with %s %s. To save this very copy, add --even-if-barred"
+                            .formatted(session.location(), why));
+        }
+        return stored;
+    }
+
+    private static StoreException noTable(StoreSession session) {
+        return new StoreException("there is no table under " + session.root());
     }
 
     /** What the store that it was taken from said about itself. */
@@ -91,8 +132,9 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
         List<Znode> found = new ArrayList<>();
         for (String child : client.getChildren(layout.root(), false)) {
             String top = layout.root() + "/" + child;
-            if (Set.of(layout.table(), layout.fence(), layout.lease(), layout.witnesses())
-                    .contains(top)) {
+            if (layout.isClaim(top)
+                    || Set.of(layout.table(), layout.fence(), layout.lease(), layout.witnesses())
+                            .contains(top)) {
                 continue;
             }
             for (String path : ZKUtil.listSubTreeBFS(client, top)) {

@@ -28,7 +28,7 @@ final class DataVersions {
      * It can take minutes, so it goes on after a lost connection. Each step names the version that it expects, so one
      * that lands late can't count twice.
      */
-    static void raise(StoreSession session, String path, long version) {
+    static void raise(StoreSession session, Claim claim, String path, long version) {
         long lastProgress = System.nanoTime();
         while (true) {
             try {
@@ -39,7 +39,9 @@ final class DataVersions {
                 List<Op> steps = LongStream.range(reached, Math.min(version, reached + EDITS_AT_ONCE))
                         .mapToObj(from -> Op.setData(path, new byte[0], Math.toIntExact(from)))
                         .toList();
-                session.call(client -> client.multi(steps));
+                if (claim.fence().attempt(steps).outcome() == Fence.Outcome.FENCED_OUT) {
+                    break;
+                }
                 lastProgress = System.nanoTime();
             } catch (StoreException e) {
                 if (Thread.currentThread().isInterrupted() || System.nanoTime() - lastProgress > TIMEOUT.toNanos()) {
@@ -48,5 +50,6 @@ final class DataVersions {
                 LockSupport.parkNanos(RETRY_DELAY.toNanos());
             }
         }
+        throw Fence.overtaken();
     }
 }

@@ -49,6 +49,15 @@ public record Layout(String root) {
         return root + "/restoring";
     }
 
+    /** See {@link Claim}. */
+    String claim(String run) {
+        return root + "/claim-" + run;
+    }
+
+    boolean isClaim(String path) {
+        return path.startsWith(claim(""));
+    }
+
     /** Has a child for each node that has checked the store since it started. See {@link Witnesses}. */
     String witnesses() {
         return root + "/witnesses";

@@ -69,21 +69,17 @@ public final class Lease {
             if (isOthers(holder) && fence != abandonedFence) {
                 return OptionalLong.empty();
             }
-            List<Op> transaction = new ArrayList<>();
-            transaction.add(Op.setData(layout.fence(), name, fence));
+            List<Op> edits = new ArrayList<>();
+            edits.add(Op.setData(layout.fence(), name, fence));
             if (holder != null) {
-                transaction.add(Op.delete(layout.lease(), -1));
+                edits.add(Op.delete(layout.lease(), -1));
             }
-            transaction.add(Op.create(layout.lease(), name, session.acl(), CreateMode.EPHEMERAL));
-            try {
-                client.multi(transaction);
-                takenWith = client;
-                return OptionalLong.of(fence + 1L);
-            } catch (KeeperException.BadVersionException
-                    | KeeperException.NodeExistsException
-                    | KeeperException.NoNodeException lost) {
+            edits.add(Op.create(layout.lease(), name, session.acl(), CreateMode.EPHEMERAL));
+            if (Fence.atVersion(session, layout.fence(), fence).attempt(edits).outcome() != Fence.Outcome.WRITTEN) {
                 return OptionalLong.empty();
             }
+            takenWith = client;
+            return OptionalLong.of(fence + 1L);
         });
     }
 
@@ -94,7 +90,7 @@ public final class Lease {
 
     /** Lets the next candidate in at once. Does nothing if the lease has moved on since {@code fence}. */
     public void release(long fence) {
-        new TableWriter(session).fenced(fence, List.of(Op.delete(layout.lease(), -1)));
+        Fence.ofLease(session, fence).attempt(List.of(Op.delete(layout.lease(), -1)));
     }
 
     private boolean isFree(ZooKeeper client) throws KeeperException, InterruptedException {

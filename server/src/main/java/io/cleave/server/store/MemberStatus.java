@@ -58,6 +58,11 @@ public record MemberStatus(
         return trust == Trust.CAUGHT_UP || trust == Trust.RESTARTED;
     }
 
+    /** Whether it has joined a leader, but no transaction has ever reached it. */
+    public boolean hasOnlyAnEpoch() {
+        return trust == Trust.RESTARTED && zxid == 0 && clusterId.isEmpty();
+    }
+
     /**
      * Whether following that leader of the same store would overwrite a table that the leader has lost. That happens when
      * a store has come back from snapshots, and its newest volumes are put back one at a time.

@@ -1,6 +1,5 @@
 package io.cleave.server.store;
 
-import com.google.common.collect.Lists;
 import io.cleave.core.rollback.EpochChange;
 import io.cleave.core.rollback.TableMark;
 import io.cleave.core.table.Snapshot;
@@ -12,7 +11,8 @@ import org.apache.zookeeper.Op;
 
 /**
  * Begins a new epoch in a store that holds a table, which voids what processes remember of the old one. The store is
- * barred until the last write, and its table can be loaded throughout, so an interrupted attempt can be repeated.
+ * barred until the last write, and its table can be loaded throughout, so an interrupted attempt can be repeated. Each
+ * attempt takes a {@link Claim}, which stops the earlier ones.
  */
 public final class NewEpoch {
     /** Beyond the newest version that a node has reported, for the nodes that are away. */
@@ -22,50 +22,63 @@ public final class NewEpoch {
 
     private final StoreSession session;
     private final Layout layout;
-    private final TableWriter writer;
+
+    private final long versionsSkipped;
 
     public NewEpoch(StoreSession session) {
+        this(session, VERSIONS_SKIPPED);
+    }
+
+    NewEpoch(StoreSession session, long versionsSkipped) {
         this.session = session;
+        this.versionsSkipped = versionsSkipped;
         layout = new Layout(session.root());
-        writer = new TableWriter(session);
     }
 
     /** Gives up whatever the store lacks, and returns the table that the cluster goes on from. */
     public Snapshot acceptLoss() {
-        String clusterId = load().clusterId();
-        StoreRecord record = recordOf(clusterId).value();
+        StoreRecord.Stored found = recordOf(load().clusterId());
+        StoreRecord record = found.value();
         if (!record.isKnownAt(session.location())) {
             throw new StoreException("this may be a copy of the store, which the cluster has only used with "
                     + record.location() + ". A copy needs 'cleave fork' instead");
         }
-        StoreRecord.Stored stored = bar(clusterId);
-        Snapshot next = EpochChange.after(load(), stored.value().newestMissing(), VERSIONS_SKIPPED);
-        install(next);
+        Claim claim = bar(found, record);
+        Snapshot next = EpochChange.after(load(), record.newestMissing(), versionsSkipped);
+        install(claim, next);
+        StoreRecord fresh = recordFor(next, record.location().with(session.location()), TableMark.NONE);
         // A node that reports a newer table meanwhile changes the record. This then fails, and nothing is unbarred.
-        transact(List.of(stored.replacement(recordFor(next, record.location().with(session.location())))));
+        claim.finish(
+                List.of(Op.setData(found.path(), RollbackFormats.STORE_RECORD.encode(fresh), found.version() + 1)));
         return next;
     }
 
     /** Makes a copy of one cluster's store the store of another. The caller must hold the lease. */
     public void fork(String originalId, String clusterId) {
-        StoreRecord.Stored stored = bar(originalId);
-        Snapshot next = EpochChange.forked(load(), clusterId, VERSIONS_SKIPPED);
-        install(next);
-        transact(List.of(
-                Op.delete(stored.path(), stored.version()),
-                writer.create(
-                        layout.marker(clusterId),
-                        RollbackFormats.STORE_RECORD.encode(recordFor(next, session.location())))));
+        StoreRecord.Stored found = recordOf(originalId);
+        Snapshot before = load();
+        // After an interrupted attempt the table may be the new cluster's already, and only the record knows the
+        // original's.
+        StoreRecord record = before.clusterId().equals(originalId)
+                ? found.value().forking(new TableMark(before.tableEpoch(), before.version(), before.commitId()))
+                : found.value();
+        Claim claim = bar(found, record);
+        Snapshot next = EpochChange.forked(load(), clusterId, versionsSkipped);
+        install(claim, next);
+        StoreRecord fresh = recordFor(next, session.location(), record.forkedFrom());
+        claim.finish(List.of(
+                Op.delete(found.path(), found.version() + 1),
+                session.creation(layout.marker(clusterId), RollbackFormats.STORE_RECORD.encode(fresh))));
     }
 
-    private StoreRecord.Stored bar(String clusterId) {
-        StoreRecord.Stored found = recordOf(clusterId);
-        if (found.value().isRetired()) {
-            throw new StoreException("this store is retired: the table was moved to "
-                    + found.value().movedTo());
+    private Claim bar(StoreRecord.Stored found, StoreRecord next) {
+        if (next.isRetired()) {
+            throw new StoreException("this store is retired: the table was moved to " + next.movedTo());
         }
-        StoreRecord.replace(session, found, found.value().withObjection(UNFINISHED, TableMark.NONE));
-        return recordOf(clusterId);
+        return Claim.take(
+                session,
+                Fence.ofRecord(session, found),
+                StoreRecord.replacement(session, found, next.withObjection(UNFINISHED, TableMark.NONE)));
     }
 
     private StoreRecord.Stored recordOf(String clusterId) {
@@ -81,32 +94,27 @@ public final class NewEpoch {
                 .orElseThrow(() -> new StoreException("there is no table under " + layout.root()));
     }
 
-    private static StoreRecord recordFor(Snapshot first, StoreLocation location) {
-        return new StoreRecord(first.tableEpoch(), first.version(), 0, location, "", "", TableMark.NONE);
+    private static StoreRecord recordFor(Snapshot first, StoreLocation location, TableMark forkedFrom) {
+        return new StoreRecord(first.tableEpoch(), first.version(), 0, location, "", "", TableMark.NONE, forkedFrom);
     }
 
     /** The snapshot goes first: a reader accepts one that is ahead of the table's version, but not one that is behind. */
-    private void install(Snapshot table) {
-        deleteChildren(layout.archive(), name -> name.startsWith(table.version() + "-"));
+    private void install(Claim claim, Snapshot table) {
+        claim.delete(childrenOf(layout.archive(), name -> name.startsWith(table.version() + "-")));
         Map<String, byte[]> chunks = layout.chunksOf(table);
-        chunks.forEach((path, chunk) -> transact(List.of(writer.create(path, chunk))));
+        chunks.forEach(claim::create);
         Layout.Archive archive = new Layout.Archive(table.version(), chunks.size(), table.version() + 1);
-        transact(List.of(Op.setData(layout.archive(), StoreFormats.ARCHIVE.encode(archive), -1)));
-        DataVersions.raise(session, layout.table(), table.version());
+        claim.fence().write(List.of(Op.setData(layout.archive(), StoreFormats.ARCHIVE.encode(archive), -1)));
+        DataVersions.raise(session, claim, layout.table(), table.version());
         DataVersions.raise(
-                session, layout.fence(), DataVersions.of(session, layout.fence()) + Restoration.FENCES_SKIPPED);
-        deleteChildren(layout.commits(), name -> true);
+                session, claim, layout.fence(), DataVersions.of(session, layout.fence()) + Restoration.fencesSkipped(versionsSkipped));
+        claim.delete(childrenOf(layout.commits(), name -> true));
     }
 
-    private void deleteChildren(String parent, Predicate<String> unwanted) {
-        List<Op> deletions = session.call(client -> client.getChildren(parent, false)).stream()
-                .filter(unwanted)
-                .map(name -> Op.delete(parent + "/" + name, -1))
+    private List<String> childrenOf(String parent, Predicate<String> wanted) {
+        return session.children(parent).stream()
+                .filter(wanted)
+                .map(name -> parent + "/" + name)
                 .toList();
-        Lists.partition(deletions, DataVersions.EDITS_AT_ONCE).forEach(this::transact);
-    }
-
-    private void transact(List<Op> edits) {
-        session.call(client -> client.multi(edits));
     }
 }

@@ -1,25 +1,28 @@
 package io.cleave.server.store;
 
+import com.google.common.collect.Lists;
 import io.cleave.core.ring.Address;
 import io.cleave.core.rollback.EpochChange;
 import io.cleave.core.rollback.TableMark;
 import io.cleave.core.table.Snapshot;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZKUtil;
 
 /**
  * Puts a {@link Backup} into a store that has no table. The archive's index and the cluster's marker are written
  * last, and without them no process uses the store, so an interrupted restore does no harm and can be begun again.
+ * Each attempt takes a {@link Claim}, which stops the earlier ones.
  */
 public final class Restoration {
     /** Nobody can say how far the cluster went after the backup. See {@link EpochChange}. */
     private static final long VERSIONS_SKIPPED = 1_000_000;
 
-    static final long FENCES_SKIPPED = 10_000;
+    private static final long FENCES_SKIPPED = 10_000;
 
     private final StoreSession session;
     private final Layout layout;
@@ -35,27 +38,32 @@ public final class Restoration {
         this.layout = new Layout(session.root());
     }
 
+    /** Fewer only in tests, which skip few versions. */
+    static long fencesSkipped(long versionsSkipped) {
+        return Math.min(FENCES_SKIPPED, versionsSkipped);
+    }
+
     /**
      * Returns the table as restored.
      *
      * @param movedOn whether the cluster may have run after the backup was taken
      */
     public Snapshot restore(Backup backup, boolean movedOn) {
-        checkAllowed(backup);
-        clear();
+        Claim claim = clear(backup);
         StoreRecord before = backup.record();
         Snapshot table =
                 movedOn ? EpochChange.after(backup.table(), before.newestMissing(), versionsSkipped) : backup.table();
-        create(layout.fence(), new byte[0]);
-        DataVersions.raise(session, layout.fence(), table.leader().fence() + (movedOn ? FENCES_SKIPPED : 0));
+        claim.create(layout.fence(), new byte[0]);
+        DataVersions.raise(session, claim, layout.fence(), table.leader().fence() + (movedOn ? fencesSkipped(versionsSkipped) : 0));
         String marker = layout.marker(table.clusterId());
         backup.others().stream()
                 .filter(znode -> !marker.equals(layout.root() + znode.path()))
-                .forEach(znode -> create(layout.root() + znode.path(), znode.data()));
-        create(layout.table(), new byte[0]);
-        create(layout.commits(), new byte[0]);
-        DataVersions.raise(session, layout.table(), table.version());
+                .forEach(znode -> claim.create(layout.root() + znode.path(), znode.data()));
+        claim.create(layout.table(), new byte[0]);
+        claim.create(layout.commits(), new byte[0]);
+        DataVersions.raise(session, claim, layout.table(), table.version());
         finish(
+                claim,
                 table,
                 new StoreRecord(
                         table.tableEpoch(),
@@ -64,61 +72,79 @@ public final class Restoration {
                         session.location(),
                         "",
                         movedOn ? "" : before.objection(),
-                        movedOn ? TableMark.NONE : before.newestMissing()));
+                        movedOn ? TableMark.NONE : before.newestMissing(),
+                        movedOn ? TableMark.NONE : before.forkedFrom()));
         return table;
     }
 
     /** Throws unless the cluster is stopped, and this root holds nothing, an unfinished restore or a retired table. */
     public void checkAllowed(Backup backup) {
+        inspect(backup);
+    }
+
+    /** What a restore relies on finding here, and the edits that begin it. */
+    private record Beginning(Fence premise, List<Op> edits) {}
+
+    private Beginning inspect(Backup backup) {
         List<Address> running = Backup.stillRunning(backup.table());
         if (!running.isEmpty()) {
             throw new StoreException("stop every node and coordinator first; these still listen: " + running);
         }
+        session.createPath(layout.root());
+        session.catchUp();
         List<String> found = contents();
-        boolean retired = StoreRecord.read(session, backup.table().clusterId(), null)
-                .filter(stored -> stored.value().isRetired())
-                .isPresent();
-        if (!retired
-                && !found.contains(layout.restoring())
-                && !Set.of(layout.fence()).containsAll(found)) {
-            throw new StoreException(
-                    "the store holds a cluster under %s, which a restore never replaces; use an empty store, or another store.root"
-                            .formatted(layout.root()));
+        boolean unfinished = found.contains(layout.restoring());
+        List<Op> edits = new ArrayList<>();
+        if (!unfinished) {
+            edits.add(session.creation(layout.restoring(), new byte[0]));
         }
+        Optional<StoreRecord.Stored> retired = StoreRecord.read(
+                        session, backup.table().clusterId(), null)
+                .filter(stored -> stored.value().isRetired());
+        if (retired.isPresent()) {
+            edits.add(Op.delete(retired.get().path(), -1));
+            return new Beginning(Fence.ofRecord(session, retired.get()), edits);
+        }
+        if (unfinished && session.clustersInStore().isEmpty()) {
+            return new Beginning(Fence.whileExists(session, layout.restoring()), edits);
+        }
+        if (Set.of(layout.fence()).containsAll(found)) {
+            return new Beginning(Fence.whileExists(session, layout.root()).andWithout(layout.table()), edits);
+        }
+        throw new StoreException(
+                ("the store holds a cluster under %s, which a restore never replaces. If an earlier run"
+                                + " of this command restored it, start the cluster; otherwise use an empty store, or another store.root")
+                        .formatted(layout.root()));
     }
 
     private List<String> contents() {
-        session.createPath(layout.root());
-        return session.call(client -> client.getChildren(layout.root(), false)).stream()
+        return session.children(layout.root()).stream()
                 .map(child -> layout.root() + "/" + child)
                 .toList();
     }
 
-    private void clear() {
-        List<String> found = contents();
-        session.createPath(layout.restoring());
-        found.stream()
-                .filter(child -> !child.equals(layout.restoring()))
-                .forEach(child ->
-                        session.call(client -> ZKUtil.deleteRecursive(client, child, DataVersions.EDITS_AT_ONCE)));
+    private Claim clear(Backup backup) {
+        Beginning beginning = inspect(backup);
+        Claim claim = Claim.take(session, beginning.premise(), beginning.edits());
+        for (String child : contents()) {
+            if (!child.equals(layout.restoring()) && !layout.isClaim(child)) {
+                claim.delete(Lists.reverse(session.call(client -> ZKUtil.listSubTreeBFS(client, child))));
+            }
+        }
+        return claim;
     }
 
     /** The index's node has to exist before its chunks, so it is empty, and unreadable, until they are all there. */
-    private void finish(Snapshot table, StoreRecord record) {
-        create(layout.archive(), new byte[0]);
+    private void finish(Claim claim, Snapshot table, StoreRecord record) {
+        claim.create(layout.archive(), new byte[0]);
         Map<String, byte[]> chunks = layout.chunksOf(table);
-        chunks.forEach(this::create);
+        chunks.forEach(claim::create);
         byte[] index =
                 StoreFormats.ARCHIVE.encode(new Layout.Archive(table.version(), chunks.size(), table.version() + 1));
-        session.call(client -> client.multi(List.of(
+        claim.finish(List.of(
                 Op.check(layout.table(), Math.toIntExact(table.version())),
                 Op.setData(layout.archive(), index, 0),
-                new TableWriter(session)
-                        .create(layout.marker(table.clusterId()), RollbackFormats.STORE_RECORD.encode(record)),
-                Op.delete(layout.restoring(), -1))));
-    }
-
-    private void create(String path, byte[] data) {
-        session.call(client -> client.create(path, data, session.acl(), CreateMode.PERSISTENT));
+                session.creation(layout.marker(table.clusterId()), RollbackFormats.STORE_RECORD.encode(record)),
+                Op.delete(layout.restoring(), -1)));
     }
 }

@@ -2,7 +2,6 @@ package io.cleave.server.store;
 
 import io.cleave.server.config.Config;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 
 /** Bars the store that a backup came from, before it is restored elsewhere, so that the cluster never has two. */
@@ -16,11 +15,14 @@ public final class Retirement {
     /**
      * Returns a sentence that says what became of the old store.
      *
+     * @param restoration into the new store
      * @param config names the new store, and has the keys for both
      * @param stayedStopped whether the operator says that the backup is complete
-     * @throws StoreException if the old store shows that the cluster is running, or isn't where the operator says
+     * @throws StoreException if the restore isn't allowed, or the old store shows that the cluster is running or isn't
+     *     where the operator says
      */
-    public static String retireSourceOf(Backup backup, Config config, boolean stayedStopped) {
+    public static String retireSourceOf(Backup backup, Restoration restoration, Config config, boolean stayedStopped) {
+        restoration.checkAllowed(backup);
         StoreLocation old = backup.record().location();
         if (old.equals(StoreLocation.UNKNOWN)) {
             return "The backup doesn't say which store it came from: make sure that no process uses that again.";
@@ -30,22 +32,33 @@ public final class Retirement {
                 return "The old store, with %s, doesn't answer and wasn't retired: never start it again."
                         .formatted(old);
             }
-            session.catchUp();
-            Optional<StoreRecord.Stored> stored =
-                    StoreRecord.read(session, backup.table().clusterId(), null);
-            if (stored.isEmpty()) {
-                return "The old store no longer holds the cluster.";
-            }
-            awaitNoLease(session);
-            long version = new TableReader(session).version();
-            if (stayedStopped && version > backup.table().version()) {
-                throw new StoreException(
-                        "the cluster has run since the backup of table version %d: its store has version %d. Take another backup"
-                                .formatted(backup.table().version(), version));
-            }
-            StoreRecord.replace(session, stored.get(), stored.get().value().retiredFor(StoreLocation.of(config)));
-            return "The old store, with %s, is retired.".formatted(old);
+            return retire(session, backup, restoration, StoreLocation.of(config), stayedStopped);
         }
+    }
+
+    static String retire(
+            StoreSession old, Backup backup, Restoration restoration, StoreLocation successor, boolean stayedStopped) {
+        old.catchUp();
+        StoreRecord.Stored stored =
+                StoreRecord.read(old, backup.table().clusterId(), null).orElse(null);
+        if (stored == null) {
+            return "The old store no longer holds the cluster.";
+        }
+        awaitNoLease(old);
+        long version = new TableReader(old).version();
+        if (stayedStopped && version > backup.table().version()) {
+            throw new StoreException(
+                    "the cluster has run since the backup of table version %d: its store has version %d. Take another backup"
+                            .formatted(backup.table().version(), version));
+        }
+        // The two stores may be one. What was just read could then be the work of another run, which overtook this one.
+        restoration.checkAllowed(backup);
+        Layout layout = new Layout(old.root());
+        Fence.ofRecord(old, stored)
+                .andAtVersion(layout.table(), version)
+                .andWithout(layout.lease())
+                .write(StoreRecord.replacement(old, stored, stored.value().retiredFor(successor)));
+        return "The old store, with %s, is retired.".formatted(old.location());
     }
 
     /** Whether a store at that location holds the cluster and isn't retired. It blocks for a few seconds if none answers. */

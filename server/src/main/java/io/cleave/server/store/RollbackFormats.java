@@ -35,6 +35,7 @@ public final class RollbackFormats {
                 .setMovedTo(record.movedTo())
                 .setObjection(record.objection())
                 .setNewestMissing(toProto(record.newestMissing()))
+                .setForkedFrom(toProto(record.forkedFrom()))
                 .build();
     }
 
@@ -46,7 +47,8 @@ public final class RollbackFormats {
                 fromProto(proto.getLocation()),
                 proto.getMovedTo(),
                 proto.getObjection(),
-                fromProto(proto.getNewestMissing()));
+                fromProto(proto.getNewestMissing()),
+                fromProto(proto.getForkedFrom()));
     }
 
     private static RollbackProto.SavedMarks toProto(SavedMarks saved) {

@@ -40,7 +40,7 @@ public final class SnapshotWriter {
         }
         dropChunksExcept(before.snapshot());
         Map<String, byte[]> chunks = layout.chunksOf(table.snapshot());
-        chunks.forEach((path, chunk) -> write(List.of(writer.create(path, chunk))));
+        chunks.forEach((path, chunk) -> write(List.of(session.creation(path, chunk))));
         long oldest = before.oldestCommit();
         long keepFrom = Math.max(oldest, table.version() - commitsKept + 1);
         do {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param objection what a process found missing here, or empty. It stays until an operator accepts the loss, so that
  *     stopping that process changes nothing. The store's newer data, if it is put back, doesn't have it
  * @param newestMissing the newest table that any objector had seen
+ * @param forkedFrom the original's table, if this epoch began with {@code cleave fork}
  */
 public record StoreRecord(
         long tableEpoch,
@@ -27,7 +28,8 @@ public record StoreRecord(
         StoreLocation location,
         String movedTo,
         String objection,
-        TableMark newestMissing) {
+        TableMark newestMissing,
+        TableMark forkedFrom) {
 
     /** A record as it was read, with what is needed to replace it by compare-and-set. */
     public record Stored(StoreRecord value, String path, int version) {
@@ -37,7 +39,7 @@ public record StoreRecord(
     }
 
     static StoreRecord at(StoreLocation location) {
-        return new StoreRecord(0, 0, 0, location, "", "", TableMark.NONE);
+        return new StoreRecord(0, 0, 0, location, "", "", TableMark.NONE, TableMark.NONE);
     }
 
     /** Empty if the store isn't that cluster's. The watcher hears of the next change either way. */
@@ -58,15 +60,19 @@ public record StoreRecord(
     }
 
     /**
-     * Replaces a record. If the new one bars the store's use, the same transaction raises the fence, so that the lease
-     * holder commits nothing more.
+     * Replaces a record, and returns it as it is now stored.
      *
      * @throws StoreException also if somebody else has changed it
      */
-    public static void replace(StoreSession session, Stored old, StoreRecord next) {
+    public static Stored replace(StoreSession session, Stored old, StoreRecord next) {
+        Fence.ofRecord(session, old).write(replacement(session, old, next));
+        return new Stored(next, old.path(), old.version() + 1);
+    }
+
+    /** If the new record bars the store's use, these also raise the fence, so that the lease holder commits nothing more. */
+    static List<Op> replacement(StoreSession session, Stored old, StoreRecord next) {
         Op raiseFence = Op.setData(new Layout(session.root()).fence(), new byte[0], -1);
-        session.call(client -> client.multi(
-                next.isBarred() ? List.of(old.replacement(next), raiseFence) : List.of(old.replacement(next))));
+        return next.isBarred() ? List.of(old.replacement(next), raiseFence) : List.of(old.replacement(next));
     }
 
     public boolean isRetired() {
@@ -84,22 +90,42 @@ public record StoreRecord(
 
     public StoreRecord alsoAt(StoreLocation configured) {
         return new StoreRecord(
-                tableEpoch, epochBeganAt, copiedAt, location.with(configured), movedTo, objection, newestMissing);
+                tableEpoch,
+                epochBeganAt,
+                copiedAt,
+                location.with(configured),
+                movedTo,
+                objection,
+                newestMissing,
+                forkedFrom);
     }
 
     /** Keeps the objection of whoever has seen the newest table. */
     public StoreRecord withObjection(String why, TableMark seen) {
         return objection.isEmpty() || seen.isAfter(newestMissing)
-                ? new StoreRecord(tableEpoch, epochBeganAt, copiedAt, location, movedTo, why, seen)
+                ? new StoreRecord(tableEpoch, epochBeganAt, copiedAt, location, movedTo, why, seen, forkedFrom)
                 : this;
     }
 
+    StoreRecord forking(TableMark original) {
+        return new StoreRecord(
+                tableEpoch, epochBeganAt, copiedAt, location, movedTo, objection, newestMissing, original);
+    }
+
     StoreRecord backedUpAt(long version) {
-        return new StoreRecord(tableEpoch, epochBeganAt, version, location, movedTo, objection, newestMissing);
+        return new StoreRecord(
+                tableEpoch, epochBeganAt, version, location, movedTo, objection, newestMissing, forkedFrom);
     }
 
     StoreRecord retiredFor(StoreLocation successor) {
         return new StoreRecord(
-                tableEpoch, epochBeganAt, copiedAt, location, successor.toString(), objection, newestMissing);
+                tableEpoch,
+                epochBeganAt,
+                copiedAt,
+                location,
+                successor.toString(),
+                objection,
+                newestMissing,
+                forkedFrom);
     }
 }

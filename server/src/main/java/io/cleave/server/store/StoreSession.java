@@ -17,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooDefs;
@@ -29,7 +30,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A process's connection to the store. It connects in the background, and replaces a session that has expired. */
-public final class StoreSession implements AutoCloseable {
+public class StoreSession implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoreSession.class);
 
     private final StoreLocation location;
@@ -173,6 +174,25 @@ public final class StoreSession implements AutoCloseable {
         return Optional.of(clusterId.get()).filter(id -> !id.isEmpty()).map(new Layout(root)::marker);
     }
 
+    /** The clusters that have a marker here: one, unless there is no table. Blocks. */
+    public List<String> clustersInStore() {
+        return children(root).stream()
+                .filter(name -> name.startsWith(Layout.MARKER))
+                .map(name -> name.substring(Layout.MARKER.length()))
+                .toList();
+    }
+
+    /** Their names, or none if the node is missing. Blocks. */
+    List<String> children(String path) {
+        return call(store -> {
+            try {
+                return store.getChildren(path, false);
+            } catch (KeeperException.NoNodeException absent) {
+                return List.of();
+            }
+        });
+    }
+
     public String root() {
         return root;
     }
@@ -180,6 +200,11 @@ public final class StoreSession implements AutoCloseable {
     /** For every node that is created. With security on, only the cluster's certificates may read or write it. */
     public List<ACL> acl() {
         return keys.isPresent() ? ZooDefs.Ids.CREATOR_ALL_ACL : ZooDefs.Ids.OPEN_ACL_UNSAFE;
+    }
+
+    /** An edit that creates a node with those rights. */
+    public Op creation(String path, byte[] data) {
+        return Op.create(path, data, acl(), CreateMode.PERSISTENT);
     }
 
     /** A hint, for deciding whether an operation is worth trying. */
@@ -203,7 +228,7 @@ public final class StoreSession implements AutoCloseable {
         }
     }
 
-    /** Makes an empty node, and those above it, wherever they are absent. */
+    /** Makes an empty node, and those above it, wherever they are absent. That says nothing, so it needs no {@link Fence}. */
     void createPath(String path) {
         String reached = "";
         for (String step : path.substring(1).split("/")) {

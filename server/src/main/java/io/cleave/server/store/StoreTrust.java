@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a process may believe the store that it is connected to. Any new connection may be to a store that has gone
@@ -30,6 +31,7 @@ public final class StoreTrust {
     private final Map<CompletableFuture<Void>, Level> waiting = new HashMap<>();
     private volatile Level level = Level.CONFIRMED;
     private volatile String why = "";
+    private volatile StoreRecord.@Nullable Stored checkedRecord;
     private boolean verified;
     private long round;
     private Runnable onDoubt = () -> {};
@@ -71,6 +73,15 @@ public final class StoreTrust {
             });
         }
         ready.forEach(waiter -> waiter.complete(null));
+    }
+
+    /** To be called by a check that finds nothing wrong, before it says so. */
+    public void checked(StoreRecord.Stored record) {
+        checkedRecord = record;
+    }
+
+    Optional<StoreRecord.Stored> checkedRecord() {
+        return Optional.ofNullable(checkedRecord);
     }
 
     public boolean isAtLeast(Level needed) {

@@ -7,10 +7,7 @@ import io.cleave.core.table.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import org.apache.zookeeper.CreateMode;
-import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
-import org.apache.zookeeper.OpResult;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -55,15 +52,18 @@ public final class TableWriter {
         Invariant.check(bytes.length <= Layout.MAX_NODE_BYTES, "a commit is too large for the store");
         List<Op> edits = new ArrayList<>();
         if (commit.version() == 1) {
-            edits.add(create(
+            // These two fail during a restore, when the store has no table either.
+            edits.add(session.creation(layout.restoring(), new byte[0]));
+            edits.add(Op.delete(layout.restoring(), -1));
+            edits.add(session.creation(
                     layout.marker(Table.UNSEEDED.apply(commit).clusterId()),
                     RollbackFormats.STORE_RECORD.encode(StoreRecord.at(session.location()))));
-            edits.add(create(layout.table(), new byte[0]));
-            edits.add(create(layout.commits(), new byte[0]));
-            edits.add(create(layout.archive(), StoreFormats.ARCHIVE.encode(Layout.Archive.EMPTY)));
+            edits.add(session.creation(layout.table(), new byte[0]));
+            edits.add(session.creation(layout.commits(), new byte[0]));
+            edits.add(session.creation(layout.archive(), StoreFormats.ARCHIVE.encode(Layout.Archive.EMPTY)));
         }
         edits.add(Op.setData(layout.table(), new byte[0], Math.toIntExact(commit.version() - 1)));
-        edits.add(create(layout.commit(commit.version()), bytes));
+        edits.add(session.creation(layout.commit(commit.version()), bytes));
 
         Verdict verdict = fenced(commit.fence(), edits);
         if (verdict == Verdict.COMMITTED || hasLanded(commit)) {
@@ -85,26 +85,10 @@ public final class TableWriter {
 
     /** One transaction, which does nothing unless {@code fence} is the highest. */
     Verdict fenced(long fence, List<Op> edits) {
-        Invariant.check(fence > 0, "a write without a fence");
-        List<Op> transaction = new ArrayList<>();
-        transaction.add(Op.check(layout.fence(), Math.toIntExact(fence)));
-        session.marker().ifPresent(marker -> transaction.add(Op.check(marker, -1)));
-        transaction.addAll(edits);
-        return session.call(client -> {
-            try {
-                client.multi(transaction);
-                return Verdict.COMMITTED;
-            } catch (KeeperException.BadVersionException
-                    | KeeperException.NodeExistsException
-                    | KeeperException.NoNodeException e) {
-                boolean fenceHeld = e.getResults().get(0) instanceof OpResult.ErrorResult check
-                        && check.getErr() == KeeperException.Code.OK.intValue();
-                return fenceHeld ? Verdict.OUTDATED_VERSION : Verdict.LOWER_FENCE;
-            }
-        });
-    }
-
-    Op create(String path, byte[] data) {
-        return Op.create(path, data, session.acl(), CreateMode.PERSISTENT);
+        return switch (Fence.ofLease(session, fence).attempt(edits).outcome()) {
+            case WRITTEN -> Verdict.COMMITTED;
+            case FENCED_OUT -> Verdict.LOWER_FENCE;
+            case CONFLICT -> Verdict.OUTDATED_VERSION;
+        };
     }
 }

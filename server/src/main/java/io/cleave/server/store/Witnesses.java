@@ -1,11 +1,13 @@
 package io.cleave.server.store;
 
 import io.cleave.core.rollback.WitnessQuorum.Witness;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.data.Stat;
 
@@ -35,33 +37,46 @@ public final class Witnesses {
         firstRun = standalone ? touched.getVersion() : epoch;
     }
 
-    /** To be called once for each connection. */
-    public static Witnesses open(StoreSession session) {
+    /** To be called once for each connection, before it is checked. */
+    public static Witnesses open(StoreSession session, StoreRecord.Stored record) {
         String folder = new Layout(session.root()).witnesses();
-        session.createPath(folder);
-        return new Witnesses(session, folder, session.call(client -> client.setData(folder, new byte[0], -1)));
-    }
-
-    /** Has the nodes check this store again before anything changes in it, as if it had restarted. */
-    static void clear(StoreSession session) {
-        String folder = new Layout(session.root()).witnesses();
-        if (session.call(client -> client.exists(folder, false)) != null) {
-            session.call(client -> client.getChildren(folder, false))
-                    .forEach(name -> delete(session, folder + "/" + name));
+        Fence fence = Fence.whileExists(session, record.path());
+        if (session.call(client -> client.exists(folder, false)) == null) {
+            fence.attempt(List.of(session.creation(folder, new byte[0])));
         }
+        List<OpResult> touched = fence.write(List.of(Op.setData(folder, new byte[0], -1)));
+        return new Witnesses(session, folder, ((OpResult.SetDataResult) touched.get(0)).getStat());
     }
 
-    /** Replaces the node's earlier word. The watcher hears if it has to be given again. */
-    public void add(Witness witness, Watcher watcher) {
-        long run = standalone
-                ? session.call(client -> client.exists(folder, watcher)).getVersion()
-                : firstRun;
+    /** Edits that have the nodes check this store again before anything changes in it, as if it had restarted. */
+    static List<Op> clearing(StoreSession session) {
+        String folder = new Layout(session.root()).witnesses();
+        return session.children(folder).stream()
+                .map(name -> Op.delete(folder + "/" + name, -1))
+                .toList();
+    }
+
+    /** The run for which a check that begins now can vouch. The watcher hears if it has to be made again. */
+    public long presentRun(Watcher watcher) {
+        Stat now = standalone ? session.call(client -> client.exists(folder, watcher)) : null;
+        return now == null ? firstRun : now.getVersion();
+    }
+
+    /** Replaces the node's earlier word, unless the store's record has changed since the check. */
+    public void add(Witness witness, long run, StoreRecord.Stored checked) {
         String name = run + "-" + witness.node() + (witness.hasMarks() ? "" : "-new");
-        session.createPath(folder + "/" + name);
-        for (Entry entry : entries(session.call(client -> client.getChildren(folder, false)))) {
+        List<String> names = session.children(folder);
+        List<Op> edits = new ArrayList<>();
+        if (!names.contains(name)) {
+            edits.add(session.creation(folder + "/" + name, new byte[0]));
+        }
+        for (Entry entry : entries(names)) {
             if (entry.witness().node() == witness.node() && entry.run() != run) {
-                delete(session, folder + "/" + entry.name());
+                edits.add(Op.delete(folder + "/" + entry.name(), -1));
             }
+        }
+        if (!edits.isEmpty()) {
+            Fence.ofRecord(session, checked).write(edits);
         }
     }
 
@@ -85,16 +100,5 @@ public final class Witnesses {
                         Long.parseLong(parts.group(1)),
                         new Witness(Integer.parseInt(parts.group(2)), parts.group(3) == null)))
                 : Optional.empty();
-    }
-
-    private static void delete(StoreSession session, String path) {
-        session.call(client -> {
-            try {
-                client.delete(path, -1);
-                return true;
-            } catch (KeeperException.NoNodeException gone) {
-                return false;
-            }
-        });
     }
 }

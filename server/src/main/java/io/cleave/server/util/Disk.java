@@ -71,11 +71,20 @@ public final class Disk {
     public static void saveBytes(Path file, byte[] bytes) throws IOException {
         Path draft = file.resolveSibling(file.getFileName() + ".new");
         Files.deleteIfExists(draft);
-        Files.createFile(draft, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(draft))) {
+        createPrivateFile(draft);
+        fill(draft, bytes);
+        replace(file, draft);
+    }
+
+    public static void createPrivateFile(Path file) throws IOException {
+        Files.createFile(file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+    }
+
+    /** Writes what {@link #load} reads into an empty file, and fails if that is gone. */
+    public static void fill(Path draft, byte[] bytes) throws IOException {
+        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(draft, StandardOpenOption.WRITE))) {
             out.write(bytes);
         }
-        replace(file, draft);
     }
 
     /** Reads what {@link #save} wrote. */

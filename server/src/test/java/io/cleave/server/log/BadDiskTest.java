@@ -8,6 +8,7 @@ import io.cleave.server.config.Config;
 import io.cleave.server.log.builtin.BookieLogs;
 import io.cleave.server.log.builtin.bookie.BookieHost;
 import io.cleave.server.log.builtin.wire.Bookies;
+import io.cleave.server.log.builtin.wire.Envelope;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.InetAddress;
@@ -62,6 +63,37 @@ public class BadDiskTest {
             cluster.startWithoutJoining(0);
             assertThat(heir.close(log.id).join()).isEqualTo(10);
             log.checkReadable(heir, 10);
+        }
+    }
+
+    /** As after a restore, when the chain knows nothing of the repair that has filled the new disks. */
+    @Test
+    void closingKeepsWhatReplacedDisksHold() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            WrittenLog log = cluster.write(0).save(10);
+            log.abandon();
+            long ledgerId = cluster.lastLedger(log).id();
+            Bookies bookies = cluster.newBookies();
+            for (int node = 0; node < 3; node++) {
+                cluster.restartEmpty(node);
+                copyTo(node, bookies, ledgerId, log);
+            }
+
+            BookieLogs heir = cluster.newLogs();
+            assertThatThrownBy(() -> heir.close(log.id).join()).hasMessageContaining("may hold entry 10 of");
+
+            cluster.members.acceptLoss(0).acceptLoss(1).acceptLoss(2);
+            assertThat(heir.close(log.id).join()).isEqualTo(10);
+            log.checkReadable(heir, 10);
+        }
+    }
+
+    private static void copyTo(int node, Bookies bookies, long ledgerId, WrittenLog log) {
+        for (int entry = 0; entry < 10; entry++) {
+            int id = entry;
+            eventually()
+                    .until(() -> bookies.restore(node, ledgerId, id, Envelope.Watermarks.NONE, log.entry(id), false)
+                            .join());
         }
     }
 

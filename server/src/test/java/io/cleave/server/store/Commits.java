@@ -4,6 +4,7 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Leader;
+import io.cleave.core.table.Table;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -18,6 +19,11 @@ final class Commits {
     static Commit lead(long version, long fence) {
         Address nowhere = new Address("nowhere", 1);
         return commit(version, fence, new Change.Lead(new Leader(fence, "test", nowhere, nowhere)));
+    }
+
+    static Commit leadAfter(Table before, long fence) {
+        Commit lead = lead(before.version() + 1, fence);
+        return new Commit(lead.version(), before.ringVersion(), fence, lead.id(), 0, "test", "a test", lead.changes());
     }
 
     private static Commit commit(long version, long fence, Change change) {

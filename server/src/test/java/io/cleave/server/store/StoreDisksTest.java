@@ -16,8 +16,10 @@ import io.cleave.server.log.chain.ChainStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -206,6 +208,90 @@ class StoreDisksTest {
             store.start(follower);
             assertHolds(store, 2);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aMemberThatLosesTheSnapshotThatItWasSentCatchesUpAgain(boolean deleted) throws IOException {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 3)) {
+            commit(store, 1);
+            int follower = store.leader() % 3 + 1;
+            store.stop(follower);
+            wipe(store.folderOf(follower));
+            store.start(follower);
+            store.awaitServing();
+            commit(store, 2);
+            store.stop(follower);
+            for (Path snapshot : filesOf(store, follower, "snapshot.")) {
+                if (snapshot.endsWith("snapshot.0")) {
+                    continue;
+                }
+                byte[] bytes = Files.readAllBytes(snapshot);
+                bytes[bytes.length / 2] ^= 1;
+                Files.write(snapshot, bytes);
+                if (deleted) {
+                    Files.delete(snapshot);
+                }
+            }
+            store.start(follower);
+            assertHolds(store, 2);
+        }
+    }
+
+    @Test
+    void theOnlyMemberGoesBackToAnOlderSnapshotOnlyIfItsLogsHaveNoGap() throws IOException {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 1)) {
+            commit(store, 1);
+            store.stopAll();
+            store.start(1);
+            commit(store, 2);
+            store.stopAll();
+            damageSnapshotsButTheFirst(store);
+            store.start(1);
+            assertHolds(store, 2);
+
+            store.stopAll();
+            damageSnapshotsButTheFirst(store);
+            Path log = filesOf(store, 1, "log.").get(0);
+            byte[] bytes = Files.readAllBytes(log);
+            // Each transaction here fills one block, and this cuts out the second.
+            Files.write(log, Arrays.copyOf(bytes, 4096));
+            Files.write(log, Arrays.copyOfRange(bytes, 2 * 4096, bytes.length), StandardOpenOption.APPEND);
+            store.start(1);
+            assertThat(store.folderOf(1).resolve("store")).isDirectoryContaining("glob:**/damaged-*");
+        }
+    }
+
+    /** What a leader leaves that is killed after it has recorded its epoch, and before its followers have. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void aFoundingGoesOnAfterOnlyTheLeaderHasRecordedItsEpoch(int leader) throws IOException {
+        try (LocalEnsemble store = new LocalEnsemble(folder, 3)) {
+            store.start(leader, true);
+            store.stopAll();
+            for (String name : List.of("currentEpoch", "acceptedEpoch")) {
+                Files.writeString(store.folderOf(leader).resolve("store/data/version-2/" + name), "1");
+            }
+            IntStream.rangeClosed(1, 3).forEach(id -> store.start(id, true));
+            store.awaitServing();
+            commit(store, 1);
+            assertHolds(store, 1);
+        }
+    }
+
+    private static void damageSnapshotsButTheFirst(LocalEnsemble store) throws IOException {
+        for (Path snapshot : filesOf(store, 1, "snapshot.")) {
+            if (!snapshot.endsWith("snapshot.0")) {
+                Files.write(snapshot, new byte[100]);
+            }
+        }
+    }
+
+    private static List<Path> filesOf(LocalEnsemble store, int member, String prefix) throws IOException {
+        return contents(store.folderOf(member).resolve("store/data")).stream()
+                .filter(file -> file.getFileName().toString().startsWith(prefix))
+                .sorted()
+                .toList();
     }
 
     /** Members 1 and 2 commit version 2 without member 3. Then all stop, and member 2's disk goes back to version 1. */

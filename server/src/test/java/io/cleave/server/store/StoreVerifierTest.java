@@ -28,6 +28,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,6 +42,7 @@ class StoreVerifierTest {
     private static final long LOG = new Incarnation(0, 2).logId();
 
     private final Deque<AutoCloseable> started = new ArrayDeque<>();
+    private String clusterId = CLUSTER;
     private Path folder;
     private StandaloneStore store;
 
@@ -268,6 +270,31 @@ class StoreVerifierTest {
     }
 
     @Test
+    void aChainIsNotWrittenByAProcessThatHasYetToHearThatTheStoreIsBarred() throws Exception {
+        StoreSession late = keep(tool(store));
+        StoreRecord.Stored record = StoreRecord.read(late, CLUSTER, null).orElseThrow();
+        late.trust().checked(record);
+        StoreRecord.replace(late, record, record.value().retiredFor(StoreLocation.UNKNOWN));
+
+        ChainStore chains = new ChainStore(late);
+        assertThatThrownBy(() -> chains.update(LOG, Chain::closing).join()).isNotNull();
+        assertThat(chains.logIds().join()).isEmpty();
+    }
+
+    @Test
+    void aForkIsRefusedIfANodesDiskWasCopiedBeforeTheStore() throws Exception {
+        Table seen = new TableReader(keep(tool(store))).load().orElseThrow();
+        try (MarkFile marks = new MarkFile(Files.createDirectories(folder.resolve("node0")))) {
+            marks.update(none -> none.with(seen));
+        }
+        admit(store, 3);
+        new NewEpoch(keep(tool(store)), 10).fork(CLUSTER, "staging");
+        clusterId = "staging";
+
+        start(0, store).awaitRefusal("newer than that of node 0, which lacks table version 5");
+    }
+
+    @Test
     void aTornMarkFileLeavesTheMarksBeforeIt() throws Exception {
         for (long ledger = 1; ledger <= 2; ledger++) {
             try (MarkFile marks = new MarkFile(folder)) {
@@ -301,10 +328,11 @@ class StoreVerifierTest {
                 "1s",
                 "store.members",
                 members));
-        StoreSession session = new StoreSession(config, () -> CLUSTER);
+        StoreSession session = new StoreSession(config, () -> clusterId);
         await().until(session::isConnected);
         MarkFile marks = new MarkFile(data);
-        StoreVerifier verifier = new StoreVerifier(config, session, marks, () -> CLUSTER, LogEngine.ledgersIn(session));
+        StoreVerifier verifier =
+                new StoreVerifier(config, session, marks, () -> clusterId, LogEngine.ledgersIn(session), Optional::empty);
         if (hasSeenTable && marks.marks().tables().isEmpty()) {
             verifier.remember(new TableReader(session).load().orElseThrow());
         }

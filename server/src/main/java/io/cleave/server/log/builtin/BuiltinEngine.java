@@ -6,23 +6,33 @@ import io.cleave.core.protocol.Records;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
+import io.cleave.server.config.Setting;
 import io.cleave.server.log.CoordinatorLogs;
 import io.cleave.server.log.LogEngine;
 import io.cleave.server.log.NodeLogs;
 import io.cleave.server.log.builtin.bookie.BookieHost;
+import io.cleave.server.log.builtin.disk.Entries;
 import io.cleave.server.log.builtin.wire.ReservedMemory;
+import io.cleave.server.log.chain.Chain;
+import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Samples;
 import io.cleave.server.peer.ClusterIdentity;
 import io.cleave.server.peer.Peers;
 import io.cleave.server.peer.TableFeed;
 import io.cleave.server.store.StoreSession;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 
 /** Cleave's own storage: every node runs a bookie, and the nodes keep each other's logs. */
 public final class BuiltinEngine implements LogEngine {
     private final Config config;
     private final ClusterIdentity identity;
+    private final CompletableFuture<Entries> disk = new CompletableFuture<>();
 
     public BuiltinEngine(Config config, ClusterIdentity identity) {
         this.config = config;
@@ -31,6 +41,17 @@ public final class BuiltinEngine implements LogEngine {
 
     public static void fork(Config config, String clusterId) {
         BookieHost.changeCluster(config, clusterId);
+    }
+
+    @Override
+    public Optional<String> shortLedger(StoreSession store) {
+        Entries entries = disk.join();
+        List<Chain> chains = ChainStore.ofUncheckedStore(store).readAll().join();
+        try {
+            return ShortLedgers.first(chains, config.number(Setting.NODE_ID), entries);
+        } catch (IOException e) {
+            throw new CompletionException(e);
+        }
     }
 
     @Override
@@ -46,6 +67,7 @@ public final class BuiltinEngine implements LogEngine {
     public NodeLogs forNode(StoreSession store, Supplier<Table> tables) {
         BookieHost host = BookieHost.start(config, identity::clusterId);
         host.bookie().onNewLedger(identity.marks()::addLedger);
+        disk.complete(host.bookie().store());
         return new WithBookie(host, new BookieLogs(config, store, tables));
     }
 

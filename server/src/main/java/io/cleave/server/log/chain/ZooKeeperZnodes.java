@@ -1,5 +1,6 @@
 package io.cleave.server.log.chain;
 
+import io.cleave.server.store.Fence;
 import io.cleave.server.store.StoreSession;
 import io.cleave.server.store.StoreTrust.Level;
 import java.util.List;
@@ -7,14 +8,16 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
 
 /** Turns ZooKeeper's callbacks into futures. Reads wait until the store is checked, and writes until it is confirmed. */
 final class ZooKeeperZnodes implements Znodes {
+    private static final int ATTEMPTS = 3;
+
     private final StoreSession store;
     private final Supplier<ZooKeeper> sessions;
     private final Level toRead;
@@ -80,45 +83,42 @@ final class ZooKeeperZnodes implements Znodes {
 
     @Override
     public CompletableFuture<Code> set(String node, byte[] bytes, int expectedVersion) {
-        return ask(
-                Level.CONFIRMED,
-                (session, result) -> session.setData(
-                        node,
-                        bytes,
-                        expectedVersion,
-                        (code, path, context, stat) -> result.complete(Code.get(code)),
-                        null));
+        return transact(List.of(Op.setData(node, bytes, expectedVersion)));
     }
 
     @Override
     public CompletableFuture<Long> touch(String node) {
-        return ask(
-                Level.CONFIRMED,
-                (session, millis) -> session.setData(
-                        node,
-                        new byte[0],
-                        -1,
-                        (code, path, context, stat) -> {
-                            if (Code.get(code) == Code.OK) {
-                                millis.complete(stat.getMtime());
-                            } else {
-                                millis.completeExceptionally(KeeperException.create(Code.get(code), path));
-                            }
-                        },
-                        null));
+        return write(List.of(Op.setData(node, new byte[0], -1)), ATTEMPTS)
+                .thenCompose(answer -> answer.code() == Code.OK
+                        ? CompletableFuture.completedFuture(
+                                ((OpResult.SetDataResult) answer.ofEdits().get(0))
+                                        .getStat()
+                                        .getMtime())
+                        : CompletableFuture.failedFuture(KeeperException.create(answer.code(), node)));
     }
 
     @Override
     public CompletableFuture<Code> transact(List<Op> edits) {
-        return ask(
-                Level.CONFIRMED,
-                (session, result) ->
-                        session.multi(edits, (code, path, context, results) -> result.complete(Code.get(code)), null));
+        return write(edits, ATTEMPTS).thenApply(Fence.Answer::code);
     }
 
     @Override
     public Op creation(String path, byte[] bytes) {
-        return Op.create(path, bytes, store.acl(), CreateMode.PERSISTENT);
+        return store.creation(path, bytes);
+    }
+
+    /** The store's record also changes for harmless reasons, so a write that it fences out waits for another check. */
+    private CompletableFuture<Fence.Answer> write(List<Op> edits, int attemptsLeft) {
+        return this.<Fence.Answer>ask(
+                        Level.CONFIRMED,
+                        (session, result) -> Fence.ofCheckedRecord(store).send(session, edits, result::complete))
+                .thenCompose(answer -> {
+                    if (answer.outcome() != Fence.Outcome.FENCED_OUT || attemptsLeft == 1) {
+                        return CompletableFuture.completedFuture(answer);
+                    }
+                    store.trust().doubt();
+                    return write(edits, attemptsLeft - 1);
+                });
     }
 
     private <T> CompletableFuture<T> ask(Level needed, BiConsumer<ZooKeeper, CompletableFuture<T>> request) {
@@ -126,6 +126,10 @@ final class ZooKeeperZnodes implements Znodes {
                 .reached(needed)
                 .thenCompose(ignored -> store.verify(sessions.get()))
                 .thenCompose(session -> {
+                    if (!store.trust().isAtLeast(needed)) {
+                        // The session may be a newer one than was checked.
+                        return ask(needed, request);
+                    }
                     CompletableFuture<T> answer = new CompletableFuture<>();
                     request.accept(session, answer);
                     return answer;

@@ -46,6 +46,9 @@ public final class EmbeddedStore implements Monitored, AutoCloseable {
             Map.entry("zookeeper.preAllocSize", "1024"),
             Map.entry("zookeeper.snapCount", "20000"),
             Map.entry("zookeeper.snapSizeLimitInKb", "65536"),
+            // A leader would otherwise send a lagging member its old log files, without noticing a gap or damage in
+            // them.
+            Map.entry("zookeeper.snapshotSizeFactor", "-1"),
             Map.entry("zookeeper.nio.numSelectorThreads", "1"),
             Map.entry("zookeeper.nio.numWorkerThreads", "2"),
             Map.entry("zookeeper.commitProcessor.numWorkerThreads", "2"),

@@ -87,11 +87,14 @@ record StartupPoll(int members, List<MemberStatus> answers) {
      * may then still change their minds, which would leave it waiting for followers until it times out.
      */
     boolean isPrematureWinner(long winner) {
-        return isFounding() && winner != members;
+        return count(MemberStatus.Trust.FOUNDING) == members && winner != members;
     }
 
+    /** A leader records its epoch before its followers do, so an interrupted founding leaves members with nothing else. */
     private boolean isFounding() {
-        return answers.size() == members && count(MemberStatus.Trust.FOUNDING) == members;
+        return answers.size() == members
+                && answers.stream()
+                        .allMatch(each -> each.trust() == MemberStatus.Trust.FOUNDING || each.hasOnlyAnEpoch());
     }
 
     /** Whether {@code candidate} certainly holds every commit. */
@@ -110,7 +113,7 @@ record StartupPoll(int members, List<MemberStatus> answers) {
     }
 
     boolean foundData() {
-        return answers.stream().anyMatch(MemberStatus::hasData);
+        return answers.stream().anyMatch(each -> each.hasData() && !each.hasOnlyAnEpoch());
     }
 
     long highestPromise() {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.Optional;
+import org.apache.jute.InputArchive;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.data.Stat;
@@ -54,8 +55,14 @@ final class VerifyingPeer extends QuorumPeer {
         this.disk = disk;
         this.founding = founding;
         root = roll.ensemble().root();
-        setTxnFactory(disk.open());
-        database = new FailStopDatabase(getTxnFactory());
+        setTxnFactory(disk.open(roll.ensemble().size() > 1));
+        database = new FailStopDatabase(getTxnFactory()) {
+            @Override
+            public void deserializeSnapshot(InputArchive sent) throws IOException {
+                disk.snapshotWasSent();
+                super.deserializeSnapshot(sent);
+            }
+        };
         setZKDatabase(database);
         identity = new MemberIdentity(roll.ensemble(), disk.recordFile());
         guard = new ElectionGuard(this, roll, disk, identity, refusal);
@@ -233,7 +240,7 @@ final class VerifyingPeer extends QuorumPeer {
      * After a failed sync, stock ZooKeeper joins the next election with what it has in memory. The kernel never writes
      * those pages though, and later syncs succeed, which leaves a hole in the log. A restart ends in a new snapshot.
      */
-    static final class FailStopDatabase extends ZKDatabase {
+    static class FailStopDatabase extends ZKDatabase {
         FailStopDatabase(FileTxnSnapLog files) {
             super(files);
         }

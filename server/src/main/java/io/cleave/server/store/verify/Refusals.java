@@ -6,6 +6,8 @@ import java.nio.file.Path;
 
 /** What an operator is told about a store that isn't used: what is wrong, and what to do. */
 final class Refusals {
+    private static final String NEWER_THAN_DISK = "the store's snapshot is newer than that of node ";
+
     private Refusals() {}
 
     static String foreign(StoreLocation configured, String clusterId) {
@@ -32,7 +34,17 @@ final class Refusals {
                 .formatted(configured, record.location());
     }
 
-    static String wentBack(StoreRecord record) {
+    /** An objection for the store's record. */
+    static String newerThanDisk(int node, String lacking) {
+        return NEWER_THAN_DISK + node + ", which lacks " + lacking;
+    }
+
+    static String barred(StoreRecord record) {
+        if (record.objection().startsWith(NEWER_THAN_DISK)) {
+            return ("this fork isn't used, because %s. Topics could lack their older records. Take the snapshots again,"
+                            + " the store's first. To go on from these at that risk, run 'cleave table accept-loss'")
+                    .formatted(record.objection());
+        }
         return ("the store went back to an older copy, and nothing will change until that is settled: %s. Stop the"
                         + " store's members and put their newest data back. If it is gone, run 'cleave table accept-loss'")
                 .formatted(record.objection());

@@ -1,5 +1,6 @@
 package io.cleave.server.store.verify;
 
+import io.cleave.core.rollback.ForkedDisk;
 import io.cleave.core.rollback.Marks;
 import io.cleave.core.rollback.TableMark;
 import io.cleave.core.rollback.WitnessQuorum;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.apache.zookeeper.Watcher;
 import org.jspecify.annotations.Nullable;
 
@@ -28,17 +30,25 @@ final class StoreCheck {
     private final StoreSession session;
     private final MarkFile markFile;
     private final LongPredicate knowsLedger;
+    private final Supplier<Optional<String>> shortLedger;
     private final Watcher onChange;
     private @Nullable Witnesses witnesses;
     private @Nullable StoreRecord accepted;
     private Table stored = Table.UNSEEDED;
 
     /** @param onChange hears when {@link #refusal} may have another answer */
-    StoreCheck(Config config, StoreSession session, MarkFile markFile, LongPredicate knowsLedger, Watcher onChange) {
+    StoreCheck(
+            Config config,
+            StoreSession session,
+            MarkFile markFile,
+            LongPredicate knowsLedger,
+            Supplier<Optional<String>> shortLedger,
+            Watcher onChange) {
         this.config = config;
         this.session = session;
         this.markFile = markFile;
         this.knowsLedger = knowsLedger;
+        this.shortLedger = shortLedger;
         this.onChange = onChange;
     }
 
@@ -68,22 +78,23 @@ final class StoreCheck {
         // A copy never gets its first witness, so a store that has one is the true store under another name.
         if (!record.isKnownAt(here)
                 && !declaredMoved
-                && witnesses().list(onChange).isEmpty()) {
+                && witnesses(found).list(onChange).isEmpty()) {
             return Optional.of(Refusals.copy(here, record, consentFile()));
         }
+        // Before the check, so that it can't vouch for a store that restarts after it.
+        long run = witnesses(found).presentRun(onChange);
         StoreRecord next = missing(marks, record)
                 .map(what -> record.withObjection(what + ", as " + self() + " remembers", marks.newest()))
+                .or(() -> aheadOfCopiedDisk(clusterId, record).map(why -> record.withObjection(why, TableMark.NONE)))
                 .orElse(record);
         if (admitted || declaredMoved) {
             next = next.alsoAt(here);
         }
-        if (!next.equals(record)) {
-            StoreRecord.replace(session, found, next);
-        }
+        StoreRecord.Stored checked = next.equals(record) ? found : StoreRecord.replace(session, found, next);
         if (next.isBarred()) {
-            return Optional.of(Refusals.wentBack(next));
+            return Optional.of(Refusals.barred(next));
         }
-        accept(record, marks);
+        accept(checked, marks, run);
         return Optional.empty();
     }
 
@@ -97,7 +108,7 @@ final class StoreCheck {
         Table table = storedTable(known);
         return new WitnessQuorum(
                         accepted().epochBeganAt(), table.version() == accepted().copiedAt())
-                .shortfall(table, witnesses().list(onWitness))
+                .shortfall(table, Objects.requireNonNull(witnesses).list(onWitness))
                 .map(Refusals::tooFewWitnesses);
     }
 
@@ -124,22 +135,41 @@ final class StoreCheck {
                         .map(ledger -> "it doesn't know ledger " + ledger + ", but records were written to it"));
     }
 
-    private void accept(StoreRecord record, Marks marks) {
-        accepted = record;
+    /** In a fork, and until this node has taken the new cluster's table: whether its disk was copied before the store was. */
+    private Optional<String> aheadOfCopiedDisk(String clusterId, StoreRecord record) {
+        Marks original = markFile.marks();
+        if (record.forkedFrom().equals(TableMark.NONE)
+                || record.isBarred()
+                || !config.roles().contains(Role.NODE)
+                || original.tables().isEmpty()
+                || original.clusterId().equals(clusterId)) {
+            return Optional.empty();
+        }
+        int node = config.number(Setting.NODE_ID);
+        return new TableReader(session)
+                .load()
+                .flatMap(table -> ForkedDisk.lacking(original.newest(), record.forkedFrom(), table.member(node)))
+                .or(shortLedger)
+                .map(what -> Refusals.newerThanDisk(node, what));
+    }
+
+    private void accept(StoreRecord.Stored record, Marks marks, long run) {
+        accepted = record.value();
         markFile.foundIn(session.location(), marks);
         if (config.roles().contains(Role.NODE)) {
             boolean hasMarks = !marks.tables().isEmpty();
-            witnesses().add(new WitnessQuorum.Witness(config.number(Setting.NODE_ID), hasMarks), onChange);
+            witnesses(record).add(new WitnessQuorum.Witness(config.number(Setting.NODE_ID), hasMarks), run, record);
         }
+        session.trust().checked(record);
     }
 
     private StoreRecord accepted() {
         return Objects.requireNonNull(accepted);
     }
 
-    private Witnesses witnesses() {
+    private Witnesses witnesses(StoreRecord.Stored record) {
         if (witnesses == null) {
-            witnesses = Witnesses.open(session);
+            witnesses = Witnesses.open(session, record);
         }
         return witnesses;
     }

@@ -46,6 +46,7 @@ public final class StoreVerifier implements AutoCloseable {
     private final MarkFile markFile;
     private final Supplier<String> clusterId;
     private final LongPredicate knowsLedger;
+    private final Supplier<Optional<String>> shortLedger;
     private final int node;
     private final Semaphore wake = new Semaphore(0);
     private final AtomicBoolean checkDue = new AtomicBoolean();
@@ -62,18 +63,23 @@ public final class StoreVerifier implements AutoCloseable {
     private final IntervalLimiter explanations = new IntervalLimiter(EXPLAIN_EVERY);
     private long connectedAtNanos = System.nanoTime();
 
-    /** @param knowsLedger asks the store, without waiting for it to be trusted */
+    /**
+     * @param knowsLedger asks the store, without waiting for it to be trusted
+     * @param shortLedger likewise names a ledger of which this node's disk has less than the store says, if there is one
+     */
     public StoreVerifier(
             Config config,
             StoreSession session,
             MarkFile markFile,
             Supplier<String> clusterId,
-            LongPredicate knowsLedger) {
+            LongPredicate knowsLedger,
+            Supplier<Optional<String>> shortLedger) {
         this.config = config;
         this.session = session;
         this.markFile = markFile;
         this.clusterId = clusterId;
         this.knowsLedger = knowsLedger;
+        this.shortLedger = shortLedger;
         trust = session.trust();
         node = config.roles().contains(Role.NODE) ? config.number(Setting.NODE_ID) : Incarnation.NONE.node();
     }
@@ -214,7 +220,7 @@ public final class StoreVerifier implements AutoCloseable {
     private StoreCheck checkOfThisConnection() {
         long connection = session.connections();
         if (check == null || connection != checkedConnection) {
-            check = new StoreCheck(config, session, markFile, knowsLedger, onChange);
+            check = new StoreCheck(config, session, markFile, knowsLedger, shortLedger, onChange);
             checkedConnection = connection;
             confirmed = false;
             connectedAtNanos = System.nanoTime();

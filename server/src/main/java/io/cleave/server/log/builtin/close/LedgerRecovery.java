@@ -5,6 +5,7 @@ import io.cleave.server.log.builtin.wire.BookieAnswer;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.EntryIds;
 import io.cleave.server.log.builtin.wire.Envelope;
+import io.cleave.server.log.chain.Copy;
 import io.cleave.server.log.chain.Ledger;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -117,10 +118,13 @@ final class LedgerRecovery {
 
     private CompletableFuture<BookieAnswer> fenceAndRead(int node, long entry) {
         Table table = bookies.table();
-        return RecoveryVerdict.withoutAsking(ledger, ledger.copyOn(node).orElseThrow(), table)
-                .map(kind -> CompletableFuture.completedFuture(BookieAnswer.without(kind)))
-                .orElseGet(() -> bookies.fenceAndRead(
-                        Objects.requireNonNull(table.member(node)).info().bookie(), ledger.id(), entry));
+        Copy copy = ledger.copyOn(node).orElseThrow();
+        if (!RecoveryVerdict.mayAsk(ledger, copy, table)) {
+            return CompletableFuture.completedFuture(BookieAnswer.without(BookieAnswer.Kind.SILENT));
+        }
+        return bookies.fenceAndRead(
+                        Objects.requireNonNull(table.member(node)).info().bookie(), ledger.id(), entry)
+                .thenApply(answer -> RecoveryVerdict.worthOf(answer, copy, table));
     }
 
     private void giveUpOn(long entry, Map<Integer, BookieAnswer> answers) {

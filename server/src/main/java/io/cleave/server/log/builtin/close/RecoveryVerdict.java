@@ -6,7 +6,6 @@ import io.cleave.server.log.chain.Copy;
 import io.cleave.server.log.chain.Ledger;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Optional;
 
 /** Whether an entry belongs to a ledger that is being closed, judged by its fenced bookies' answers so far. */
 enum RecoveryVerdict {
@@ -16,16 +15,24 @@ enum RecoveryVerdict {
     ABSENT,
     UNDECIDED;
 
-    /** What stands for a copy's answer when its bookie must not be asked, because it is not the one that was written. */
-    static Optional<BookieAnswer.Kind> withoutAsking(Ledger ledger, Copy copy, Table table) {
-        if (table.version() < Ledger.tableVersion(ledger.id()) || table.member(copy.node()) == null) {
-            // A table from before the ledger may list another process for the node.
-            return Optional.of(BookieAnswer.Kind.SILENT);
+    /** A table from before the ledger may list another process for the node. */
+    static boolean mayAsk(Ledger ledger, Copy copy, Table table) {
+        return table.version() >= Ledger.tableVersion(ledger.id()) && table.member(copy.node()) != null;
+    }
+
+    /**
+     * What a bookie's answer is worth. A disk that has taken the place of the one that was written can't say what that
+     * held. It is asked all the same, since repair may have filled it in a history that the store has lost.
+     */
+    static BookieAnswer worthOf(BookieAnswer answer, Copy copy, Table table) {
+        if (answer.has() || answer.kind() == BookieAnswer.Kind.SILENT) {
+            return answer;
         }
         if (copy.isReplaced(table)) {
-            return Optional.of(copy.isGivenUp(table) ? BookieAnswer.Kind.MAY_HAVE_LOST : BookieAnswer.Kind.REPLACED);
+            return BookieAnswer.without(
+                    copy.isGivenUp(table) ? BookieAnswer.Kind.MAY_HAVE_LOST : BookieAnswer.Kind.REPLACED);
         }
-        return Optional.empty();
+        return answer;
     }
 
     static RecoveryVerdict of(int ensembleSize, Collection<BookieAnswer.Kind> answers) {

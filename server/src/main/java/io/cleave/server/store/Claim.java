@@ -1,0 +1,67 @@
+package io.cleave.server.store;
+
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.data.Stat;
+
+/**
+ * One run's right to carry out a procedure of many writes, such as a restore. It is a node with a random name, which
+ * every write checks and the next run deletes. So a run that was paused or cut off changes nothing once another has
+ * begun, even if the store has been emptied and filled again since, which would start any counter anew.
+ */
+final class Claim {
+    private final StoreSession session;
+    private final String path;
+
+    private Claim(StoreSession session, String path) {
+        this.session = session;
+        this.path = path;
+    }
+
+    /**
+     * Ends every other run's claim.
+     *
+     * @param premise what the caller has found, and wouldn't go on without
+     * @param firstEdits land together with the claim
+     */
+    static Claim take(StoreSession session, Fence premise, List<Op> firstEdits) {
+        Layout layout = new Layout(session.root());
+        String own = layout.claim(UUID.randomUUID().toString());
+        Stat root = new Stat();
+        List<String> found = session.call(client -> client.getChildren(layout.root(), false, root));
+        List<Op> edits = new ArrayList<>(firstEdits);
+        // Fails if another claim was made after those were listed.
+        edits.add(Op.setData(layout.root(), new byte[0], root.getVersion()));
+        found.stream()
+                .map(name -> layout.root() + "/" + name)
+                .filter(layout::isClaim)
+                .forEach(other -> edits.add(Op.delete(other, -1)));
+        edits.add(session.creation(own, new byte[0]));
+        premise.write(edits);
+        return new Claim(session, own);
+    }
+
+    Fence fence() {
+        return Fence.whileExists(session, path);
+    }
+
+    void create(String node, byte[] data) {
+        fence().write(List.of(session.creation(node, data)));
+    }
+
+    /** In the order given, over as many transactions as it takes. */
+    void delete(List<String> nodes) {
+        List<Op> deletions = nodes.stream().map(node -> Op.delete(node, -1)).toList();
+        Lists.partition(deletions, DataVersions.EDITS_AT_ONCE).forEach(fence()::write);
+    }
+
+    /** Gives the claim up, in the transaction that completes the procedure. */
+    void finish(List<Op> lastEdits) {
+        fence().write(Stream.concat(lastEdits.stream(), Stream.of(Op.delete(path, -1)))
+                .toList());
+    }
+}

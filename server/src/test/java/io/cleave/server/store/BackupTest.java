@@ -1,0 +1,87 @@
+package io.cleave.server.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cleave.core.rollback.TableMark;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A regular job must never replace a good backup with a worse one. */
+class BackupTest {
+    private LocalEnsemble store;
+    private Path file;
+    private byte[] good;
+
+    @BeforeEach
+    void takeAGoodOne(@TempDir Path folder) throws IOException {
+        store = LocalEnsemble.found(folder, 1);
+        file = Files.createDirectory(folder.resolve("backups")).resolve("table.backup");
+        StoreSession session = filled("/good", "cluster", 3);
+        BackupFile.save(file, () -> Backup.take(session));
+        good = Files.readAllBytes(file);
+    }
+
+    @AfterEach
+    void stop() {
+        store.close();
+    }
+
+    @Test
+    void aRetiredStoreIsSavedOnlyOnRequest() {
+        StoreSession session = filled("/old", "cluster", 3);
+        change(
+                session,
+                record -> record.retiredFor(new StoreLocation(session.location().members(), "/new")));
+
+        assertRefused(session, "store.root=/new");
+        assertThat(Backup.take(session, true).table().version()).isEqualTo(3);
+    }
+
+    @Test
+    void aStoreThatANodeHasObjectedToIsNotSaved() {
+        StoreSession session = filled("/back", "cluster", 3);
+        change(session, record -> record.withObjection("it doesn't know ledger 7", TableMark.NONE));
+
+        assertRefused(session, "ledger 7");
+    }
+
+    @Test
+    void anOlderTableDoesNotReplaceANewerOne() {
+        assertRefused(filled("/older", "cluster", 2), "older version 2");
+    }
+
+    @Test
+    void anotherClustersTableDoesNotReplaceThisOnes() {
+        assertRefused(filled("/founded-again", "another", 5), "holds cluster another");
+    }
+
+    private void assertRefused(StoreSession session, String why) {
+        assertThatThrownBy(() -> BackupFile.save(file, () -> Backup.take(session)))
+                .hasMessageContaining(why);
+        assertThat(file).hasBinaryContent(good);
+        assertThat(file.resolveSibling("")).isDirectoryNotContaining("glob:**.new");
+    }
+
+    private static void change(StoreSession session, UnaryOperator<StoreRecord> change) {
+        StoreRecord.Stored stored = StoreRecord.read(session, "cluster", null).orElseThrow();
+        StoreRecord.replace(session, stored, change.apply(stored.value()));
+    }
+
+    private StoreSession filled(String root, String clusterId, long versions) {
+        StoreSession session = store.connect(Map.of("store.root", root));
+        long fence = new Lease(session, "holder").take().orElseThrow();
+        new TableWriter(session).write(Commits.seed(fence, clusterId, 4));
+        for (long version = 2; version <= versions; version++) {
+            new TableWriter(session).write(Commits.lead(version, fence));
+        }
+        return session;
+    }
+}
