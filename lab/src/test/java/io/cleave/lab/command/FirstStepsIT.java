@@ -19,6 +19,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -92,11 +93,23 @@ class FirstStepsIT {
         }
     }
 
+    private void interruptTheFirstUp(String dir) throws Exception {
+        Process first = Invocation.start(Path.of("/dev/null"), "up", "--dir", dir, "--nodes", "3", "--partitions", "4");
+        Awaitility.await()
+                .pollInterval(Duration.ofMillis(5))
+                .atMost(Duration.ofMinutes(2))
+                .until(() -> Files.exists(folder.resolve("coordinator-1/pid")));
+        first.destroy();
+        first.waitFor();
+        Invocation.of("down", "--dir", dir).succeeded();
+    }
+
     @Test
     void aSecondUpBringsTheSameDataBack() throws Exception {
         Needs.freePort(9092);
         String dir = folder.toString();
         try {
+            interruptTheFirstUp(dir);
             Invocation.of("up", "--dir", dir, "--nodes", "3", "--partitions", "4")
                     .succeeded();
             Invocation.of("topic", "produce", "diary", "first").succeeded();
