@@ -5,7 +5,6 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.table.EngineKind;
 import io.cleave.lab.os.Folders;
 import io.cleave.lab.os.LabException;
-import io.cleave.lab.os.Programs;
 import io.cleave.lab.os.Threads;
 import io.cleave.server.admin.api.AdminClient;
 import io.cleave.server.config.Config;
@@ -204,7 +203,8 @@ public final class StandingCluster implements AutoCloseable {
             for (ServerFolder server : down) {
                 started.put(
                         server,
-                        new PidFile(server.path()).startDetached(server.command(List.of(), sizing, founding, List.of())));
+                        new PidFile(server.path())
+                                .startDetached(server.command(List.of(), sizing, founding, List.of())));
             }
             List<Address> admin = with(Role.COORDINATOR).stream()
                     .map(server -> server.config().address(Setting.ADMIN_PORT))

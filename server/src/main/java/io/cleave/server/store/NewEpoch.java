@@ -107,7 +107,10 @@ public final class NewEpoch {
         claim.fence().write(List.of(Op.setData(layout.archive(), StoreFormats.ARCHIVE.encode(archive), -1)));
         DataVersions.raise(session, claim, layout.table(), table.version());
         DataVersions.raise(
-                session, claim, layout.fence(), DataVersions.of(session, layout.fence()) + Restoration.fencesSkipped(versionsSkipped));
+                session,
+                claim,
+                layout.fence(),
+                DataVersions.of(session, layout.fence()) + Restoration.fencesSkipped(versionsSkipped));
         claim.delete(childrenOf(layout.commits(), name -> true));
     }
 

@@ -54,7 +54,11 @@ public final class Restoration {
         Snapshot table =
                 movedOn ? EpochChange.after(backup.table(), before.newestMissing(), versionsSkipped) : backup.table();
         claim.create(layout.fence(), new byte[0]);
-        DataVersions.raise(session, claim, layout.fence(), table.leader().fence() + (movedOn ? fencesSkipped(versionsSkipped) : 0));
+        DataVersions.raise(
+                session,
+                claim,
+                layout.fence(),
+                table.leader().fence() + (movedOn ? fencesSkipped(versionsSkipped) : 0));
         String marker = layout.marker(table.clusterId());
         backup.others().stream()
                 .filter(znode -> !marker.equals(layout.root() + znode.path()))

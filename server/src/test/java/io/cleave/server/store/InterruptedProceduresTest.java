@@ -157,7 +157,10 @@ class InterruptedProceduresTest {
         long fence = lease.take().orElseThrow();
         Table before = new TableReader(session).load().orElse(Table.UNSEEDED);
         assertThat(new TableWriter(session)
-                        .write(before.version() == 0 ? Commits.seed(fence, CLUSTER, 4) : Commits.leadAfter(before, fence)))
+                        .write(
+                                before.version() == 0
+                                        ? Commits.seed(fence, CLUSTER, 4)
+                                        : Commits.leadAfter(before, fence)))
                 .isEqualTo(TableWriter.Verdict.COMMITTED);
         lease.release(fence);
     }

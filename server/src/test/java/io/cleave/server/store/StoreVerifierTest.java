@@ -331,8 +331,8 @@ class StoreVerifierTest {
         StoreSession session = new StoreSession(config, () -> clusterId);
         await().until(session::isConnected);
         MarkFile marks = new MarkFile(data);
-        StoreVerifier verifier =
-                new StoreVerifier(config, session, marks, () -> clusterId, LogEngine.ledgersIn(session), Optional::empty);
+        StoreVerifier verifier = new StoreVerifier(
+                config, session, marks, () -> clusterId, LogEngine.ledgersIn(session), Optional::empty);
         if (hasSeenTable && marks.marks().tables().isEmpty()) {
             verifier.remember(new TableReader(session).load().orElseThrow());
         }
