@@ -132,7 +132,8 @@ public final class ServerMain {
                 monitor.started(nameOf(Role.NODE), role);
             }
             if (roles.contains(Role.COORDINATOR)) {
-                monitor.started(nameOf(Role.COORDINATOR), keep(CoordinatorRole.start(process, watchdog::problem)));
+                monitor.started(
+                        nameOf(Role.COORDINATOR), keep(CoordinatorRole.start(process, founding, watchdog::problem)));
             }
             SymptomReporter.start(process, Optional.ofNullable(node).map(NodeRole::logWriteLatencies));
         }

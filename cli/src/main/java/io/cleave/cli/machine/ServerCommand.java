@@ -19,7 +19,7 @@ public final class ServerCommand implements Callable<Integer> {
     @Option(
             names = "--found",
             description =
-                    "Only for the very first start of a new cluster's store members: lets them vote with empty disks.")
+                    "Only for the very first start of a new cluster: lets store members vote with empty disks, and a coordinator seed the ring without cluster.peers.")
     private boolean found;
 
     @Option(

@@ -92,12 +92,13 @@ public final class TableCommands {
                 done(Retirement.retireSourceOf(backup, restoration, Config.read(config), since.stayedStopped));
                 Snapshot table = restoration.restore(backup, since.acceptLoss);
                 return done(
-                        "Restored cluster %s as it was at %s, as table version %d, with a retention of %s. Start its processes."
+                        "Restored cluster %s as it was at %s, as table version %d, with a retention of %s%s. Start its processes."
                                 .formatted(
                                         table.clusterId(),
                                         taken,
                                         table.version(),
-                                        table.retention().describe()));
+                                        backup.table().retention().describe(),
+                                        since.acceptLoss ? " unless its nodes remember a longer one" : ""));
             }
         } catch (IOException e) {
             return refused(file + " is not a whole backup that this version can read: "

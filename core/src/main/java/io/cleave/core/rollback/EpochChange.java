@@ -5,6 +5,7 @@ import io.cleave.core.table.Leader;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Phase;
+import io.cleave.core.table.Retention;
 import io.cleave.core.table.Snapshot;
 import io.cleave.core.table.Split;
 import java.util.List;
@@ -27,7 +28,13 @@ public final class EpochChange {
     public static Snapshot after(Snapshot table, TableMark newestKnown, long margin) {
         long skipped = Math.max(0, newestKnown.version() - table.version()) + margin;
         long epoch = Math.max(table.tableEpoch(), newestKnown.tableEpoch()) + 1;
-        return edited(table, table.clusterId(), table.leader(), table.members(), skipped, epoch);
+        return edited(table, table.clusterId(), table.leader(), table.members(), table.retention(), skipped, epoch);
+    }
+
+    /** Nothing may expire until the epoch's first commit has brought the {@link LostSettings}. */
+    public static Snapshot keepingEverything(Snapshot first) {
+        return edited(
+                first, first.clusterId(), first.leader(), first.members(), Retention.LONGEST, 0, first.tableEpoch());
     }
 
     /** For a copy that becomes a cluster of its own. It forgets every address, since those are the original's. */
@@ -36,7 +43,7 @@ public final class EpochChange {
         Leader leader = new Leader(old.fence(), old.name(), nowhere(old.peer()), nowhere(old.admin()));
         List<Member> members =
                 table.members().stream().map(EpochChange::withoutAddresses).toList();
-        return edited(table, clusterId, leader, members, margin, table.tableEpoch() + 1);
+        return edited(table, clusterId, leader, members, table.retention(), margin, table.tableEpoch() + 1);
     }
 
     private static Member withoutAddresses(Member member) {
@@ -79,7 +86,13 @@ public final class EpochChange {
     }
 
     private static Snapshot edited(
-            Snapshot table, String clusterId, Leader leader, List<Member> members, long skipped, long epoch) {
+            Snapshot table,
+            String clusterId,
+            Leader leader,
+            List<Member> members,
+            Retention retention,
+            long skipped,
+            long epoch) {
         return new Snapshot(
                 clusterId,
                 table.logEngine(),
@@ -94,7 +107,7 @@ public final class EpochChange {
                 table.seededPartitions(),
                 table.policy(),
                 table.formatLevel(),
-                table.retention(),
+                retention,
                 table.tokens(),
                 epoch,
                 table.commitId());

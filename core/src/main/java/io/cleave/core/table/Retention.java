@@ -20,6 +20,7 @@ public record Retention(long ageMs, long maxBytes) {
 
     private static final Duration MIN_AGE = Duration.ofSeconds(1);
     private static final Duration MAX_AGE = Duration.ofDays(36_500);
+    public static final Retention LONGEST = of(MAX_AGE);
     private static final long MIN_SIZE_LIMIT = 64 << 20;
     private static final Duration MAX_GRAIN = Duration.ofHours(1);
     private static final int SHARES_OF_AGE = 8;

@@ -9,6 +9,7 @@ import io.cleave.core.table.Phase;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.server.admin.api.RetentionOrder;
 import io.cleave.server.admin.api.SplitOrder;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -78,6 +79,8 @@ class BackupIT {
         assertThat(table("backup").succeeded().output()).contains("is running");
         assertThat(table("restore", "--stayed-stopped").output()).contains("only --accept-loss");
         assertThat(table("restore", "--accept-loss").output()).contains("stop every node");
+        long longer = Duration.ofDays(400).toMillis();
+        cluster.admin().setRetention(new RetentionOrder(longer, null, false, false));
         splitAPartition();
         appendToAll("at risk");
         long ring = cluster.admin().status().ringVersion();
@@ -89,6 +92,7 @@ class BackupIT {
 
         appendToAll("last");
         assertThat(cluster.admin().status().ringVersion()).isGreaterThan(ring);
+        assertThat(cluster.admin().retention().ageMs()).isEqualTo(longer);
         assertThat(readAll())
                 .hasSize(TOPICS.size())
                 .allMatch(Set.of(List.of("first", "last"), List.of("first", "at risk", "last"))::contains);

@@ -122,7 +122,7 @@ public enum Setting {
             "cluster.peers",
             Kind.TEXT,
             "",
-            "HOST:PEER_PORT of a few nodes; nobody seeds until all say that they hold no data"),
+            "HOST:PEER_PORT of a few nodes; nobody seeds until all say that they hold no data. If it is empty, seeding needs --found"),
 
     STORE_MEMBERS(
             "store.members",

@@ -95,11 +95,11 @@ public final class CoordinatorRole implements Candidate, Monitored, AutoCloseabl
     /** Whether its last term ended because it heard too few nodes. If so, every other candidate goes first. */
     private boolean madeWay;
 
-    private CoordinatorRole(ProcessContext process, Supplier<Optional<String>> livenessProblem) {
+    private CoordinatorRole(ProcessContext process, boolean founding, Supplier<Optional<String>> livenessProblem) {
         this.livenessProblem = livenessProblem;
         this.process = process;
         lease = new Lease(process.store(), process.peers().self().toString());
-        takeover = new Takeover(process);
+        takeover = new Takeover(process, founding);
         lostHolders = new LostHolderDetector(process.peers(), this::table, lease::holderHasGone);
         quotas = new QuotaServer(process.peers(), SystemClock.INSTANCE);
         groups = new GroupLister(process.peers(), this::table);
@@ -118,13 +118,18 @@ public final class CoordinatorRole implements Candidate, Monitored, AutoCloseabl
                 process.audit());
     }
 
+    /** For a new cluster. */
     public static CoordinatorRole start(ProcessContext process) {
-        return start(process, Optional::empty);
+        return start(process, true, Optional::empty);
     }
 
-    /** @param livenessProblem what is wrong with the rest of this process, for {@code /livez} */
-    public static CoordinatorRole start(ProcessContext process, Supplier<Optional<String>> livenessProblem) {
-        CoordinatorRole role = new CoordinatorRole(process, livenessProblem);
+    /**
+     * @param founding whether an operator says that the cluster is new
+     * @param livenessProblem what is wrong with the rest of this process, for {@code /livez}
+     */
+    public static CoordinatorRole start(
+            ProcessContext process, boolean founding, Supplier<Optional<String>> livenessProblem) {
+        CoordinatorRole role = new CoordinatorRole(process, founding, livenessProblem);
         process.peers().on(Control.class, role::receive);
         process.peers().on(Directory.class, role.lister::receive);
         process.peers().on(Directory.Lags.class, role.groups::receive);

@@ -1,6 +1,7 @@
 package io.cleave.server.coordinator;
 
 import io.cleave.core.ring.Address;
+import io.cleave.core.rollback.LostSettings;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.FormatLevel;
@@ -9,6 +10,7 @@ import io.cleave.core.table.Table;
 import io.cleave.server.config.Setting;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.log.LogEngine;
+import io.cleave.server.store.CarriedSettings;
 import io.cleave.server.store.Lease;
 import io.cleave.server.store.NewEpoch;
 import io.cleave.server.store.StoreRecord;
@@ -47,9 +49,12 @@ final class Takeover {
     record Lead(Commit commit, Table table) {}
 
     private final ProcessContext process;
+    private final boolean founding;
     private final TableReader reader;
 
-    Takeover(ProcessContext process) {
+    /** @param founding whether an operator says that the cluster is new */
+    Takeover(ProcessContext process, boolean founding) {
+        this.founding = founding;
         this.process = process;
         reader = new TableReader(process.store());
     }
@@ -59,6 +64,9 @@ final class Takeover {
         String own = process.identity().clusterId();
         if (!own.isEmpty() && reader.version() == 0) {
             throw wiped("this process", own);
+        }
+        if (!hasSomebodysWord() && reader.version() == 0) {
+            throw unvouched();
         }
         if (process.store().isForeign()) {
             reader.load().ifPresent(stored -> checkIsOurs(stored, 0));
@@ -117,22 +125,35 @@ final class Takeover {
                 process.peers().self().toString(),
                 process.peers().self(),
                 process.config().advertised(Setting.ADMIN_PORT));
+        CarriedSettings carried = new CarriedSettings(process.store());
+        List<Change> settings = List.of();
         Commit commit;
         if (before.version() > 0) {
             checkIsOurs(before, heard);
             if (!mayChange(before)) {
                 return Optional.empty();
             }
-            commit = next(before, self, "took the lease", List.of(new Change.Lead(self)));
+            settings = carried.read().map(LostSettings::changes).orElse(List.of());
+            List<Change> changes = new ArrayList<>(settings);
+            changes.add(new Change.Lead(self));
+            commit = next(before, self, "took the lease", changes);
         } else if (nobodyHoldsData()) {
             commit = seeding(self);
         } else {
             return Optional.empty();
         }
-        if (new TableWriter(process.store()).write(commit) != TableWriter.Verdict.COMMITTED) {
+        TableWriter.Verdict verdict =
+                settings.isEmpty() ? new TableWriter(process.store()).write(commit) : carried.applyWith(commit);
+        if (verdict != TableWriter.Verdict.COMMITTED) {
             return Optional.empty();
         }
         Table after = before.apply(commit);
+        if (!settings.isEmpty()) {
+            LOG.info(
+                    "the new epoch has a retention of {}, and takes over {} later changes of tokens",
+                    after.retention().describe(),
+                    settings.size() - 1);
+        }
         process.identity().adopt(after.clusterId());
         return Optional.of(new Lead(commit, after));
     }
@@ -189,6 +210,9 @@ final class Takeover {
         if (!process.identity().clusterId().isEmpty()) {
             throw wiped("this process", process.identity().clusterId());
         }
+        if (!hasSomebodysWord()) {
+            throw unvouched();
+        }
         List<Address> silent = new ArrayList<>(process.config().addresses(Setting.PEERS));
         long deadline = System.nanoTime() + WAIT_FOR_PEERS.toNanos();
         while (true) {
@@ -204,6 +228,21 @@ final class Takeover {
             }
             Thread.sleep(ASK_PEERS_EVERY.toMillis());
         }
+    }
+
+    /** This process's own empty disk says nothing, since it may be a new one. */
+    private boolean hasSomebodysWord() {
+        return founding
+                || process.config().addresses(Setting.PEERS).stream()
+                        .anyMatch(peer -> !peer.equals(process.config().advertised(Setting.PEER_PORT)));
+    }
+
+    private Unfit unvouched() {
+        return new Unfit(
+                ("refusing to seed: the store has no table under %s, and cluster.peers names no other process that"
+                                + " could say whether a cluster has existed. List a few nodes there. If the cluster is new, you may"
+                                + " instead start this process once with --found.")
+                        .formatted(process.store().root()));
     }
 
     private boolean saysItIsEmpty(Address peer) {

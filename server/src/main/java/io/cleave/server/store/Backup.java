@@ -106,8 +106,15 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
                 .orElse(new byte[0]));
     }
 
+    static void checkStopped(Snapshot table) {
+        List<Address> running = stillRunning(table);
+        if (!running.isEmpty()) {
+            throw new StoreException("stop every node and coordinator first; these still listen: " + running);
+        }
+    }
+
     /** The peer ports of the table's nodes and leader at which something listens. */
-    static List<Address> stillRunning(Snapshot table) {
+    private static List<Address> stillRunning(Snapshot table) {
         return Stream.concat(
                         Stream.of(table.leader().peer()),
                         table.members().stream().map(member -> member.info().peer()))

@@ -49,6 +49,11 @@ public record Layout(String root) {
         return root + "/restoring";
     }
 
+    /** See {@link CarriedSettings}. */
+    String carriedSettings() {
+        return root + "/carried-settings";
+    }
+
     /** See {@link Claim}. */
     String claim(String run) {
         return root + "/claim-" + run;

@@ -44,7 +44,10 @@ public final class NewEpoch {
                     + record.location() + ". A copy needs 'cleave fork' instead");
         }
         Claim claim = bar(found, record);
-        Snapshot next = EpochChange.after(load(), record.newestMissing(), versionsSkipped);
+        Snapshot before = load();
+        new CarriedSettings(session).begin(claim, before);
+        Snapshot next =
+                EpochChange.keepingEverything(EpochChange.after(before, record.newestMissing(), versionsSkipped));
         install(claim, next);
         StoreRecord fresh = recordFor(next, record.location().with(session.location()), TableMark.NONE);
         // A node that reports a newer table meanwhile changes the record. This then fails, and nothing is unbarred.

@@ -1,7 +1,6 @@
 package io.cleave.server.store;
 
 import com.google.common.collect.Lists;
-import io.cleave.core.ring.Address;
 import io.cleave.core.rollback.EpochChange;
 import io.cleave.core.rollback.TableMark;
 import io.cleave.core.table.Snapshot;
@@ -51,8 +50,10 @@ public final class Restoration {
     public Snapshot restore(Backup backup, boolean movedOn) {
         Claim claim = clear(backup);
         StoreRecord before = backup.record();
-        Snapshot table =
-                movedOn ? EpochChange.after(backup.table(), before.newestMissing(), versionsSkipped) : backup.table();
+        Snapshot table = movedOn
+                ? EpochChange.keepingEverything(
+                        EpochChange.after(backup.table(), before.newestMissing(), versionsSkipped))
+                : backup.table();
         claim.create(layout.fence(), new byte[0]);
         DataVersions.raise(
                 session,
@@ -63,6 +64,9 @@ public final class Restoration {
         backup.others().stream()
                 .filter(znode -> !marker.equals(layout.root() + znode.path()))
                 .forEach(znode -> claim.create(layout.root() + znode.path(), znode.data()));
+        if (movedOn) {
+            new CarriedSettings(session).begin(claim, backup.table());
+        }
         claim.create(layout.table(), new byte[0]);
         claim.create(layout.commits(), new byte[0]);
         DataVersions.raise(session, claim, layout.table(), table.version());
@@ -90,10 +94,7 @@ public final class Restoration {
     private record Beginning(Fence premise, List<Op> edits) {}
 
     private Beginning inspect(Backup backup) {
-        List<Address> running = Backup.stillRunning(backup.table());
-        if (!running.isEmpty()) {
-            throw new StoreException("stop every node and coordinator first; these still listen: " + running);
-        }
+        Backup.checkStopped(backup.table());
         session.createPath(layout.root());
         session.catchUp();
         List<String> found = contents();

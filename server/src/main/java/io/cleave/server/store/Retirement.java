@@ -46,6 +46,10 @@ public final class Retirement {
         }
         awaitNoLease(old);
         long version = new TableReader(old).version();
+        if (version > backup.table().version()) {
+            // Nodes may have joined or moved since the backup.
+            new TableReader(old).load().ifPresent(newest -> Backup.checkStopped(newest.snapshot()));
+        }
         if (stayedStopped && version > backup.table().version()) {
             throw new StoreException(
                     "the cluster has run since the backup of table version %d: its store has version %d. Take another backup"

@@ -33,6 +33,8 @@ import org.slf4j.LoggerFactory;
 public class StoreSession implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(StoreSession.class);
 
+    private static final int MAX_ANSWER_BYTES = 64 << 20;
+
     private final StoreLocation location;
     private final String members;
     private final String root;
@@ -255,6 +257,8 @@ public class StoreSession implements AutoCloseable {
         config.keys()
                 .ifPresent(own -> StoreTls.require(
                         settings, own, authority.isEmpty() ? own.authorityFile() : Path.of(authority)));
+        // All logs are listed in one answer, and the usual mebibyte would hold only about 70,000.
+        settings.setProperty(ZKClientConfig.JUTE_MAXBUFFER, Integer.toString(MAX_ANSWER_BYTES));
         // Looking for a Kerberos principal costs a reverse name look-up on every connection.
         settings.setProperty(
                 ZKClientConfig.ENABLE_CLIENT_SASL_KEY,

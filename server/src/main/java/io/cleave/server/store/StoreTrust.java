@@ -84,6 +84,11 @@ public final class StoreTrust {
         return Optional.ofNullable(checkedRecord);
     }
 
+    /** The first table version of the epoch that the store was last found in. 0 in the first epoch, and before any check. */
+    public long epochBeganAt() {
+        return checkedRecord().map(record -> record.value().epochBeganAt()).orElse(0L);
+    }
+
     public boolean isAtLeast(Level needed) {
         return level.compareTo(needed) >= 0;
     }

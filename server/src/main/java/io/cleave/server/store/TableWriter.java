@@ -48,9 +48,13 @@ public final class TableWriter {
      * their way.
      */
     public Verdict write(Commit commit) {
+        return write(commit, List.of());
+    }
+
+    Verdict write(Commit commit, List<Op> otherEdits) {
         byte[] bytes = Formats.COMMIT.encode(commit);
         Invariant.check(bytes.length <= Layout.MAX_NODE_BYTES, "a commit is too large for the store");
-        List<Op> edits = new ArrayList<>();
+        List<Op> edits = new ArrayList<>(otherEdits);
         if (commit.version() == 1) {
             // These two fail during a restore, when the store has no table either.
             edits.add(session.creation(layout.restoring(), new byte[0]));

@@ -152,6 +152,15 @@ class CoordinatorRoleTest {
     }
 
     @Test
+    void aNewDiskDoesNotSeedOnItsOwnWord() {
+        ProcessContext newcomer = process(0, Map.of());
+        keep(CoordinatorRole.start(newcomer, false, Optional::empty));
+
+        await().until(() -> log().contains("once with --found") || log().contains("holds the lease"));
+        assertThat(new TableReader(newcomer.store()).version()).isZero();
+    }
+
+    @Test
     void clickHouse91464_aWipedStoreIsNotSeededWhileAnybodyHoldsData() {
         ProcessContext veteran = process(0, Map.of());
         veteran.identity().adopt("the-old-cluster");

@@ -26,7 +26,7 @@ final class Commits {
         return new Commit(lead.version(), before.ringVersion(), fence, lead.id(), 0, "test", "a test", lead.changes());
     }
 
-    private static Commit commit(long version, long fence, Change change) {
+    static Commit commit(long version, long fence, Change change) {
         return new Commit(
                 version, 1, fence, ThreadLocalRandom.current().nextLong(), 0, "test", "a test", List.of(change));
     }

@@ -2,7 +2,10 @@ package io.cleave.server.store;
 
 import static io.cleave.server.store.LocalEnsemble.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.core.table.Change;
+import io.cleave.core.table.Leader;
 import io.cleave.core.table.Snapshot;
 import java.nio.file.Path;
 import java.util.Map;
@@ -36,6 +39,25 @@ class RestorationTest {
             assertThat(restored.get(2, TimeUnit.MINUTES).version()).isEqualTo(2 + VERSIONS_SKIPPED);
             assertThat(new TableReader(store.connect(rootedAt("/restored"))).version())
                     .isEqualTo(2 + VERSIONS_SKIPPED);
+        }
+    }
+
+    @Test
+    void aProcessThatTheBackupDoesNotListMustHaveStoppedToo(@TempDir Path folder) throws Exception {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 1)) {
+            StoreSession original = store.connect(rootedAt("/original"));
+            Lease lease = new Lease(original, "holder");
+            long fence = lease.take().orElseThrow();
+            new TableWriter(original).write(Commits.seed(fence, "cluster", 4));
+            Backup backup = Backup.take(original);
+            Leader listening = new Leader(fence, "later", store.address(1), store.address(1));
+            new TableWriter(original).write(Commits.commit(2, fence, new Change.Lead(listening)));
+            lease.release(fence);
+
+            StoreSession target = store.connect(rootedAt("/restored"));
+            assertThatThrownBy(() ->
+                            Retirement.retire(original, backup, new Restoration(target), target.location(), false))
+                    .hasMessageContaining("still listen");
         }
     }
 

@@ -4,14 +4,19 @@ import static io.cleave.server.store.LocalEnsemble.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.core.access.Right;
+import io.cleave.core.access.Token;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.Address;
 import io.cleave.core.rollback.EpochChange;
+import io.cleave.core.rollback.LostSettings;
 import io.cleave.core.rollback.TableMark;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
+import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
 import io.cleave.server.log.LogEngine;
@@ -30,6 +35,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -295,6 +302,41 @@ class StoreVerifierTest {
     }
 
     @Test
+    void aNewEpochGetsTheRetentionAndTheRevocationsThatANodeRemembers() throws Exception {
+        Token leaked = Token.fromFile("leaked", Right.CLIENT, "a".repeat(64));
+        Retention longer = Retention.of(Duration.ofDays(30));
+        Path snapshot = store.snapshotTo(folder.resolve("snapshot"));
+        commit(store, version -> List.of(new Change.PutToken(leaked.asRevoked()), new Change.PutRetention(longer)));
+        start(0, store).close();
+        store.restartFrom(snapshot);
+
+        assertThat(new NewEpoch(keep(tool(store)), 10).acceptLoss().retention()).isEqualTo(Retention.LONGEST);
+        Process first = start(0, store);
+        await().until(() -> first.is(Level.CHECKED));
+        LostSettings carried = new CarriedSettings(first.session()).read().orElseThrow();
+        assertThat(carried.retention()).isEqualTo(longer);
+        assertThat(carried.tokens()).containsExactly(leaked.asRevoked());
+    }
+
+    @Test
+    void anOlderStoreIsBelievedWhileAllWhoKnowBetterAreAway() throws Exception {
+        Path snapshot = store.snapshotTo(folder.resolve("snapshot"));
+        admit(store, 2);
+        start(2, store).close();
+        store.restartFrom(snapshot);
+        Process first = start(0, store);
+        start(1, store);
+        await().until(() -> first.is(Level.CHECKED));
+
+        KnownBug.stillShows(
+                "older-store-unnoticed",
+                () -> assertThat(Stream.generate(() -> first.session().trust().await(Level.CONFIRMED))
+                                .limit(40)
+                                .anyMatch(confirmed -> confirmed))
+                        .isFalse());
+    }
+
+    @Test
     void aTornMarkFileLeavesTheMarksBeforeIt() throws Exception {
         for (long ledger = 1; ledger <= 2; ledger++) {
             try (MarkFile marks = new MarkFile(folder)) {
@@ -348,15 +390,28 @@ class StoreVerifierTest {
     }
 
     private static Table admit(StandaloneStore at, int node) {
+        Address nowhere = new Address("127.0.0.1", 1);
+        NodeInfo info = new NodeInfo(node, "machine" + node, nowhere, nowhere, nowhere);
+        return commit(
+                at,
+                version -> List.of(
+                        new Change.PutMember(new Member(info, 0, new Incarnation(node, version), true, false))));
+    }
+
+    private static Table commit(StandaloneStore at, LongFunction<List<Change>> changes) {
         try (StoreSession session = tool(at)) {
             long fence = new Lease(session, "test").take().orElseThrow();
             Table before = new TableReader(session).load().orElseThrow();
             long version = before.version() + 1;
-            Address nowhere = new Address("127.0.0.1", 1);
-            NodeInfo info = new NodeInfo(node, "machine" + node, nowhere, nowhere, nowhere);
-            Change put = new Change.PutMember(new Member(info, 0, new Incarnation(node, version), true, false));
             Commit commit = new Commit(
-                    version, 1, fence, ThreadLocalRandom.current().nextLong(), 0, "test", "a test", List.of(put));
+                    version,
+                    1,
+                    fence,
+                    ThreadLocalRandom.current().nextLong(),
+                    0,
+                    "test",
+                    "a test",
+                    changes.apply(version));
             assertThat(new TableWriter(session).write(commit)).isEqualTo(TableWriter.Verdict.COMMITTED);
             return before.apply(commit);
         }

@@ -3,18 +3,18 @@ package io.cleave.core.node.recovery;
 import io.cleave.core.Clock;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
-import io.cleave.core.node.state.Transfer;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Tenure;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +27,15 @@ import org.jspecify.annotations.Nullable;
 final class RangeRewinder {
     private static final long RETRY_NANOS = Duration.ofMillis(500).toNanos();
 
-    private record Request(Replay whole, Transfer transfer) {
+    /** @param range whose topics are wanted as they were after that many entries, or null for the hand-overs until then */
+    private record Request(
+            Replay whole, long entries, @Nullable HashRange range) {
         @Override
         public String toString() {
-            return "the topics that " + Incarnation.ofLog(whole.logId()) + " had in " + transfer.range()
-                    + " before a hand-over that the table has lost";
+            Incarnation writer = Incarnation.ofLog(whole.logId());
+            return range == null
+                    ? "the earlier hand-overs of " + writer
+                    : "the topics that " + writer + " had in " + range + " before a hand-over that the table has lost";
         }
     }
 
@@ -55,11 +59,15 @@ final class RangeRewinder {
 
     /** See {@link ReplayCache#rewind}. */
     boolean rewind(Replay whole, Tenure tenure, HashRange range, long tableEpoch) {
-        Optional<Transfer> forgotten = whole.firstForgottenTransfer(range, tenure.epoch(), tableEpoch);
-        if (forgotten.isPresent() && clock.nanos() >= retryAtNanos) {
-            enqueue(new Request(whole, forgotten.get()));
+        OptionalLong older = whole.entriesWithOlderTransfers(tenure.epoch(), tableEpoch);
+        Optional<Request> needed = older.isPresent()
+                ? Optional.of(new Request(whole, older.getAsLong(), null))
+                : whole.firstForgottenTransfer(range, tenure.epoch(), tableEpoch)
+                        .map(forgotten -> new Request(whole, forgotten.entriesBefore(), forgotten.range()));
+        if (clock.nanos() >= retryAtNanos) {
+            needed.ifPresent(this::enqueue);
         }
-        return forgotten.isEmpty();
+        return needed.isEmpty();
     }
 
     private void enqueue(Request request) {
@@ -74,8 +82,8 @@ final class RangeRewinder {
     private void read(Request request) {
         Replay earlier = new Replay(
                 request.whole().logId(),
-                new HashRanges(List.of(request.transfer().range())));
-        replayer.advance(earlier, request.transfer().entriesBefore())
+                new HashRanges(Stream.ofNullable(request.range()).toList()));
+        replayer.advance(earlier, request.entries())
                 .whenCompleteAsync(
                         (unused, failure) -> {
                             finish(requests.remove(), earlier, failure);
@@ -87,16 +95,17 @@ final class RangeRewinder {
     }
 
     private void finish(Request request, Replay earlier, @Nullable Throwable failure) {
-        HashRange range = request.transfer().range();
-        if (failure == null) {
-            report("recovered " + request);
-            request.whole().replace(range, earlier.takeTopics(range));
-        } else if (Expired.caused(failure) || LostEntryException.caused(failure)) {
-            report("goes on without " + request + ": " + failure);
-            request.whole().replace(range, request.whole().takeTopics(range));
-        } else {
+        HashRange range = request.range();
+        if (failure != null && !Expired.caused(failure) && !LostEntryException.caused(failure)) {
             report("waiting to read " + request + ": " + failure);
             retryAtNanos = clock.nanos() + RETRY_NANOS;
+            return;
+        }
+        report(failure == null ? "recovered " + request : "goes on without " + request + ": " + failure);
+        if (range == null) {
+            request.whole().addTransfersOf(earlier);
+        } else {
+            request.whole().replace(range, (failure == null ? earlier : request.whole()).takeTopics(range));
         }
     }
 

@@ -8,6 +8,7 @@ import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.node.state.CopyCursor;
 import io.cleave.core.node.state.Transfer;
+import io.cleave.core.node.state.TransferLog;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.topic.AppendRecord;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -41,6 +43,7 @@ public final class Replay {
     private final Set<Adoption> adoptions = new HashSet<>();
     private final Set<Transfer> transfers = new HashSet<>();
     private final List<HashRange> rewound = new ArrayList<>();
+    private boolean hasAllTransfers;
     private long lastStamp;
     private long next;
     private long bytesApplied;
@@ -63,6 +66,7 @@ public final class Replay {
         adoptions.clear();
         transfers.clear();
         rewound.clear();
+        hasAllTransfers = false;
         lastStamp = 0;
         next = 0;
     }
@@ -184,6 +188,29 @@ public final class Replay {
                 .flatMap(transfer -> notRewound(transfer.range().intersection(range)).stream()
                         .map(transfer::narrowedTo))
                 .min(Comparator.comparingLong(Transfer::entriesBefore));
+    }
+
+    /**
+     * A checkpoint repeats only the latest transfers. If older ones may be unknown to the table too, this says how many
+     * entries to replay for them.
+     */
+    OptionalLong entriesWithOlderTransfers(long heldSince, long tableEpoch) {
+        boolean enough = hasAllTransfers
+                || transfers.size() < TransferLog.MAX_KEPT
+                || transfers.stream()
+                        .anyMatch(each -> each.tableEpoch() >= tableEpoch
+                                || (each.adoption() == null && each.ringVersion() <= heldSince));
+        // A transfer is written into the entry that was open, or into the next.
+        return enough
+                ? OptionalLong.empty()
+                : transfers.stream()
+                        .mapToLong(each -> Math.min(next, each.entriesBefore() + 2))
+                        .min();
+    }
+
+    /** @param earlier a replay of that many entries, or an empty one if they are gone */
+    void addTransfersOf(Replay earlier) {
+        hasAllTransfers = !transfers.addAll(earlier.transfers) || earlier.transfers.size() < TransferLog.MAX_KEPT;
     }
 
     private List<HashRange> notRewound(HashRange range) {

@@ -16,8 +16,8 @@ import java.util.List;
  * store loses the commits that ordered them: see journal/store-rollback.md.
  */
 public final class TransferLog {
-    /** Bounds what they add to each checkpoint, at about 40 KiB. */
-    private static final int MAX_KEPT = 1024;
+    /** Bounds what they add to each checkpoint, at about 40 KiB. Earlier ones are found in earlier checkpoints. */
+    public static final int MAX_KEPT = 1024;
 
     private final OwnLog log;
     private final Deque<Transfer> latest = new ArrayDeque<>();

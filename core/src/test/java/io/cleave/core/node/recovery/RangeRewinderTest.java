@@ -9,6 +9,7 @@ import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.WholeEntries;
 import io.cleave.core.node.state.Transfer;
+import io.cleave.core.node.state.TransferLog;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.Incarnation;
@@ -41,6 +42,22 @@ class RangeRewinderTest implements Clock, WholeEntries {
     @Test
     void findsEachTopicThatWasGivenAway() {
         assertThat(topicsFound(replayOfTheLog(), 5, 1)).containsExactlyInAnyOrder("kept", "first", "second");
+    }
+
+    @Test
+    void findsATopicThatWasGivenAwayBeforeAllThatACheckpointRepeats() {
+        List<Transfer> all = new ArrayList<>(List.of(new Transfer(rangeOf("first"), 0, 6, 1, null)));
+        checkpoint(List.of(), "kept", "first");
+        while (all.size() < 3 * TransferLog.MAX_KEPT) {
+            checkpoint(all.subList(Math.max(0, all.size() - TransferLog.MAX_KEPT), all.size()), "kept");
+            for (int i = 0; i < 100; i++) {
+                all.add(new Transfer(rangeOf("other"), 0, 6 + all.size(), entries.size(), null));
+            }
+        }
+        Replay whole = replayer.advance(new Replay(WRITER.logId(), HashRanges.ALL), entries.size())
+                .join();
+
+        assertThat(topicsFound(whole, 5, 1)).containsExactlyInAnyOrder("kept", "first");
     }
 
     @Test

@@ -28,8 +28,13 @@ public record Copy(int node, long whole, long asOf, long scrubbedAtAgeMs, long d
 
     /** Whether it was replaced, and an operator has said that it won't come back. */
     public boolean isGivenUp(Table table) {
+        return isReplaced(table) && isLossAccepted(table);
+    }
+
+    /** Whether an operator has given up whatever its node no longer has of that time. */
+    public boolean isLossAccepted(Table table) {
         Member member = table.member(node);
-        return member != null && isReplaced(table) && asOf < member.lossAcceptedAt();
+        return member != null && asOf < member.lossAcceptedAt();
     }
 
     public boolean predates(Member member) {

@@ -73,6 +73,14 @@ public record Ledger(long id, long first, long end, List<Copy> copies, long ageM
         return copies.stream().map(Copy::node).toList();
     }
 
+    /** Where repair may have put it, in a history that the store has lost. */
+    public List<Integer> otherLiveNodes(Table table) {
+        return table.members().stream()
+                .filter(member -> member.live() && copyOn(member.id()).isEmpty())
+                .map(Member::id)
+                .toList();
+    }
+
     public boolean isOpen() {
         return end == UNKNOWN;
     }

@@ -8,6 +8,7 @@ import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Role;
 import io.cleave.server.config.Setting;
+import io.cleave.server.store.CarriedSettings;
 import io.cleave.server.store.Retirement;
 import io.cleave.server.store.StoreLocation;
 import io.cleave.server.store.StoreRecord;
@@ -29,6 +30,7 @@ final class StoreCheck {
     private final Config config;
     private final StoreSession session;
     private final MarkFile markFile;
+    private final SettingsFile settings;
     private final LongPredicate knowsLedger;
     private final Supplier<Optional<String>> shortLedger;
     private final Watcher onChange;
@@ -41,12 +43,14 @@ final class StoreCheck {
             Config config,
             StoreSession session,
             MarkFile markFile,
+            SettingsFile settings,
             LongPredicate knowsLedger,
             Supplier<Optional<String>> shortLedger,
             Watcher onChange) {
         this.config = config;
         this.session = session;
         this.markFile = markFile;
+        this.settings = settings;
         this.knowsLedger = knowsLedger;
         this.shortLedger = shortLedger;
         this.onChange = onChange;
@@ -94,6 +98,8 @@ final class StoreCheck {
         if (next.isBarred()) {
             return Optional.of(Refusals.barred(next));
         }
+        settings.fromBefore(clusterId, record.tableEpoch())
+                .ifPresent(remembered -> new CarriedSettings(session).add(remembered, checked));
         accept(checked, marks, run);
         return Optional.empty();
     }

@@ -44,6 +44,7 @@ public final class StoreVerifier implements AutoCloseable {
     private final StoreSession session;
     private final StoreTrust trust;
     private final MarkFile markFile;
+    private final SettingsFile settings;
     private final Supplier<String> clusterId;
     private final LongPredicate knowsLedger;
     private final Supplier<Optional<String>> shortLedger;
@@ -80,6 +81,7 @@ public final class StoreVerifier implements AutoCloseable {
         this.clusterId = clusterId;
         this.knowsLedger = knowsLedger;
         this.shortLedger = shortLedger;
+        settings = new SettingsFile(config.dataDir());
         trust = session.trust();
         node = config.roles().contains(Role.NODE) ? config.number(Setting.NODE_ID) : Incarnation.NONE.node();
     }
@@ -104,6 +106,10 @@ public final class StoreVerifier implements AutoCloseable {
         mark(next);
         restartIfEpochEnded(next.tableEpoch());
         table = next;
+        // An epoch's first table has yet to get its settings.
+        if (next.version() > trust.epochBeganAt()) {
+            settings.saw(next.snapshot());
+        }
         if (before.version() == 0) {
             wake.release();
         } else if (!incarnationIn(next).equals(incarnationIn(before))) {
@@ -119,6 +125,7 @@ public final class StoreVerifier implements AutoCloseable {
     public void close() {
         closed = true;
         thread.interrupt();
+        settings.close();
     }
 
     /** A new disk marks nothing until others have confirmed the store, or it would later vouch for whatever it had read. */
@@ -220,7 +227,7 @@ public final class StoreVerifier implements AutoCloseable {
     private StoreCheck checkOfThisConnection() {
         long connection = session.connections();
         if (check == null || connection != checkedConnection) {
-            check = new StoreCheck(config, session, markFile, knowsLedger, shortLedger, onChange);
+            check = new StoreCheck(config, session, markFile, settings, knowsLedger, shortLedger, onChange);
             checkedConnection = connection;
             confirmed = false;
             connectedAtNanos = System.nanoTime();

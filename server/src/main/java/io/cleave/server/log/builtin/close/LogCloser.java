@@ -5,6 +5,7 @@ import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
+import io.cleave.server.log.chain.Copy;
 import io.cleave.server.log.chain.Ledger;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,7 @@ public final class LogCloser {
 
     /** For the built-in engine's ledgers. */
     public LogCloser(ChainStore chains, Supplier<Table> tables, Bookies bookies) {
-        this(chains, tables, open -> LedgerRecovery.recover(bookies, open));
+        this(chains, tables, open -> MovedLedger.recover(bookies, open));
     }
 
     public CompletableFuture<Long> close(long logId) {
@@ -48,7 +49,8 @@ public final class LogCloser {
     private CompletableFuture<Long> begin(long logId) {
         return chains.update(logId, chain -> checkNotMissing(logId, chain).closing())
                 .thenCompose(chain -> recover(chain.openLedgers()))
-                .thenCompose(recovered -> chains.update(logId, chain -> chain.closed(recovered)))
+                .thenCompose(recovered ->
+                        chains.update(logId, chain -> checkNotEmptied(logId, chain, chain.closed(recovered))))
                 .thenApply(Chain::end);
     }
 
@@ -62,6 +64,30 @@ public final class LogCloser {
                             .formatted(writer));
         }
         return chain;
+    }
+
+    /**
+     * In a later epoch the chain may be older than the disks, whose copies have expired or moved since. A log that a
+     * partition relies on has had entries, so to find none shows that, and only an operator may give them up.
+     */
+    private Chain checkNotEmptied(long logId, Chain open, Chain closed) {
+        Table table = tables.get();
+        Incarnation writer = Incarnation.ofLog(logId);
+        List<Copy> copies = open.openLedgers().stream()
+                .flatMap(ledger -> ledger.copies().stream())
+                .toList();
+        boolean emptied =
+                table.tableEpoch() > 0 && closed.end() == 0 && !copies.isEmpty() && table.reliesOnLogOf(writer);
+        if (emptied && copies.stream().noneMatch(copy -> copy.isLossAccepted(table))) {
+            throw new IllegalStateException(
+                    ("no running node has any of the log of %s, which was written to nodes %s. Start"
+                                    + " every node that the cluster had. If the records have expired or are gone, give them up with"
+                                    + " 'cleave node accept-loss' for those nodes")
+                            .formatted(
+                                    writer,
+                                    copies.stream().map(Copy::node).distinct().toList()));
+        }
+        return closed;
     }
 
     /**

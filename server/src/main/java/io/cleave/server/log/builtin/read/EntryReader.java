@@ -3,6 +3,7 @@ package io.cleave.server.log.builtin.read;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.wire.BookieAnswer;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.EntryIds;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Reads entries and records from bookies. Any copy with a good checksum is the right answer, so it asks one bookie and
@@ -152,9 +154,26 @@ public final class EntryReader {
                     (likelySlow ? slow : entry < copy.whole() ? read.untried : doubtful).add(source);
                 }
             }
+            elsewhere(read, ledger)
+                    .filter(source -> !read.awaited.contains(source))
+                    .forEach(read.untried::add);
         }
         read.untried.addAll(doubtful);
         read.untried.addAll(slow);
+    }
+
+    /** After a restore or an accepted loss, the chain may not know where repair has moved a ledger. */
+    private Stream<Source> elsewhere(Read read, Ledger ledger) {
+        Table table = bookies.table();
+        if (table.tableEpoch() == 0 || ledger.isOpen()) {
+            return Stream.of();
+        }
+        boolean noneLeft = table.members().stream()
+                .filter(member -> member.live() && ledger.copyOn(member.id()).isPresent())
+                .allMatch(member -> read.lacking.contains(new Source(ledger.id(), member.id())));
+        return noneLeft
+                ? ledger.otherLiveNodes(table).stream().map(node -> new Source(ledger.id(), node))
+                : Stream.of();
     }
 
     private void askNext(Read read) {
@@ -220,6 +239,7 @@ public final class EntryReader {
                 .filter(ledger -> !ledger.isOpen() && ledger.isWrittenOff(bookies.table()))
                 .filter(ledger ->
                         ledger.nodes().stream().allMatch(node -> read.lacking.contains(new Source(ledger.id(), node))))
+                .filter(ledger -> elsewhere(read, ledger).allMatch(read.lacking::contains))
                 .isPresent();
     }
 

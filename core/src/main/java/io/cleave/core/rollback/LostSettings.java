@@ -1,0 +1,77 @@
+package io.cleave.core.rollback;
+
+import io.cleave.core.access.Token;
+import io.cleave.core.table.Change;
+import io.cleave.core.table.Retention;
+import io.cleave.core.table.Snapshot;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The settings that a new epoch takes over from the history that was given up, because going back would do harm of its
+ * own: a shorter retention deletes records, and an older list of tokens lets in those who were shut out.
+ *
+ * @param version of the table that they come from
+ * @param tokens those that differ from the epoch's first table, revoked ones first
+ */
+public record LostSettings(long version, Retention retention, List<Token> tokens) {
+    /** What an epoch that goes on from this table gets if nobody remembers more. */
+    public static LostSettings of(Snapshot table) {
+        return new LostSettings(table.version(), table.retention(), List.of());
+    }
+
+    /**
+     * @param remembered a table of an earlier epoch
+     * @param firstTokens those of the epoch's first table
+     */
+    public LostSettings with(Snapshot remembered, List<Token> firstTokens) {
+        if (remembered.version() <= version) {
+            return this;
+        }
+        Map<String, Token> unmatched = new HashMap<>();
+        firstTokens.forEach(token -> unmatched.put(token.digest(), token));
+        List<Token> changed = new ArrayList<>();
+        for (Token token : remembered.tokens()) {
+            Token first = unmatched.remove(token.digest());
+            if (first == null || (!first.revoked() && !first.equals(token))) {
+                changed.add(token);
+            }
+        }
+        // A table forgets only tokens that were revoked.
+        firstTokens.stream()
+                .filter(token -> !token.revoked() && unmatched.containsKey(token.digest()))
+                .forEach(token -> changed.add(token.asRevoked()));
+        changed.sort(Comparator.comparing(token -> !token.revoked()));
+        return new LostSettings(
+                remembered.version(), longerOf(retention, remembered.retention()), List.copyOf(changed));
+    }
+
+    /** For the epoch's first commit. */
+    public List<Change> changes() {
+        List<Change> changes = new ArrayList<>(List.of(new Change.PutRetention(retention)));
+        tokens.forEach(token -> changes.add(new Change.PutToken(token)));
+        return changes;
+    }
+
+    /** The reverse of {@link #changes}. */
+    public static LostSettings from(long version, List<Change> changes) {
+        return new LostSettings(
+                version,
+                ((Change.PutRetention) changes.get(0)).retention(),
+                changes.stream()
+                        .skip(1)
+                        .map(change -> ((Change.PutToken) change).token())
+                        .toList());
+    }
+
+    private static Retention longerOf(Retention one, Retention other) {
+        return new Retention(
+                Math.max(one.ageMs(), other.ageMs()),
+                one.limitsSize() && other.limitsSize()
+                        ? Math.max(one.maxBytes(), other.maxBytes())
+                        : Retention.UNLIMITED);
+    }
+}

@@ -1,0 +1,53 @@
+package io.cleave.core.rollback;
+
+import static io.cleave.core.rollback.Tables.SEEDED;
+import static io.cleave.core.rollback.Tables.after;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.access.Right;
+import io.cleave.core.access.Token;
+import io.cleave.core.table.Change;
+import io.cleave.core.table.Retention;
+import io.cleave.core.table.Table;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class LostSettingsTest {
+    private static final Token FIRST = Token.fromFile("first", Right.OPERATOR, "a".repeat(64));
+    private static final Token SECOND = Token.fromFile("second", Right.OPERATOR, "b".repeat(64));
+    private static final Retention SMALL = new Retention(Duration.ofDays(2).toMillis(), 1 << 30);
+    private static final Table BACKED_UP = after(SEEDED, new Change.PutToken(FIRST), new Change.PutRetention(SMALL));
+
+    @Test
+    void aTokenThatWasReplacedStaysReplaced() {
+        Table later = after(BACKED_UP, new Change.PutToken(SECOND), new Change.PutToken(FIRST.asRevoked()));
+
+        assertThat(restoredWith(later).tokens()).containsExactly(FIRST.asRevoked(), SECOND);
+    }
+
+    @Test
+    void aTokenWhoseRevocationWasForgottenIsRevokedAgain() {
+        Table later = after(after(SEEDED, new Change.PutToken(SECOND)), new Change.PutRetention(SMALL));
+
+        assertThat(restoredWith(later).tokens()).containsExactly(FIRST.asRevoked(), SECOND);
+    }
+
+    @Test
+    void theRetentionKeepsAllThatEitherWould() {
+        Table later = after(BACKED_UP, new Change.PutRetention(Retention.of(Duration.ofDays(1))));
+
+        assertThat(restoredWith(later).retention()).isEqualTo(Retention.of(Duration.ofDays(2)));
+    }
+
+    @Test
+    void whatIsOlderThanTheBackupChangesNothing() {
+        assertThat(restoredWith(SEEDED).tokens()).containsExactly(FIRST);
+        assertThat(restoredWith(SEEDED).retention()).isEqualTo(SMALL);
+    }
+
+    private static Table restoredWith(Table remembered) {
+        LostSettings settings = LostSettings.of(BACKED_UP.snapshot()).with(remembered.snapshot(), BACKED_UP.tokens());
+        Table first = new Table(EpochChange.keepingEverything(BACKED_UP.snapshot()));
+        return after(first, settings.changes().toArray(Change[]::new));
+    }
+}

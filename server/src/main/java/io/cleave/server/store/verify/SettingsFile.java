@@ -1,0 +1,79 @@
+package io.cleave.server.store.verify;
+
+import io.cleave.core.format.Formats;
+import io.cleave.core.rollback.LostSettings;
+import io.cleave.core.table.Snapshot;
+import io.cleave.server.util.Disk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The table in which this process last saw the retention or the tokens change, for the {@link LostSettings} of a new
+ * epoch. It is saved in the background. Thread-safe.
+ */
+final class SettingsFile implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(SettingsFile.class);
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
+
+    private final Path file;
+    private final ExecutorService saver = Executors.newSingleThreadExecutor(task -> {
+        Thread thread = new Thread(task, "settings-file");
+        thread.setDaemon(true);
+        return thread;
+    });
+    private @Nullable Snapshot latest;
+
+    SettingsFile(Path folder) {
+        file = folder.resolve("last-settings");
+        try {
+            latest = Disk.load(file, Formats.SNAPSHOT);
+        } catch (IOException absentOrDamaged) {
+            latest = null;
+        }
+    }
+
+    synchronized Optional<Snapshot> fromBefore(String clusterId, long tableEpoch) {
+        return Optional.ofNullable(latest)
+                .filter(table -> table.clusterId().equals(clusterId) && table.tableEpoch() < tableEpoch);
+    }
+
+    synchronized void saw(Snapshot table) {
+        boolean same = latest != null
+                && latest.clusterId().equals(table.clusterId())
+                && latest.retention().equals(table.retention())
+                && latest.tokens().equals(table.tokens());
+        if (!same && !saver.isShutdown()) {
+            latest = table;
+            saver.execute(() -> save(table));
+        }
+    }
+
+    /** Other processes remember the same, so a failure isn't worth stopping for. */
+    private void save(Snapshot table) {
+        try {
+            Disk.save(file, Formats.SNAPSHOT, table);
+        } catch (IOException e) {
+            LOG.warn("can't save the retention and the tokens in {}: {}", file, e.toString());
+        }
+    }
+
+    @Override
+    public void close() {
+        synchronized (this) {
+            saver.shutdown();
+        }
+        try {
+            boolean unused = saver.awaitTermination(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+}
