@@ -5,12 +5,16 @@ import static org.awaitility.Awaitility.await;
 
 import io.cleave.client.CleaveClient;
 import io.cleave.client.ClientOptions;
+import io.cleave.core.access.Scope;
 import io.cleave.core.table.Phase;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.ServerProcess;
 import io.cleave.server.admin.api.RetentionOrder;
+import io.cleave.server.admin.api.ScopeView;
 import io.cleave.server.admin.api.SplitOrder;
+import io.cleave.server.admin.api.TokenOrder;
+import io.cleave.server.security.Tokens;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -76,11 +80,15 @@ class BackupIT {
 
     @Test
     void aBackupOfARunningClusterKeepsWhatCameBeforeIt() throws Exception {
+        cluster.admin()
+                .addToken(new TokenOrder(
+                        "leaked", null, Tokens.digest(Tokens.newSecret()), ScopeView.of(Scope.EVERYTHING), null));
         assertThat(table("backup").succeeded().output()).contains("is running");
         assertThat(table("restore", "--stayed-stopped").output()).contains("only --accept-loss");
         assertThat(table("restore", "--accept-loss").output()).contains("stop every node");
         long longer = Duration.ofDays(400).toMillis();
         cluster.admin().setRetention(new RetentionOrder(longer, null, false, false));
+        cluster.admin().revokeToken("leaked");
         splitAPartition();
         appendToAll("at risk");
         long ring = cluster.admin().status().ringVersion();
@@ -93,6 +101,7 @@ class BackupIT {
         appendToAll("last");
         assertThat(cluster.admin().status().ringVersion()).isGreaterThan(ring);
         assertThat(cluster.admin().retention().ageMs()).isEqualTo(longer);
+        assertThat(cluster.admin().tokens()).noneMatch(token -> token.name().equals("leaked") && !token.revoked());
         assertThat(readAll())
                 .hasSize(TOPICS.size())
                 .allMatch(Set.of(List.of("first", "last"), List.of("first", "at risk", "last"))::contains);
