@@ -1,0 +1,20 @@
+# A fork from snapshots in the documented order lost old topics, or never served
+
+Status: fixed.
+
+Found by an independent tester of the operator's tools. With the store's snapshot taken some seconds after the nodes', a partition that moved in
+between came back empty, and a log that rolled in between was never served.
+
+**The cause.** The documents had the order the wrong way round. The code copes with a store that is older than the disks. A newer table has forgotten
+the log that the disks have a range in, and can't be wound back.
+
+**The fix.** The documents say to take the store's snapshot first, and the old order is refused. The fork's record keeps the original's table version.
+Before a node vouches for the fork, it checks that its disk has seen that version, and that it has no ledger that is shorter than the store says.
+Otherwise it bars the store, and the status says why.
+
+**The cost.** The check is strict, so snapshots of one moment can be refused if a commit was on its way just then.
+
+**The test.** `StoreVerifierTest.aForkIsRefused…`, `ForkedDiskTest` and `ShortLedgersTest`. `RollbackIT` now copies the store first.
+
+**What was run.** The tester's script now ends with that refusal, for a move and for a new ledger, and so still exits with 1. With the store's
+snapshot taken first it passes in both variants, and so do its controls.

@@ -1,0 +1,23 @@
+# An older store is believed while all who know better are away
+
+Status: open.
+
+Found by the project's own reasoning, and listed as a known limit. Two members' disks go back together, or their machines are rolled back with their
+memory. If every process that saw the lost changes is away, or lost its last marks to a power cut, the others go on from the older table.
+
+**The cause.** The store and the running nodes then hold exactly what they would hold if the lost changes had never been made and the absent nodes had
+merely failed.
+
+**The fix.** None is possible. Nothing that runs can tell the two cases apart, and the cluster must go on in the second. Waiting for every node would
+let one dead machine stop the cluster at each election. Making each commit wait until most nodes have saved a mark would make the nodes a second
+store, which more old disks would defeat in the same way.
+
+**The cost.** None.
+
+**The test.** `StoreVerifierTest.anOlderStoreIsBelieved…` is expected to fail.
+
+**What was run.** Only that test. `RollbackSimulationTest.lateEvidence…` shows that the first process to return stops the second history.
+
+Known issue: if most of the store's disks go back to older copies at once, while every process that saw the lost changes is down and half of the nodes
+are up, the cluster goes on from the older table, and records acknowledged in between can be lost. Start all nodes before you start a store from
+snapshots, and never roll back a store member's memory.
