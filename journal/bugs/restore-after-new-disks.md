@@ -18,4 +18,4 @@ recovery reads all of such a ledger.
 **The test.** `BadDiskTest.closingKeepsWhatReplacedDisksHold` and `OlderChainTest`.
 
 **What was run.** The tester's script passes, with and without its control. A variant in which the three nodes are drained to new ones and then
-emptied lost the records before the search of other nodes, and passes with it.
+emptied left every record unreadable without the search of other nodes, and passes with it.

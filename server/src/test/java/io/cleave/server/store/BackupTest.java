@@ -1,9 +1,11 @@
 package io.cleave.server.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.core.rollback.TableMark;
+import io.cleave.server.util.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +63,22 @@ class BackupTest {
     @Test
     void anotherClustersTableDoesNotReplaceThisOnes() {
         assertRefused(filled("/founded-again", "another", 5), "holds cluster another");
+    }
+
+    /** The two have the same table, but the later one may know more ledgers. */
+    @Test
+    void aRunThatWasPausedAfterItHadReadTheStoreDoesNotReplaceALaterOnesFile() throws IOException {
+        StoreSession session = store.connect(Map.of("store.root", "/good"));
+        Backup earlier = Backup.take(session);
+        session.createPath("/good/logs");
+
+        assertThatThrownBy(() -> BackupFile.save(file, () -> {
+                    assertThatCode(() -> BackupFile.save(file, () -> Backup.take(session)))
+                            .doesNotThrowAnyException();
+                    return earlier;
+                }))
+                .isInstanceOf(IOException.class);
+        assertThat(Disk.load(file, Backup.FORMAT).others()).anyMatch(znode -> znode.path().equals("/logs"));
     }
 
     private void assertRefused(StoreSession session, String why) {
