@@ -62,5 +62,11 @@ public final class Tags {
      */
     public static final int TOPIC_ID = 10_021;
 
+    /**
+     * In a SaslAuthenticate request, and empty: asks for a digest of the token's scope. In the response: that digest. A gateway
+     * tells from it that the scope has changed.
+     */
+    public static final int SCOPE_DIGEST = 10_040;
+
     private Tags() {}
 }

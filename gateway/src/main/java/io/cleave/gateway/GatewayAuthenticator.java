@@ -33,9 +33,9 @@ final class GatewayAuthenticator implements Authenticator {
         }
         // It lasts no longer than the client's connection, and the port bounds the number and the age of those.
         CompletableFuture<Optional<Principal>> verdict = new CompletableFuture<>();
-        Login login = tls.withToken(secret, accepted -> {
+        Login login = tls.withToken(secret, answer -> {
             if (!verdict.isDone()) {
-                verdict.complete(accepted ? Optional.of(upstreams.accepted(secret)) : Optional.empty());
+                verdict.complete(answer.accepted() ? Optional.of(upstreams.accepted(secret)) : Optional.empty());
             }
         });
         ClientLoop probe = new ClientLoop(shared.queryThread(), upstreams.knownNodes(), ClientListener.NONE, login);

@@ -1,5 +1,7 @@
 package io.cleave.gateway;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import io.cleave.client.ClientListener;
 import io.cleave.client.internal.net.ClientLoop;
 import io.cleave.client.internal.net.Login;
@@ -49,6 +51,7 @@ final class Upstream implements ClientListener {
     /** The nodes check the token's scope, so here it stands only for its quota and its end. */
     final Principal principal = new Principal("", Scope.EVERYTHING, AuditLog.NONE);
 
+    private final Map<Address, String> scopes = new ConcurrentHashMap<>();
     private final UpstreamThrottle writeThrottle = new UpstreamThrottle();
     private final UpstreamThrottle readThrottle = new UpstreamThrottle();
 
@@ -92,9 +95,13 @@ final class Upstream implements ClientListener {
         shared.queryThread().schedule(this::warnIfNoRing, CONTACT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    /** Nodes close the connections of a revoked token, and the spare one to the controller is opened again at once. */
-    private void loginAnswered(boolean accepted) {
-        if (!accepted) {
+    /**
+     * Nodes close the connections of a token that is revoked or has a new scope, and the spare one to the controller is opened
+     * again at once. Each node is compared only with itself, since they hear of a change at different times.
+     */
+    private void loginAnswered(Login.Verdict verdict) {
+        String earlier = verdict.scope().isEmpty() ? null : scopes.put(verdict.node(), verdict.scope());
+        if (!verdict.accepted() || (earlier != null && !earlier.equals(verdict.scope()))) {
             principal.end();
         }
     }

@@ -1,5 +1,8 @@
 package io.cleave.core.sim;
 
+import org.junit.jupiter.api.Timeout;
+import java.util.Collections;
+import java.util.Set;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -126,6 +129,26 @@ class TopicLimitTest {
 
             assertThat(answers.get(1500).outcome()).isEqualTo(Outcome.OK);
             assertThat(answers.subList(2000, 3000)).containsOnly(Appended.without(Outcome.TOO_MANY_PRODUCERS));
+        });
+    }
+
+    /** The limit only tells a few looks at the crowd, which take seconds, from one for each batch, which take minutes. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aCrowdOfProducersIsNotSearchedAgainForEachRefusedBatch() {
+        Scenario.idle(ClusterShape.plain(), s -> {
+            NodeHost node = s.ownerOf("shared");
+            List<Append> crowd = IntStream.range(0, 10_000)
+                    .mapToObj(producer -> new Batch(0, "shared", producer, 0, 1, 0).attempt(0))
+                    .toList();
+            s.<List<Appended>>awaitAnswer(answer -> node.call(broker -> broker.append(Broker.NO_RING, crowd, answer)));
+            List<Append> flood = Collections.nCopies(100_000, new Batch(0, "shared", 10_000, 0, 1, 0).attempt(0));
+
+            for (int request = 0; request < 50; request++) {
+                List<Appended> answers =
+                        s.awaitAnswer(answer -> node.call(broker -> broker.append(Broker.NO_RING, flood, answer)));
+                assertThat(Set.copyOf(answers)).containsExactly(Appended.without(Outcome.TOO_MANY_PRODUCERS));
+            }
         });
     }
 

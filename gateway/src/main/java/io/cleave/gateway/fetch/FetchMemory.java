@@ -20,6 +20,14 @@ public final class FetchMemory {
         return resultBytes < limits.responseBytes() / 2;
     }
 
+    /**
+     * A reader that is waiting gets more room, so that results which nobody comes for can't keep it out. What it takes of that
+     * is sent or dropped in the thread's next step.
+     */
+    boolean hasRoomForAwaitedResults() {
+        return resultBytes < limits.responseBytes() * 3L / 4;
+    }
+
     /** If not, a reader's topics are kept only while it has a fetch open. */
     boolean hasRoomForTopics() {
         return topics <= limits.sessionTopics();

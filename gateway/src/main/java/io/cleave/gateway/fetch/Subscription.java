@@ -145,7 +145,7 @@ final class Subscription {
      * @param isAwaited whether a fetch is waiting for it
      */
     void take(OwnerSession session, FetchResponseData response, long ringVersionAsked, boolean isAwaited) {
-        boolean mayKeep = (isAwaited && ready.isEmpty()) || memory.hasRoomForResults();
+        boolean mayKeep = isAwaited && ready.isEmpty() ? memory.hasRoomForAwaitedResults() : memory.hasRoomForResults();
         for (FetchableTopicResponse topic : response.responses()) {
             for (PartitionData answer : topic.partitions()) {
                 ReaderCursor cursor =

@@ -47,6 +47,9 @@ public final class GroupRouter {
 
     private static final Duration LONGEST_WAIT = Duration.ofDays(1);
 
+    /** What a waiting request costs beyond its bytes. */
+    private static final int WAITING_OVERHEAD_BYTES = 1024;
+
     private static final short NOT_COORDINATOR = Errors.NOT_COORDINATOR.code();
 
     /** Clients try again after this one. */
@@ -129,7 +132,7 @@ public final class GroupRouter {
         Duration wait = Collections.min(List.of(hold, LONGEST_WAIT)).plus(PROMPT.hold());
         VerbatimCall call =
                 VerbatimCall.toOwnerOf(GroupIds.hash(group), request, new RetryPolicy(Integer.MAX_VALUE, wait, wait));
-        int bytes = request.size();
+        int bytes = request.size() + WAITING_OVERHEAD_BYTES;
         if (!waitingBytes.tryAcquire(bytes)) {
             request.answer(ifNoRoom);
             return;

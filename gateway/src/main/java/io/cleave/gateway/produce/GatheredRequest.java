@@ -52,7 +52,7 @@ final class GatheredRequest extends ProduceRequestData implements CustomRequest 
 
     /** Begins an attempt at the queue's oldest batches. */
     void add(PartitionQueue queue) {
-        List<PartitionProduceData> carried = new ArrayList<>(queue.batches.size());
+        List<PartitionProduceData> carried = new ArrayList<>(Math.min(queue.batches.size(), MAX_QUEUES));
         for (Batch batch : queue.batches) {
             carried.add(new PartitionProduceData()
                     .setIndex(batch.partition.index())

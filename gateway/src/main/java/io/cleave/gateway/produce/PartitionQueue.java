@@ -64,12 +64,11 @@ final class PartitionQueue {
             // A node limits what a whole request may decompress to, and another client may have used that up.
             boolean crowdedOut = !wasAlone && result != null && result.errorCode() == Errors.MESSAGE_TOO_LARGE.code();
             goesAlone |= crowdedOut;
-            if (crowdedOut || batches.get(kept).attemptEnded(result)) {
-                kept++;
-            } else {
-                batches.remove(kept);
+            if (crowdedOut || batches.get(i).attemptEnded(result)) {
+                batches.set(kept++, batches.get(i));
             }
         }
+        batches.subList(kept, carried).clear();
         attempt = null;
         carried = 0;
         return kept > 0;

@@ -29,7 +29,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 
 /** Three owners and the connections to them, on which nothing moves until a test says so. */
-final class ModelOwners implements Clock {
+public final class ModelOwners implements Clock {
     static final int NODES = 3;
 
     /** Link {@code n} leads to node {@code n}, and so does link {@code NODES + n}. */
@@ -61,7 +61,7 @@ final class ModelOwners implements Clock {
     private Ring known;
 
     /** Node 0 has the lower half of the ring, and node 1 the upper. */
-    ModelOwners() {
+    public ModelOwners() {
         move(false, 0);
         move(true, 1);
         known = truth;
@@ -169,7 +169,7 @@ final class ModelOwners implements Clock {
         return 0;
     }
 
-    Transport transport(int firstLink) {
+    public Transport transport(int firstLink) {
         return new Transport() {
             @Override
             public Ring ring() {

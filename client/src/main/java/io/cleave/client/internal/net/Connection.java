@@ -179,7 +179,7 @@ final class Connection {
             @Override
             public void answered(ApiMessage response) {
                 if (response instanceof SaslAuthenticateResponseData answer) {
-                    login.answered(answer.errorCode() == 0);
+                    login.answered(address, answer);
                     if (answer.errorCode() == 0) {
                         opened();
                     } else {

@@ -33,7 +33,8 @@ final class Frames {
             case OFFSET_COMMIT -> 8;
             case LIST_OFFSETS, CREATE_TOPICS, OFFSET_FETCH -> 7;
             case DELETE_TOPICS -> 5;
-            case SASL_HANDSHAKE, SASL_AUTHENTICATE -> 1;
+            case SASL_HANDSHAKE -> 1;
+            case SASL_AUTHENTICATE -> 2;
             case API_VERSIONS -> 5;
             default -> throw new IllegalArgumentException("the client doesn't send " + api);
         };

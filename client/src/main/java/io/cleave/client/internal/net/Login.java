@@ -1,5 +1,9 @@
 package io.cleave.client.internal.net;
 
+import org.apache.kafka.common.protocol.types.RawTaggedField;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
+import java.util.HexFormat;
+import io.cleave.common.Tags;
 import io.cleave.common.Credentials;
 import io.cleave.core.ring.Address;
 import io.netty.channel.Channel;
@@ -17,25 +21,37 @@ import org.apache.kafka.common.protocol.ApiMessage;
 public final class Login {
     private final SslContext tls;
     private final byte[] proof;
-    private final Consumer<Boolean> verdicts;
+    private final Consumer<Verdict> verdicts;
+
+    /**
+     * A node's answer to the token.
+     *
+     * @param scope a digest of what the token opens there, or empty if the node didn't say
+     */
+    public record Verdict(Address node, boolean accepted, String scope) {}
 
     public Login(Credentials credentials) {
-        this(trusting(credentials), credentials.token(), accepted -> {});
+        this(trusting(credentials), credentials.token(), verdict -> {});
     }
 
-    private Login(SslContext tls, String token, Consumer<Boolean> verdicts) {
+    private Login(SslContext tls, String token, Consumer<Verdict> verdicts) {
         this.tls = tls;
         this.verdicts = verdicts;
         proof = ("\0cleave\0" + token).getBytes(StandardCharsets.UTF_8);
     }
 
     /** @param onVerdict is told, on the client's thread, each time that a node accepts or refuses the token */
-    public Login withToken(String token, Consumer<Boolean> onVerdict) {
+    public Login withToken(String token, Consumer<Verdict> onVerdict) {
         return new Login(tls, token, onVerdict);
     }
 
-    void answered(boolean accepted) {
-        verdicts.accept(accepted);
+    void answered(Address node, SaslAuthenticateResponseData answer) {
+        String scope = answer.unknownTaggedFields().stream()
+                .filter(field -> field.tag() == Tags.SCOPE_DIGEST)
+                .map(field -> HexFormat.of().formatHex(field.data()))
+                .findFirst()
+                .orElse("");
+        verdicts.accept(new Verdict(node, answer.errorCode() == 0, scope));
     }
 
     private static SslContext trusting(Credentials credentials) {
@@ -58,6 +74,8 @@ public final class Login {
     }
 
     ApiMessage proof() {
-        return new SaslAuthenticateRequestData().setAuthBytes(proof);
+        SaslAuthenticateRequestData request = new SaslAuthenticateRequestData().setAuthBytes(proof);
+        request.unknownTaggedFields().add(new RawTaggedField(Tags.SCOPE_DIGEST, new byte[0]));
+        return request;
     }
 }

@@ -30,6 +30,7 @@ public final class RequestHandler {
     private final TopicStore store;
     private final AppendLatencies latencies;
     private final HeldRequests waiting;
+    private final CrowdSearches crowdSearches = new CrowdSearches();
     private long nowNanos;
     private long nowMillis;
 
@@ -156,7 +157,9 @@ public final class RequestHandler {
             instead = Appended.without(Outcome.TOO_MANY_PRODUCERS);
         }
         if (instead != null) {
-            if (instead.outcome() == Outcome.TOO_MANY_PRODUCERS && topic.forgetIdleProducers(nowMillis, nowNanos)) {
+            if (instead.outcome() == Outcome.TOO_MANY_PRODUCERS
+                    && crowdSearches.isDue(topic.hash(), nowNanos)
+                    && topic.forgetIdleProducers(nowMillis, nowNanos)) {
                 store.replaceWith(topic);
             }
             return instead;

@@ -49,6 +49,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         from = PendingChannels.sourceOf(channel);
     }
 
+    /** Whether an earlier request's response has yet to leave. */
+    boolean isAnswering() {
+        return answering;
+    }
+
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
         waiting.accepted(channel);

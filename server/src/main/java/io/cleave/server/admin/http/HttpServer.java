@@ -1,5 +1,8 @@
 package io.cleave.server.admin.http;
 
+import org.jspecify.annotations.Nullable;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.channel.ChannelPipeline;
 import io.cleave.core.ring.Address;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.Http;
@@ -119,10 +122,8 @@ public final class HttpServer implements AutoCloseable {
 
     private void accept(Channel channel) {
         keys.ifPresent(own -> channel.pipeline().addLast(own.handler(Keys.Side.SERVING_CLIENTS, channel.alloc())));
-        channel.pipeline()
-                .addLast(new HttpServerCodec())
-                .addLast(new BodyReader())
-                .addLast(new HttpConnection(channel, waiting, this::answer));
+        HttpConnection connection = new HttpConnection(channel, waiting, this::answer);
+        channel.pipeline().addLast(new HttpServerCodec(), new BodyReader(connection), connection);
     }
 
     private CompletableFuture<Http.Reply> answer(FullHttpRequest request, String from) {
@@ -177,8 +178,20 @@ public final class HttpServer implements AutoCloseable {
 
     /** Gathers a request's body. One that is too long is refused in the API's own words, and the rest is skipped. */
     private static final class BodyReader extends HttpObjectAggregator {
-        BodyReader() {
+        private final HttpConnection connection;
+
+        BodyReader(HttpConnection connection) {
             super(MAX_BODY_BYTES, true);
+            this.connection = connection;
+        }
+
+        /** Netty would answer every Expect header by itself, and queue those answers for a caller that reads none. */
+        @Override
+        protected @Nullable Object newContinueResponse(HttpMessage start, int maxBytes, ChannelPipeline pipeline) {
+            boolean mayContinue = !connection.isAnswering()
+                    && HttpUtil.is100ContinueExpected(start)
+                    && HttpUtil.getContentLength(start, -1L) <= maxBytes;
+            return mayContinue ? super.newContinueResponse(start, maxBytes, pipeline) : null;
         }
 
         @Override

@@ -1,5 +1,8 @@
 package io.cleave.server.kafka.common;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import io.cleave.server.util.UnpackedLibraries;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.topic.StoredBatch;
 import java.io.IOException;
@@ -36,6 +39,7 @@ public final class Batches {
 
     private static final long SNAPPY_STREAM_MAGIC = 0x82534e4150505900L;
     private static final int SNAPPY_STREAM_HEADER_BYTES = 16;
+    private static final Set<CompressionType> LOADED_CODECS = ConcurrentHashMap.newKeySet();
 
     public record Stamp(long offset, long timestamp) {}
 
@@ -92,6 +96,9 @@ public final class Batches {
                 .build()
                 .wrapForInput(records, RecordBatch.MAGIC_VALUE_V2, BufferSupplier.NO_CACHING)) {
             byte[] inflated = in.readNBytes(maxBytes + 1);
+            if (LOADED_CODECS.add(codec)) {
+                UnpackedLibraries.deleteFiles();
+            }
             return inflated.length > maxBytes ? null : ByteBuffer.wrap(inflated);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

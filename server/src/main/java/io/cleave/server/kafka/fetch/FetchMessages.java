@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.fetch;
 
+import org.apache.kafka.common.protocol.Errors;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.server.kafka.common.TopicIds;
 import io.cleave.server.kafka.wire.KafkaRequest;
@@ -52,16 +53,21 @@ public final class FetchMessages {
                         .setPartitions(List.of(data)));
     }
 
-    /** Gives each topic one entry, since some clients keep only the last entry of a topic. */
+    /**
+     * Gives each topic one entry, since some clients keep only the last entry of a topic, and since a refused name may be
+     * very long and come very often.
+     */
     public static FetchResponseData groupedByTopic(FetchResponseData response) {
         if (response.responses().stream()
-                .allMatch(topic -> topic.partitions().get(0).partitionIndex() == 0)) {
+                .map(topic -> topic.partitions().get(0))
+                .allMatch(only -> only.partitionIndex() == 0 && only.errorCode() == Errors.NONE.code())) {
             return response;
         }
-        Map<PartitionRef, FetchableTopicResponse> topics = new LinkedHashMap<>();
+        // Both kinds of key are comparable, so keys whose hash codes collide can't slow the map.
+        Map<Object, FetchableTopicResponse> topics = new LinkedHashMap<>();
         for (FetchableTopicResponse entry : response.responses()) {
             topics.computeIfAbsent(
-                            TopicIds.partition(entry.topic(), entry.topicId(), 0),
+                            entry.topic().isEmpty() ? entry.topicId() : entry.topic(),
                             absent -> new FetchableTopicResponse()
                                     .setTopic(entry.topic())
                                     .setTopicId(entry.topicId()))

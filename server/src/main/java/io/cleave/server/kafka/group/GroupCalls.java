@@ -25,7 +25,10 @@ record GroupCalls(GroupBroker broker, Executor thread) {
      * released once the node has taken it, which the answer to a later request shows. What the node keeps, it counts itself.
      */
     <R> void askAndWait(KafkaRequest request, GroupRequest<R> question, Function<R, ApiMessage> response) {
-        ask(request, question, response);
+        coordinate(
+                request,
+                question,
+                request.whileConnected(answer -> request.on(thread, () -> request.answer(response.apply(answer)))));
         broker.coordinate(
                 new GroupRequest.FetchOffsets(question.groupId(), List.of()),
                 taken -> request.on(thread, request::discardBody));

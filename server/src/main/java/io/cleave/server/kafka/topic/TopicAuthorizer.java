@@ -75,7 +75,9 @@ public final class TopicAuthorizer {
             }
             if (matchesNoTopic(partition)) {
                 // Anybody can work out a name's hash, and the owner would say whether some topic has it.
-                return partition.life() == TopicId.TWIN_LIFE ? Refusal.NO_SUCH_TOPIC.wordedFor(partition) : null;
+                // It would also end a fetch's wait whenever that topic is written.
+                boolean asksWhyNotCreated = partition.life() == TopicId.NO_LIFE && permission == Permission.WRITE;
+                return asksWhyNotCreated ? null : Refusal.NO_SUCH_TOPIC.wordedFor(partition);
             }
             String name = partition.hasName() ? partition.topic() : names.get(partition.sibling(0));
             if (name == null) {

@@ -170,6 +170,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return channel.alloc().ioBuffer(bytes, bytes);
     }
 
+    void ifClosedBeforeAnswering(Slot slot, Runnable action) {
+        if (closed) {
+            action.run();
+        } else {
+            slot.whenAbandoned = action;
+        }
+    }
+
     void hold() {
         holds++;
     }

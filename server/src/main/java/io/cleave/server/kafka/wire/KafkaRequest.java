@@ -168,10 +168,20 @@ public final class KafkaRequest {
         return (int) millis;
     }
 
-    /** Frees the request's bytes for others before it is answered. Nothing can be parsed afterwards. */
+    /**
+     * Frees all that the request holds of the memory for requests, before it is answered. Whoever keeps it waiting must count
+     * it from now on. Nothing can be parsed afterwards.
+     */
     public void discardBody() {
         frame = ByteBuffer.allocate(0);
-        onIoThread(slot::releaseBody);
+        onIoThread(slot::release);
+    }
+
+    /** For an answer that may take minutes. Whoever keeps the result doesn't keep a closed connection in memory. */
+    public <T> Consumer<T> whileConnected(Consumer<T> answer) {
+        DroppableAnswer<T> droppable = new DroppableAnswer<>(answer);
+        onIoThread(() -> connection.ifClosedBeforeAnswering(slot, droppable::drop));
+        return droppable;
     }
 
     public void noteTags(List<RawTaggedField> fields) {
@@ -325,7 +335,12 @@ public final class KafkaRequest {
     }
 
     private ByteBuf encode(ApiMessage response, short layout) {
-        return encode(connection::allocate, correlationId, response, layout);
+        try {
+            return encode(connection::allocate, correlationId, response, layout);
+        } catch (MalformedException tooLarge) {
+            connection.hangUp(api.key().name + " v" + version + " failed: " + tooLarge.getMessage());
+            return Unpooled.EMPTY_BUFFER;
+        }
     }
 
     static ByteBuf encode(IntFunction<ByteBuf> allocate, int correlationId, ApiMessage response, short layout) {
@@ -333,6 +348,9 @@ public final class KafkaRequest {
         short headerLayout = ApiKeys.forId(response.apiKey()).responseHeaderVersion(layout);
         ObjectSerializationCache cache = new ObjectSerializationCache();
         int size = header.size(cache, headerLayout) + response.size(cache, layout);
+        if (size < 0 || size > Limits.MAX_RESPONSE_BYTES) {
+            throw new MalformedException("its response would have over " + Limits.MAX_RESPONSE_BYTES + " bytes");
+        }
         ByteBuf encoded = allocate.apply(Integer.BYTES + size);
         try {
             ByteBufferAccessor out = new ByteBufferAccessor(encoded.nioBuffer(0, Integer.BYTES + size));

@@ -15,6 +15,9 @@ public record Limits(
     /** Well above the largest batch, so that an oversized one gets an error rather than a closed connection. */
     public static final int MAX_REQUEST_BYTES = 8 * MIB;
 
+    /** A backstop: no honest response comes near it, except a list of all topics, which has a bound of its own. */
+    static final int MAX_RESPONSE_BYTES = 128 * MIB;
+
     public static final Limits SMALL = new Limits(1, 2048, 16 * MIB, 24 * MIB, MIB, 200_000);
 
     public static Limits forCores(int cores) {

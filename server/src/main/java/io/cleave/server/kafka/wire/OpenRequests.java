@@ -25,6 +25,9 @@ final class OpenRequests {
         @Nullable
         ByteBuf response;
 
+        @Nullable
+        Runnable whenAbandoned;
+
         private boolean query;
 
         /** What it still has of the budget. */
@@ -36,17 +39,9 @@ final class OpenRequests {
             held = cost;
         }
 
-        void releaseBody() {
-            keepOnly(Math.min(held, OVERHEAD_BYTES));
-        }
-
         void release() {
-            keepOnly(0);
-        }
-
-        private void keepOnly(int bytes) {
-            budget.giveBack(held - bytes);
-            held = bytes;
+            budget.giveBack(held);
+            held = 0;
         }
     }
 
@@ -97,6 +92,8 @@ final class OpenRequests {
             if (slot.response != null) {
                 responses.giveBack(slot.response.readableBytes());
                 slot.response.release();
+            } else if (slot.whenAbandoned != null) {
+                slot.whenAbandoned.run();
             }
         }
         started.clear();

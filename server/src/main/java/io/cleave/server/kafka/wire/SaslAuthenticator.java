@@ -1,5 +1,9 @@
 package io.cleave.server.kafka.wire;
 
+import org.apache.kafka.common.protocol.types.RawTaggedField;
+import com.google.common.hash.Hashing;
+import io.cleave.core.access.Scope;
+import io.cleave.common.Tags;
 import io.cleave.server.audit.AuditEvent;
 import io.cleave.server.audit.AuditLog;
 import io.cleave.server.security.Authenticator;
@@ -105,8 +109,8 @@ final class SaslAuthenticator extends ByteToMessageDecoder {
 
     private void receive(ChannelHandlerContext context, byte[] bytes) {
         if (state == State.BARE_PROOF_NEXT) {
-            verify(context, bytes, accepted -> {
-                if (accepted) {
+            verify(context, bytes, principal -> {
+                if (principal.isPresent()) {
                     context.writeAndFlush(context.alloc().buffer().writeInt(0));
                 }
             });
@@ -122,7 +126,7 @@ final class SaslAuthenticator extends ByteToMessageDecoder {
         } else if (api == ApiKeys.SASL_HANDSHAKE && state == State.NEW) {
             agree(context, header, new SaslHandshakeRequestData(reader, version).mechanism());
         } else if (api == ApiKeys.SASL_AUTHENTICATE && state == State.MECHANISM_AGREED) {
-            check(context, header, new SaslAuthenticateRequestData(reader, version).authBytes());
+            check(context, header, new SaslAuthenticateRequestData(reader, version));
         } else {
             refuse(context, "it sent " + api.name + " before showing a token");
         }
@@ -151,19 +155,27 @@ final class SaslAuthenticator extends ByteToMessageDecoder {
         answer(context, header, response);
     }
 
-    private void check(ChannelHandlerContext context, RequestHeaderData header, byte[] proof) {
-        verify(context, proof, accepted -> {
+    private void check(ChannelHandlerContext context, RequestHeaderData header, SaslAuthenticateRequestData request) {
+        verify(context, request.authBytes(), principal -> {
             SaslAuthenticateResponseData response = new SaslAuthenticateResponseData();
-            if (!accepted) {
+            if (principal.isEmpty()) {
                 response.setErrorCode(Errors.SASL_AUTHENTICATION_FAILED.code())
                         .setErrorMessage("the password is not a client token of this cluster");
+            } else if (request.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.SCOPE_DIGEST)) {
+                response.unknownTaggedFields().add(digestOf(principal.get().scope()));
             }
             answer(context, header, response);
         });
     }
 
+    private static RawTaggedField digestOf(Scope scope) {
+        return new RawTaggedField(
+                Tags.SCOPE_DIGEST,
+                Hashing.sha256().hashString(scope.describe(), StandardCharsets.UTF_8).asBytes());
+    }
+
     /** PLAIN sends two names and a password, with zeros between. The token says who calls, so the names don't count. */
-    private void verify(ChannelHandlerContext context, byte[] plain, Consumer<Boolean> tellClient) {
+    private void verify(ChannelHandlerContext context, byte[] plain, Consumer<Optional<Principal>> tellClient) {
         state = State.AWAITING_VERDICT;
         String[] parts = new String(plain, StandardCharsets.UTF_8).split("\0", -1);
         CompletableFuture<Optional<Principal>> verdict = parts.length == 3
@@ -178,7 +190,7 @@ final class SaslAuthenticator extends ByteToMessageDecoder {
                         context.close();
                         return;
                     }
-                    tellClient.accept(principal.isPresent());
+                    tellClient.accept(principal);
                     if (principal.isPresent()) {
                         authenticated.accept(parts[2], principal.get());
                         context.pipeline().remove(this);

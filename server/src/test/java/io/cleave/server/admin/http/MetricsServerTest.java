@@ -1,5 +1,6 @@
 package io.cleave.server.admin.http;
 
+import java.net.Socket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.ring.Address;
@@ -60,6 +61,35 @@ class MetricsServerTest {
 
         unready = Optional.of("it is tired");
         assertThat(get("/readyz")).isEqualTo("503 node: it is tired\nstore: it is tired\n");
+    }
+
+    /** An answer that went past the connection's turn-taking would queue without a bound if nobody read it. */
+    @Test
+    void anExpectationIsNotAnsweredOutOfTurn() throws IOException {
+        CompletableFuture<Boolean> released = new CompletableFuture<>();
+        monitor.add(samples -> released.join());
+        String head = "GET /metrics HTTP/1.1\r\nHost: 127.0.0.1\r\n";
+        String requests = head + "\r\n" + head + "Expect: 100-continue\r\n\r\n" + head + "Expect: x\r\n\r\n";
+        try (Socket socket = new Socket("127.0.0.1", server.port())) {
+            socket.getOutputStream().write(requests.getBytes(StandardCharsets.UTF_8));
+            // The port has one I/O thread, so after two more turns of it those requests have been read.
+            get("/livez");
+            get("/livez");
+            released.complete(true);
+
+            String answers = new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+            assertThat(answers.lines().filter(line -> line.startsWith("HTTP/"))).containsExactly("HTTP/1.1 200 OK");
+        }
+    }
+
+    @Test
+    void aCallerThatWaitsForLeaveToSendItsBodyGetsIt() throws IOException {
+        try (Socket socket = new Socket("127.0.0.1", server.port())) {
+            String head = "POST /livez HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 1\r\nExpect: 100-continue\r\n\r\n";
+            socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
+
+            assertThat(socket.getInputStream().readNBytes(12)).asString(StandardCharsets.UTF_8).isEqualTo("HTTP/1.1 100");
+        }
     }
 
     @Test

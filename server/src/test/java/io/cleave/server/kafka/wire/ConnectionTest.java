@@ -117,6 +117,19 @@ class ConnectionTest {
     }
 
     @Test
+    void requestsThatWaitForMinutesKeepNobodyElseOut() {
+        for (int i = 0; i < 400; i++) {
+            Client joiner = new Client();
+            joiner.send(1, 10);
+            assertThat(joiner.count()).as("the requests started on connection %d", i).isOne();
+            joiner.started.get(0).discardBody();
+            joiner.channel.runPendingTasks();
+        }
+
+        assertThat(budgets.arrived().used()).isZero();
+    }
+
+    @Test
     void anImpossibleLengthClosesTheConnection() {
         for (int length : new int[] {-1, 0, Limits.MAX_REQUEST_BYTES + 1}) {
             Client client = new Client();

@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.disk;
 
+import io.cleave.server.util.UnpackedLibraries;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,6 +48,7 @@ final class Rocks implements AutoCloseable {
 
     static {
         RocksDB.loadLibrary();
+        UnpackedLibraries.deleteFiles();
     }
 
     private final Path folder;

@@ -1,0 +1,54 @@
+package io.cleave.gateway.produce;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.server.kafka.produce.ProduceRequest;
+import java.util.Collections;
+import java.util.List;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
+import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class PartitionQueueTest {
+    private static final PartitionProduceResponse STORED = new PartitionProduceResponse();
+    private static final PartitionProduceResponse REFUSED =
+            new PartitionProduceResponse().setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
+
+    @Test
+    void batchesThatMustBeSentAgainStayAheadOfTheUnsentOnes() {
+        PartitionQueue queue = queueOf(5);
+        List<Batch> all = List.copyOf(queue.batches);
+        queue.carried = 4;
+
+        assertThat(queue.attemptEnded(List.of(STORED, REFUSED, STORED, REFUSED))).isTrue();
+
+        assertThat(queue.batches).containsExactly(all.get(1), all.get(3), all.get(4));
+    }
+
+    /** The limit only tells linear work, which takes under a second, from quadratic work, which takes minutes. */
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void answeringALongQueueIsNotQuadratic() {
+        int count = 1_500_000;
+        PartitionQueue queue = queueOf(count);
+        queue.carried = count;
+
+        assertThat(queue.attemptEnded(Collections.nCopies(count, STORED))).isFalse();
+
+        assertThat(queue.batches).isEmpty();
+    }
+
+    private PartitionQueue queueOf(int batches) {
+        TopicProduceData topic = new TopicProduceData()
+                .setName("t")
+                .setPartitionData(Collections.nCopies(batches, new PartitionProduceData()));
+        var production =
+                new PendingProduce(this, new ProduceRequest((short) -1, 30_000, List.of(topic), null), 0, 0, any -> {});
+        PartitionQueue queue = new PartitionQueue(new PartitionQueue.Key(this, production.batches.get(0).partition));
+        queue.batches.addAll(production.batches);
+        return queue;
+    }
+}
