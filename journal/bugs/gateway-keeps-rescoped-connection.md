@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** The protocol has a new tag, 10040, and Cleave's client logs in with version 2 of SaslAuthenticate, which b7274e2 speaks too.
 
-**Test.** `TenantsIT.aNewScopeClosesConnectionsAtAGatewayToo`. It failed before the fix and passes with it. The tester's script no longer shows the bug, with or without its trigger.
+**Test.** `ScopeLeaksIT.aNewScopeClosesConnectionsAtAGatewayToo`. It failed before the fix and passes with it. The tester's script no longer shows the bug, with or without its trigger.

@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None.
 
-**Test.** `TenantsIT.aMadeUpIdDoesNotShowWhenAnotherTenantsTopicIsWritten`. It failed before the fix and passes with it. The tester's script no longer shows the bug, with or without its trigger.
+**Test.** `ScopeLeaksIT.aMadeUpIdDoesNotShowWhenAnotherTenantsTopicIsWritten`. It failed before the fix and passes with it. The tester's script no longer shows the bug, with or without its trigger.

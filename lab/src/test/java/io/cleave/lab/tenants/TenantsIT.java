@@ -1,9 +1,5 @@
 package io.cleave.lab.tenants;
 
-import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
-import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
-import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.FetchRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -346,42 +342,6 @@ class TenantsIT {
         }
         try (TenantSocket socket = new TenantSocket(door, tenant)) {
             tenants.expectRefusal(socket, Trespasses.fetch("shared.news"), 12);
-        }
-    }
-
-    @Test
-    void aNewScopeClosesConnectionsAtAGatewayToo() throws Exception {
-        Credentials tenant = tenants.add("rescoped", Scope.under("shared."), Quota.NONE);
-        try (TenantSocket socket = new TenantSocket(gateway, tenant)) {
-            socket.call(Trespasses.fetch("shared.news"), 12);
-
-            cluster.admin().limitToken("rescoped", new TokenLimits(ScopeView.of(Scope.under("rescoped.")), null));
-
-            assertThat(socket.isClosedByServer()).isTrue();
-        }
-    }
-
-    @Test
-    void aMadeUpIdDoesNotShowWhenAnotherTenantsTopicIsWritten() throws Exception {
-        Credentials tenant = tenants.add("watcher", Scope.under("watcher."), Quota.NONE);
-        owner.append("payroll.bonuses", new byte[] {1}).join();
-        Uuid id = new Uuid(TopicNames.hash("payroll.bonuses"), TopicId.NO_LIFE);
-        var fetch = new FetchRequestData()
-                .setSessionEpoch(0)
-                .setTopics(List.of(new FetchTopic().setTopicId(id).setPartitions(List.of(new FetchPartition()))));
-        try (TenantSocket socket = new TenantSocket(tenants.ownerOf("payroll.bonuses"), tenant)) {
-            var opened = (FetchResponseData) socket.call(fetch, 13).data();
-            owner.append("payroll.bonuses", new byte[] {2}).join();
-
-            var poll = new FetchRequestData()
-                    .setSessionId(opened.sessionId())
-                    .setSessionEpoch(1)
-                    .setMinBytes(1)
-                    .setMaxWaitMs(500);
-            var polled = (FetchResponseData) socket.call(poll, 13).data();
-
-            assertThat(polled.errorCode()).isZero();
-            assertThat(polled.responses()).isEmpty();
         }
     }
 
