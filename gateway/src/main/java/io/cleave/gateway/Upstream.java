@@ -1,7 +1,5 @@
 package io.cleave.gateway;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.cleave.client.ClientListener;
 import io.cleave.client.internal.net.ClientLoop;
 import io.cleave.client.internal.net.Login;
@@ -24,8 +22,10 @@ import io.cleave.server.security.Throttles;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;

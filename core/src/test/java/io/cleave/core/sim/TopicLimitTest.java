@@ -1,8 +1,5 @@
 package io.cleave.core.sim;
 
-import org.junit.jupiter.api.Timeout;
-import java.util.Collections;
-import java.util.Set;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -20,13 +17,16 @@ import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicMemory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Five nodes with six partitions each, and memory for about 180 topics besides the reserve. */
 class TopicLimitTest {

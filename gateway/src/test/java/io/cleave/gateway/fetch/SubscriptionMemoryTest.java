@@ -36,7 +36,9 @@ class SubscriptionMemoryTest {
             subscription.take(session, response, 0, true);
 
             kept += (long) subscription.ready().size() * RECORD_BYTES;
-            assertThat(session.hasChanges()).as("it will ask again").isEqualTo(subscription.ready().isEmpty());
+            assertThat(session.hasChanges())
+                    .as("it will ask again")
+                    .isEqualTo(subscription.ready().isEmpty());
         }
 
         assertThat(kept).isBetween(Limits.SMALL.responseBytes() / 2L, (long) Limits.SMALL.responseBytes());

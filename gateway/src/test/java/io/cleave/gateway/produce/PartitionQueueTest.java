@@ -23,7 +23,8 @@ class PartitionQueueTest {
         List<Batch> all = List.copyOf(queue.batches);
         queue.carried = 4;
 
-        assertThat(queue.attemptEnded(List.of(STORED, REFUSED, STORED, REFUSED))).isTrue();
+        assertThat(queue.attemptEnded(List.of(STORED, REFUSED, STORED, REFUSED)))
+                .isTrue();
 
         assertThat(queue.batches).containsExactly(all.get(1), all.get(3), all.get(4));
     }

@@ -1,21 +1,21 @@
 package io.cleave.client.internal.net;
 
-import org.apache.kafka.common.protocol.types.RawTaggedField;
-import org.apache.kafka.common.message.SaslAuthenticateResponseData;
-import java.util.HexFormat;
-import io.cleave.common.Tags;
 import io.cleave.common.Credentials;
+import io.cleave.common.Tags;
 import io.cleave.core.ring.Address;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
+import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
 
 /** How a connection to a secure cluster begins: TLS, and then the token by SASL PLAIN. */
 public final class Login {

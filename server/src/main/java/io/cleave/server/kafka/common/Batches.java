@@ -1,16 +1,16 @@
 package io.cleave.server.kafka.common;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import io.cleave.server.util.UnpackedLibraries;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.topic.StoredBatch;
+import io.cleave.server.util.UnpackedLibraries;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;

@@ -1,6 +1,5 @@
 package io.cleave.server.kafka.fetch;
 
-import org.apache.kafka.common.protocol.Errors;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.server.kafka.common.TopicIds;
 import io.cleave.server.kafka.wire.KafkaRequest;
@@ -16,6 +15,7 @@ import org.apache.kafka.common.message.FetchRequestData.ForgottenTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
 
 /** Partitions as Fetch requests and responses name them: by their topic's name, or from version 13 on by its id. */
 public final class FetchMessages {

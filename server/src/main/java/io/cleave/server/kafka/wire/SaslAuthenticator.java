@@ -1,9 +1,8 @@
 package io.cleave.server.kafka.wire;
 
-import org.apache.kafka.common.protocol.types.RawTaggedField;
 import com.google.common.hash.Hashing;
-import io.cleave.core.access.Scope;
 import io.cleave.common.Tags;
+import io.cleave.core.access.Scope;
 import io.cleave.server.audit.AuditEvent;
 import io.cleave.server.audit.AuditLog;
 import io.cleave.server.security.Authenticator;
@@ -35,6 +34,7 @@ import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -171,7 +171,9 @@ final class SaslAuthenticator extends ByteToMessageDecoder {
     private static RawTaggedField digestOf(Scope scope) {
         return new RawTaggedField(
                 Tags.SCOPE_DIGEST,
-                Hashing.sha256().hashString(scope.describe(), StandardCharsets.UTF_8).asBytes());
+                Hashing.sha256()
+                        .hashString(scope.describe(), StandardCharsets.UTF_8)
+                        .asBytes());
     }
 
     /** PLAIN sends two names and a password, with zeros between. The token says who calls, so the names don't count. */

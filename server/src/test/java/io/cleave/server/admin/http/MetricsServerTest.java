@@ -1,6 +1,5 @@
 package io.cleave.server.admin.http;
 
-import java.net.Socket;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.ring.Address;
@@ -11,6 +10,7 @@ import io.cleave.server.metrics.ProcessMonitor;
 import io.cleave.server.metrics.Samples;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -85,10 +85,13 @@ class MetricsServerTest {
     @Test
     void aCallerThatWaitsForLeaveToSendItsBodyGetsIt() throws IOException {
         try (Socket socket = new Socket("127.0.0.1", server.port())) {
-            String head = "POST /livez HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 1\r\nExpect: 100-continue\r\n\r\n";
+            String head =
+                    "POST /livez HTTP/1.1\r\nHost: 127.0.0.1\r\nContent-Length: 1\r\nExpect: 100-continue\r\n\r\n";
             socket.getOutputStream().write(head.getBytes(StandardCharsets.UTF_8));
 
-            assertThat(socket.getInputStream().readNBytes(12)).asString(StandardCharsets.UTF_8).isEqualTo("HTTP/1.1 100");
+            assertThat(socket.getInputStream().readNBytes(12))
+                    .asString(StandardCharsets.UTF_8)
+                    .isEqualTo("HTTP/1.1 100");
         }
     }
 

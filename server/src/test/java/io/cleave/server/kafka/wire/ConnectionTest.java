@@ -121,7 +121,9 @@ class ConnectionTest {
         for (int i = 0; i < 400; i++) {
             Client joiner = new Client();
             joiner.send(1, 10);
-            assertThat(joiner.count()).as("the requests started on connection %d", i).isOne();
+            assertThat(joiner.count())
+                    .as("the requests started on connection %d", i)
+                    .isOne();
             joiner.started.get(0).discardBody();
             joiner.channel.runPendingTasks();
         }

@@ -39,11 +39,15 @@ class HugeResponseTest {
 
     @Test
     void aResponseBeyondTheBoundClosesItsConnectionInsteadOfBeingAllocated() {
-        send(new FetchRequestData().setMinBytes(1).setMaxWaitMs(10_000).setTopics(List.of(
-                new FetchTopic().setTopic("t").setPartitions(List.of(new FetchPartition())))));
+        send(new FetchRequestData()
+                .setMinBytes(1)
+                .setMaxWaitMs(10_000)
+                .setTopics(List.of(new FetchTopic().setTopic("t").setPartitions(List.of(new FetchPartition())))));
 
-        node.started.get(0).answer(new FetchResponseData()
-                .setResponses(Collections.nCopies(5000, new FetchableTopicResponse().setTopic(LONG_NAME))));
+        node.started
+                .get(0)
+                .answer(new FetchResponseData()
+                        .setResponses(Collections.nCopies(5000, new FetchableTopicResponse().setTopic(LONG_NAME))));
         node.pass(Duration.ZERO);
 
         assertThat(node.channel.isOpen()).isFalse();
