@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * What must still be true of the store for a write to land, and the only way to write. A writer may be paused or cut off
  * for any time between deciding and writing, so the store compares the fence in the write's own transaction.
- * docs/internals/store-writes.md lists every write with its fence.
  */
 public final class Fence {
     /** The store's final word on a write. Unless it was written, it has not landed and never will. */
