@@ -15,6 +15,7 @@ import org.apache.kafka.common.message.FetchRequestData.ForgottenTopic;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
 
 /** Partitions as Fetch requests and responses name them: by their topic's name, or from version 13 on by its id. */
 public final class FetchMessages {
@@ -52,16 +53,21 @@ public final class FetchMessages {
                         .setPartitions(List.of(data)));
     }
 
-    /** Gives each topic one entry, since some clients keep only the last entry of a topic. */
+    /**
+     * Gives each topic one entry, since some clients keep only the last entry of a topic, and since a refused name may be
+     * very long and come very often.
+     */
     public static FetchResponseData groupedByTopic(FetchResponseData response) {
         if (response.responses().stream()
-                .allMatch(topic -> topic.partitions().get(0).partitionIndex() == 0)) {
+                .map(topic -> topic.partitions().get(0))
+                .allMatch(only -> only.partitionIndex() == 0 && only.errorCode() == Errors.NONE.code())) {
             return response;
         }
-        Map<PartitionRef, FetchableTopicResponse> topics = new LinkedHashMap<>();
+        // Both kinds of key are comparable, so keys whose hash codes collide can't slow the map.
+        Map<Object, FetchableTopicResponse> topics = new LinkedHashMap<>();
         for (FetchableTopicResponse entry : response.responses()) {
             topics.computeIfAbsent(
-                            TopicIds.partition(entry.topic(), entry.topicId(), 0),
+                            entry.topic().isEmpty() ? entry.topicId() : entry.topic(),
                             absent -> new FetchableTopicResponse()
                                     .setTopic(entry.topic())
                                     .setTopicId(entry.topicId()))
