@@ -254,9 +254,9 @@ class StoreDisksTest {
             damageSnapshotsButTheFirst(store);
             Path log = filesOf(store, 1, "log.").get(0);
             byte[] bytes = Files.readAllBytes(log);
-            // Each transaction here fills one block, and this cuts out the second.
-            Files.write(log, Arrays.copyOf(bytes, 4096));
-            Files.write(log, Arrays.copyOfRange(bytes, 2 * 4096, bytes.length), StandardOpenOption.APPEND);
+            // Each transaction here fills one block, and this cuts out the first but for the file's header.
+            Files.write(log, Arrays.copyOf(bytes, 16));
+            Files.write(log, Arrays.copyOfRange(bytes, 4096, bytes.length), StandardOpenOption.APPEND);
             store.start(1);
             assertThat(store.folderOf(1).resolve("store")).isDirectoryContaining("glob:**/damaged-*");
         }
