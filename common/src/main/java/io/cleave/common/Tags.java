@@ -62,5 +62,11 @@ public final class Tags {
      */
     public static final int TOPIC_ID = 10_021;
 
+    /**
+     * In an ApiVersions request, as 8 bytes: who makes the changes that follow on this connection. It comes with {@link
+     * #RING_VERSION}, which then counts for each of them. So a change names both in any version, also as a stock client's bytes.
+     */
+    public static final int CLIENT_KEY = 10_030;
+
     private Tags() {}
 }

@@ -4,6 +4,7 @@ import io.cleave.client.internal.net.ClientLoop;
 import io.cleave.gateway.api.DeleteRecordsCall;
 import io.cleave.gateway.api.Deletions;
 import io.cleave.gateway.api.DescribeLogDirsCall;
+import io.cleave.gateway.api.EndsCall;
 import io.cleave.gateway.api.ListOffsetsCall;
 import io.cleave.gateway.api.SingleBroker;
 import io.cleave.gateway.fetch.FetchRouter;
@@ -14,7 +15,9 @@ import io.cleave.gateway.forward.RetryPolicy;
 import io.cleave.gateway.forward.VerbatimCall;
 import io.cleave.gateway.group.GroupRouter;
 import io.cleave.gateway.produce.PendingProduce;
+import io.cleave.server.kafka.admin.RecordDeletions;
 import io.cleave.server.kafka.api.CoordinatorApis;
+import io.cleave.server.kafka.order.Precedence;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ApiVersionsApi;
 import io.cleave.server.kafka.wire.ConnectionHandler;
@@ -24,6 +27,8 @@ import io.cleave.server.process.PauseDetector;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 final class ClientSession implements ConnectionHandler {
     /** A node tries for up to 10 s to reach a topic's owner. */
     private static final RetryPolicy CHANGE = RetryPolicy.atMostOnce(Duration.ofSeconds(12));
+
+    /** A node waits for up to 4 s for a topic's owner. */
+    private static final RetryPolicy AUTO_CREATION = RetryPolicy.atMostOnce(Duration.ofSeconds(5));
 
     private static final short FIRST_METADATA_WITH_OPTIONAL_CREATION = 4;
 
@@ -46,10 +54,14 @@ final class ClientSession implements ConnectionHandler {
     private final LateRequestGuard lateRequests;
     private final Deletions.Client deleter = new Deletions.Client(System.nanoTime());
 
+    /** Set before the first query. */
+    private volatile long clientKey;
+
     // These belong to the connection's I/O thread.
     private final ApiVersionsApi greeting = new ApiVersionsApi();
     private Optional<String> token = Optional.empty();
     private @Nullable Upstream acquired;
+    private final Precedence.Sender sender;
     private boolean hasAppended;
     private boolean justFetched;
 
@@ -58,7 +70,8 @@ final class ClientSession implements ConnectionHandler {
     private @Nullable FetchRouter fetches;
     private @Nullable GroupRouter groups;
 
-    ClientSession(Upstreams upstreams, SingleBroker broker, PauseDetector pauses) {
+    ClientSession(Upstreams upstreams, SingleBroker broker, PauseDetector pauses, Precedence.Sender sender) {
+        this.sender = sender;
         this.pauses = pauses;
         this.upstreams = upstreams;
         this.broker = broker;
@@ -68,6 +81,7 @@ final class ClientSession implements ConnectionHandler {
     @Override
     public void authenticated(String shown) {
         token = Optional.of(shown);
+        sender.authenticated(shown);
     }
 
     @Override
@@ -95,7 +109,15 @@ final class ClientSession implements ConnectionHandler {
                         PendingProduce.of(this, request, pauses.earliestArrival(request.arrivedAtNanos()));
                 submit(upstream.appendEngine, request, () -> upstream.appends.add(production));
             }
-            default -> submit(upstream.queryEngine, request, () -> query(upstream, request));
+            default -> {
+                clientKey = clientKey == 0 ? sender.clientKey(request) : clientKey;
+                long pausesBefore = pauses.count();
+                sender.admit(request, task -> submit(upstream.queryEngine, request, task));
+                submit(
+                        upstream.queryEngine,
+                        request,
+                        () -> query(upstream, request, () -> pauses.count() != pausesBefore));
+            }
         }
     }
 
@@ -103,7 +125,8 @@ final class ClientSession implements ConnectionHandler {
         engine.submit(() -> request.guarded(work), () -> request.hangUp("the gateway is stopping"));
     }
 
-    private void query(Upstream upstream, KafkaRequest request) {
+    /** @param wasPaused whether this process has been paused since the request came */
+    private void query(Upstream upstream, KafkaRequest request, BooleanSupplier wasPaused) {
         if (request.api().isHarmfulIfLate() && lateRequests.mayBeLate(request)) {
             request.hangUp(LateRequestGuard.REASON);
             return;
@@ -111,9 +134,9 @@ final class ClientSession implements ConnectionHandler {
         switch (request.api()) {
             case FETCH -> fetches(upstream).handle(request);
             case LIST_OFFSETS -> forward(upstream, request, new ListOffsetsCall(request));
-            case METADATA -> metadata(upstream, request);
+            case METADATA -> metadata(upstream, request, wasPaused);
             case DELETE_TOPICS -> upstream.deletions.delete(deleter, request);
-            case DELETE_RECORDS -> forward(upstream, request, new DeleteRecordsCall(request));
+            case DELETE_RECORDS -> deleteRecords(forwarder(upstream), request, wasPaused);
             case DESCRIBE_CONFIGS -> forward(upstream, request, VerbatimCall.toAnyNode(request, RetryPolicy.READ));
             case DESCRIBE_CLUSTER ->
                 forward(
@@ -137,26 +160,57 @@ final class ClientSession implements ConnectionHandler {
                     LIST_GROUPS,
                     DESCRIBE_GROUPS,
                     DELETE_GROUPS -> groups(upstream).handle(request);
-            default -> forward(upstream, request, VerbatimCall.toAnyNode(request, CHANGE));
+            default ->
+                forwarder(upstream).forwardUnlessLate(request, VerbatimCall.toAnyNode(request, CHANGE), wasPaused);
         }
     }
 
-    private void metadata(Upstream upstream, KafkaRequest request) {
+    private static void deleteRecords(Forwarder forwarder, KafkaRequest request, BooleanSupplier wasPaused) {
+        RecordDeletions deletions = new RecordDeletions(request);
+        forwarder.forward(
+                request,
+                new EndsCall(
+                        deletions.items(),
+                        items -> forwarder.forwardUnlessLate(
+                                request, new DeleteRecordsCall(request, deletions, items), wasPaused)));
+    }
+
+    private void metadata(Upstream upstream, KafkaRequest request, BooleanSupplier wasPaused) {
         MetadataRequestData asked = request.parse(new MetadataRequestData());
         if (asked.topics() == null || (request.version() == 0 && asked.topics().isEmpty())) {
             upstream.lists.list(request);
             return;
         }
-        VerbatimCall call = VerbatimCall.toAnyNode(request, RetryPolicy.READ);
-        if (asked.allowAutoTopicCreation() && lateRequests.mayBeLate(request)) {
-            if (request.version() < FIRST_METADATA_WITH_OPTIONAL_CREATION) {
-                request.hangUp(LateRequestGuard.REASON);
-                return;
-            }
-            call.withBody(RawMessage.of(asked.setAllowAutoTopicCreation(false), request.version()));
-        }
         // A ring passes through unchanged, so Cleave's own client goes on to talk to the nodes.
-        forward(upstream, request, call.onAnswer(response -> passMetadata(upstream, request, response)));
+        Consumer<RawMessage> pass = response -> passMetadata(upstream, request, response);
+        VerbatimCall read = VerbatimCall.toAnyNode(request, RetryPolicy.READ).onAnswer(pass);
+        if (!asked.allowAutoTopicCreation() || asked.topics().isEmpty()) {
+            forward(upstream, request, read);
+            return;
+        }
+        boolean mayBeLate = lateRequests.mayBeLate(request);
+        boolean isOld = request.version() < FIRST_METADATA_WITH_OPTIONAL_CREATION;
+        if (isOld && mayBeLate) {
+            request.hangUp(LateRequestGuard.REASON);
+            return;
+        }
+        // A read may be repeated freely and a creation may not, so it first asks whether there is anything to create.
+        short version = isOld ? FIRST_METADATA_WITH_OPTIONAL_CREATION : request.version();
+        read.withBody(RawMessage.of(asked.setAllowAutoTopicCreation(false), version))
+                .onAnswer(found -> {
+                    VerbatimCall creation =
+                            VerbatimCall.toAnyNode(request, AUTO_CREATION).onAnswer(pass);
+                    if (isOld) {
+                        forwarder(upstream).forwardUnlessLate(request, creation, wasPaused);
+                    } else if (mayBeLate || !SingleBroker.lacksTopic(found)) {
+                        pass.accept(found);
+                    } else {
+                        // A client that still wants a missing topic asks again.
+                        forwarder(upstream)
+                                .forwardUnlessLate(request, creation.onFailure(() -> pass.accept(found)), wasPaused);
+                    }
+                });
+        forward(upstream, request, read);
     }
 
     /** A small request about topics with many partitions has a huge response, and it is too late to wait for memory. */
@@ -171,17 +225,13 @@ final class ClientSession implements ConnectionHandler {
     }
 
     private void forward(Upstream upstream, KafkaRequest request, Call<?> call) {
-        if (request.api().isHarmfulIfLate()) {
-            long pausesBefore = pauses.count();
-            forwarder(upstream).forwardUnlessLate(request, call, () -> pauses.count() != pausesBefore);
-        } else {
-            forwarder(upstream).forward(request, call);
-        }
+        forwarder(upstream).forward(request, call);
     }
 
     private Forwarder forwarder(Upstream upstream) {
         if (forwarder == null) {
             forwarder = upstream.newForwarder();
+            forwarder.actFor(clientKey);
         }
         return forwarder;
     }

@@ -2,6 +2,7 @@ package io.cleave.gateway;
 
 import io.cleave.gateway.api.SingleBroker;
 import io.cleave.gateway.fetch.FetchMemory;
+import io.cleave.server.kafka.order.Precedence;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaPort;
 import io.cleave.server.kafka.wire.MemoryPools;
@@ -28,6 +29,7 @@ public final class Gateway implements Monitored, AutoCloseable {
     private final ExecutorService listThread =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("gateway-list", true));
     private final PauseDetector pauses = PauseDetector.startedOn(queryThread);
+    private final Precedence precedence = new Precedence();
     private final GatewayOptions options;
     private final Upstreams upstreams;
     private final KafkaPort port;
@@ -55,7 +57,7 @@ public final class Gateway implements Monitored, AutoCloseable {
                 budgets,
                 options.keys()
                         .map(keys -> new KafkaPort.Security(keys, new GatewayAuthenticator(upstreams, shared, keys))),
-                () -> new ClientSession(upstreams, broker, pauses));
+                () -> new ClientSession(upstreams, broker, pauses, precedence.connected()));
     }
 
     /** Listens at once, even if no node can be reached yet. Requests wait for one. */

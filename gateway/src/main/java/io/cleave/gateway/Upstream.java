@@ -124,7 +124,8 @@ final class Upstream implements ClientListener {
     }
 
     Forwarder newForwarder() {
-        return queryEngine.start(transport -> new Forwarder(transport, SystemClock.INSTANCE, new Random()));
+        return queryEngine.start(
+                transport -> new Forwarder(transport, SystemClock.INSTANCE, new Random(), this::onQueryThread));
     }
 
     FetchRouter newFetchRouter() {

@@ -10,11 +10,13 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicInfo;
+import io.cleave.core.topic.settings.SettingsEdit;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeSet;
 
 /** Messages about topics that other nodes own, to and from {@code directory.proto}. */
 final class DirectoryMapper {
@@ -87,12 +89,14 @@ final class DirectoryMapper {
     private static DirectoryProto.Manage toProto(Directory.Manage manage) {
         return DirectoryProto.Manage.newBuilder()
                 .setId(manage.id())
+                .setSender(manage.senderLog())
                 .addAllOrders(map(manage.orders(), DirectoryMapper::toProto))
                 .build();
     }
 
     private static Directory.Manage fromProto(DirectoryProto.Manage proto) {
-        return new Directory.Manage(proto.getId(), map(proto.getOrdersList(), DirectoryMapper::fromProto));
+        return new Directory.Manage(
+                proto.getId(), map(proto.getOrdersList(), DirectoryMapper::fromProto), proto.getSender());
     }
 
     private static DirectoryProto.TopicOrder toProto(TopicOrder order) {
@@ -104,7 +108,9 @@ final class DirectoryMapper {
                 .setHash(partition.hash())
                 .setLife(partition.life())
                 .setCount(order.count())
-                .setToken(order.token());
+                .setToken(order.token())
+                .addAllGiven(toProto(order.edit().given()));
+        order.edit().removed().stream().sorted().forEach(setting -> proto.addRemoved(setting.key()));
         if (order.settings().version() != 0) {
             proto.setSettings(toProto(order.settings()));
         }
@@ -118,28 +124,45 @@ final class DirectoryMapper {
                 partition,
                 proto.getCount(),
                 proto.getToken(),
-                fromProto(proto.getSettings()));
+                fromProto(proto.getSettings()),
+                new SettingsEdit(
+                        settingsIn(proto.getGivenList()),
+                        new TreeSet<>(map(proto.getRemovedList(), DirectoryMapper::settingWith))));
     }
 
     private static DirectoryProto.TopicSettings toProto(TopicSettings settings) {
-        var proto = DirectoryProto.TopicSettings.newBuilder().setVersion(settings.version());
-        settings.values()
-                .forEach((setting, value) ->
-                        proto.addValuesBuilder().setKey(setting.key()).setValue(value));
-        return proto.build();
+        return DirectoryProto.TopicSettings.newBuilder()
+                .setVersion(settings.version())
+                .addAllValues(toProto(settings.values()))
+                .addAllTickets(toProto(settings.tickets()))
+                .build();
     }
 
     private static TopicSettings fromProto(DirectoryProto.TopicSettings proto) {
-        if (proto.getVersion() <= 0) {
-            return TopicSettings.NONE;
-        }
+        return proto.getVersion() <= 0
+                ? TopicSettings.NONE
+                : new TopicSettings(
+                        proto.getVersion(), settingsIn(proto.getValuesList()), settingsIn(proto.getTicketsList()));
+    }
+
+    private static List<DirectoryProto.TopicSettingValue> toProto(Map<TopicSetting, Long> values) {
+        return values.entrySet().stream()
+                .sorted(Map.Entry.comparingByKey())
+                .map(each -> DirectoryProto.TopicSettingValue.newBuilder()
+                        .setKey(each.getKey().key())
+                        .setValue(each.getValue())
+                        .build())
+                .toList();
+    }
+
+    private static Map<TopicSetting, Long> settingsIn(List<DirectoryProto.TopicSettingValue> protos) {
         Map<TopicSetting, Long> values = new EnumMap<>(TopicSetting.class);
-        for (DirectoryProto.TopicSettingValue each : proto.getValuesList()) {
-            values.put(
-                    TopicSetting.withKey(each.getKey()).orElseThrow(() -> new UnknownCaseException("topic setting")),
-                    each.getValue());
-        }
-        return new TopicSettings(proto.getVersion(), values);
+        protos.forEach(each -> values.put(settingWith(each.getKey()), each.getValue()));
+        return values;
+    }
+
+    private static TopicSetting settingWith(String key) {
+        return TopicSetting.withKey(key).orElseThrow(() -> new UnknownCaseException("topic setting"));
     }
 
     private static DirectoryProto.TopicResult toProto(TopicResult result) {
@@ -222,6 +245,7 @@ final class DirectoryMapper {
             case NO_SUCH_TOPIC -> DirectoryProto.Outcome.OUTCOME_NO_SUCH_TOPIC;
             case ALREADY_EXISTS -> DirectoryProto.Outcome.OUTCOME_ALREADY_EXISTS;
             case PENDING -> DirectoryProto.Outcome.OUTCOME_PENDING;
+            case NEEDS_TICKET -> DirectoryProto.Outcome.OUTCOME_NEEDS_TICKET;
             case TOO_MANY_TOPICS -> DirectoryProto.Outcome.OUTCOME_TOO_MANY_TOPICS;
             case FIRST_BATCH_MISSING -> DirectoryProto.Outcome.OUTCOME_FIRST_BATCH_MISSING;
             case NAME_COLLIDES -> DirectoryProto.Outcome.OUTCOME_NAME_COLLIDES;
@@ -244,6 +268,7 @@ final class DirectoryMapper {
             case OUTCOME_NO_SUCH_TOPIC -> Outcome.NO_SUCH_TOPIC;
             case OUTCOME_ALREADY_EXISTS -> Outcome.ALREADY_EXISTS;
             case OUTCOME_PENDING -> Outcome.PENDING;
+            case OUTCOME_NEEDS_TICKET -> Outcome.NEEDS_TICKET;
             case OUTCOME_TOO_MANY_TOPICS -> Outcome.TOO_MANY_TOPICS;
             case OUTCOME_FIRST_BATCH_MISSING -> Outcome.FIRST_BATCH_MISSING;
             case OUTCOME_NAME_COLLIDES -> Outcome.NAME_COLLIDES;

@@ -9,8 +9,15 @@ public interface GroupBroker {
     /**
      * Requests take effect in the order that they were made. An answer is given once all that it reports is durable, and
      * a log write has shown that the node still owned the group after the request came.
+     *
+     * @param ringVersion the sender's, or 0. A request from before the group's last change of owner is refused.
      */
-    <R> void coordinate(GroupRequest<R> request, Consumer<R> answer);
+    <R> void coordinate(long ringVersion, GroupRequest<R> request, Consumer<R> answer);
+
+    /** For a sender that names no ring. */
+    default <R> void coordinate(GroupRequest<R> request, Consumer<R> answer) {
+        coordinate(0, request, answer);
+    }
 
     /** The groups that this node serves, or empty while some are on their way to it. */
     void listGroups(Consumer<Optional<List<GroupResponse.Summary>>> answer);

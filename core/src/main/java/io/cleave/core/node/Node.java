@@ -323,12 +323,12 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     }
 
     @Override
-    public <R> void coordinate(GroupRequest<R> request, Consumer<R> answer) {
+    public <R> void coordinate(long ringVersion, GroupRequest<R> request, Consumer<R> answer) {
         Owner current = owner();
         if (current == null) {
             answer.accept(request.failure(GroupError.NOT_COORDINATOR));
         } else {
-            current.groups.coordinate(request, answer);
+            current.groups.coordinate(ringVersion, request, answer);
         }
     }
 

@@ -200,6 +200,7 @@ public final class Owner implements Logs.Listener {
             handler.abandonHeld();
             groups.abandon();
             environment.watcher().left(HashRange.ALL);
+            environment.watcher().deposed();
         }
     }
 

@@ -8,7 +8,12 @@ import java.util.List;
 
 /** Lets any node answer a stock client's questions about topics that other nodes own. */
 public sealed interface Directory extends Message {
-    record Manage(long id, List<TopicOrder> orders) implements Directory {}
+    /** @param senderLog if the orders change something for a client, the log id of the incarnation that acts for it; else 0 */
+    record Manage(long id, List<TopicOrder> orders, long senderLog) implements Directory {
+        public Manage(long id, List<TopicOrder> orders) {
+            this(id, orders, 0);
+        }
+    }
 
     record Managed(long id, List<TopicResult> results) implements Directory {}
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The answer to a {@link TopicOrder}.
  *
  * @param topic how the topic stood afterwards, if the order found or created it
- * @param token from {@link io.cleave.core.topic.TopicAction#PREPARE_PARTITION}
+ * @param token from {@link io.cleave.core.topic.TopicAction#PREPARE_PARTITION}, or the ticket that comes with {@link Outcome#NEEDS_TICKET}
  * @param settings those of the partition that the order found or created
  */
 public record TopicResult(Outcome outcome, @Nullable TopicInfo topic, long token, TopicSettings settings) {
@@ -27,7 +27,10 @@ public record TopicResult(Outcome outcome, @Nullable TopicInfo topic, long token
 
     /** Whether an owner has said how things stand, so that asking again is of no use. */
     public boolean isDecided() {
-        return outcome != Outcome.NOT_OWNER && outcome != Outcome.UNKNOWN && outcome != Outcome.PENDING;
+        return outcome != Outcome.NOT_OWNER
+                && outcome != Outcome.UNKNOWN
+                && outcome != Outcome.PENDING
+                && outcome != Outcome.NEEDS_TICKET;
     }
 
     /** For the outcomes that always come with it. */

@@ -15,6 +15,8 @@ public enum Outcome {
     ALREADY_EXISTS,
     /** The topic's partitions are being created or deleted. That will finish without further orders, so ask again. */
     PENDING,
+    /** The order has no ticket that this owner can judge. Nothing was changed, and the answer has a ticket. */
+    NEEDS_TICKET,
     /** Another topic's name has the same 64-bit hash. Nothing was stored. */
     NAME_COLLIDES,
     /** The topic doesn't exist, and its owner's memory has no room for another. Nothing was stored. */

@@ -84,7 +84,8 @@ class LogExamplesTest {
             3,
             Arrays.stream(TopicSetting.values())
                     .collect(Collectors.toMap(
-                            setting -> setting, setting -> 1000L + setting.key().length())));
+                            setting -> setting, setting -> 1000L + setting.key().length())),
+            Map.of(TopicSetting.RETENTION_MS, (5L << 32) + 7));
 
     private static Examples written;
 

@@ -11,9 +11,11 @@ import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicInfo;
+import io.cleave.core.topic.settings.SettingsEdit;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -47,6 +49,11 @@ final class PartitionChurner {
     private int target;
 
     private TopicSettings settings = TopicSettings.NONE;
+    private final List<TopicOrder> spent = new ArrayList<>();
+
+    /** Asking for it again is answered once every partition has the settings. */
+    private TopicOrder lastEdit;
+
     private boolean changing = true;
     private int checks;
 
@@ -54,6 +61,8 @@ final class PartitionChurner {
         world = cluster.world;
         client = new Client(cluster);
         this.topic = topic;
+        lastEdit = TopicOrder.of(TopicAction.CHECK, partition(0));
+        sendOldCopies();
         pauseThenChange();
     }
 
@@ -94,28 +103,55 @@ final class PartitionChurner {
 
     /** It goes on as soon as partition 0 has the settings, so the next change often meets them half copied. */
     private void configure() {
-        settings = settings.changedTo(Map.of(TopicSetting.MAX_MESSAGE_BYTES, world.random.nextLong(100, 1000)));
-        Ask<TopicResult> ask =
-                (broker, answer) -> broker.manage(List.of(configuration()), all -> answer.accept(all.get(0)));
-        repeat(partition(0), ask, result -> result.settings().equals(settings), result -> goOn());
+        SettingsEdit edit =
+                new SettingsEdit(Map.of(TopicSetting.MAX_MESSAGE_BYTES, world.random.nextLong(100, 1000)), Set.of());
+        TopicOrder wish = TopicOrder.toConfigure(partition(0), edit);
+        repeat(partition(0), asking(wish), result -> result.outcome() == Outcome.NEEDS_TICKET, ticket -> {
+            lastEdit = wish.withTicketFrom(ticket);
+            settings = edit.applyTo(settings, ticket.token());
+            repeat(partition(0), asking(lastEdit), result -> result.settings().equals(settings), result -> {
+                spent.add(configuration());
+                goOn();
+            });
+        });
+    }
+
+    private static Ask<TopicResult> asking(TopicOrder order) {
+        return (broker, answer) -> broker.manage(List.of(order), all -> answer.accept(all.get(0)));
+    }
+
+    /** Any order that has been confirmed may arrive again, at any time and at any owner. */
+    private void sendOldCopies() {
+        world.after(world.between(World.MS, 200 * World.MS), () -> {
+            if (!spent.isEmpty()) {
+                TopicOrder old = spent.get(world.random.nextInt(spent.size()));
+                client.route(old.partition().hash()).call(broker -> broker.manage(List.of(old), ignored -> {}));
+            }
+            sendOldCopies();
+        });
     }
 
     private TopicOrder configuration() {
-        return TopicOrder.of(TopicAction.CONFIGURE, partition(0).inLife(life)).with(settings);
+        return lastEdit;
     }
 
     private void create(int count) {
         settings = world.chance(0.5)
                 ? TopicSettings.NONE
                 : TopicSettings.NONE.changedTo(Map.of(TopicSetting.MAX_MESSAGE_BYTES, 100L));
-        orderUntilDecided(TopicOrder.of(TopicAction.CREATE, partition(0), count).with(settings), result -> {
-            expect(result, Outcome.OK, Outcome.ALREADY_EXISTS);
-            life = result.found().life();
-            world.require(lives.add(life), () -> topic + " got an id that it had before");
-            target = count;
-            Arrays.fill(records, 0);
-            goOn();
-        });
+        orderUntilDecided(
+                TopicOrder.of(TopicAction.CREATE, partition(0), count)
+                        .with(settings)
+                        .wantingTicket(),
+                result -> {
+                    lastEdit = TopicOrder.of(TopicAction.CHECK, partition(0));
+                    expect(result, Outcome.OK, Outcome.ALREADY_EXISTS);
+                    life = result.found().life();
+                    world.require(lives.add(life), () -> topic + " got an id that it had before");
+                    target = count;
+                    Arrays.fill(records, 0);
+                    goOn();
+                });
     }
 
     private void goOn() {
@@ -185,11 +221,21 @@ final class PartitionChurner {
     private interface Ask<R> extends BiConsumer<Broker, Consumer<R>> {}
 
     private void orderUntilDecided(TopicOrder order, Consumer<TopicResult> then) {
-        Ask<TopicResult> ask = (broker, answer) -> broker.manage(List.of(order), all -> answer.accept(all.get(0)));
-        repeat(order.partition(), ask, TopicResult::isDecided, result -> {
-            world.trace(() -> order + " gave " + result);
-            then.accept(result);
-        });
+        repeat(
+                order.partition(),
+                asking(order),
+                result -> result.isDecided() || result.outcome() == Outcome.NEEDS_TICKET,
+                result -> {
+                    if (result.outcome() == Outcome.NEEDS_TICKET) {
+                        orderUntilDecided(order.withTicketFrom(result), then);
+                        return;
+                    }
+                    if (order.isChangeForClient()) {
+                        spent.add(order);
+                    }
+                    world.trace(() -> order + " gave " + result);
+                    then.accept(result);
+                });
     }
 
     /** It has one request out at a time, and repeats it only once it is answered or its node has crashed. */

@@ -6,7 +6,6 @@ import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
 import io.cleave.core.ring.PartitionRef;
-import io.cleave.core.ring.TopicId;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Outcome;
@@ -14,12 +13,15 @@ import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
+import io.cleave.core.topic.settings.SettingsEdit;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -43,8 +45,11 @@ final class TopicAdministrator {
     /** When each acknowledged record was sent, by its offset. */
     private final TreeMap<Long, Long> sentAt = new TreeMap<>();
 
+    /** The edits that have tickets. They are sent in any order, and any number of times. */
+    private final List<TopicOrder> ticketed = new ArrayList<>();
+
     private TopicSettings confirmed = TopicSettings.NONE;
-    private long life = TopicId.ANY_LIFE;
+
     private long start;
     private long end;
     private long highestDeletion;
@@ -94,36 +99,52 @@ final class TopicAdministrator {
 
     private void request(NodeHost node, Broker broker) {
         switch (world.random.nextInt(changing ? 7 : 2)) {
-            case 0 -> configure(broker, TopicSettings.NONE);
+            case 0 -> order(broker, TopicOrder.of(TopicAction.CHECK, PartitionRef.named(topic)));
             case 1 ->
                 broker.readState(client.ringVersion(), node.nanos(), List.of(PartitionRef.named(topic)), check(start));
-            case 2 -> configure(broker, anyChange());
+            case 2 -> order(broker, nextEdit());
             case 3 -> deleteRecords(broker);
             case 4 -> appendTooMuch(broker);
             default -> append(broker);
         }
     }
 
-    private TopicSettings anyChange() {
+    private TopicOrder nextEdit() {
+        if (!ticketed.isEmpty() && world.chance(0.6)) {
+            return ticketed.get(world.chance(0.6) ? ticketed.size() - 1 : world.random.nextInt(ticketed.size()));
+        }
         long retentionMs = minRetentionMs + world.random.nextInt(RETENTION_SPREAD_MS);
-        return confirmed.changedTo(
-                Map.of(TopicSetting.RETENTION_MS, retentionMs, TopicSetting.MAX_MESSAGE_BYTES, (long) LIMIT_BYTES));
+        return TopicOrder.toConfigure(
+                PartitionRef.named(topic),
+                new SettingsEdit(
+                        Map.of(TopicSetting.RETENTION_MS, retentionMs, TopicSetting.MAX_MESSAGE_BYTES, (long)
+                                LIMIT_BYTES),
+                        Set.of()));
     }
 
-    private void configure(Broker broker, TopicSettings proposed) {
-        TopicOrder order = life == TopicId.ANY_LIFE || proposed.version() == 0
-                ? TopicOrder.of(TopicAction.CHECK, PartitionRef.named(topic))
-                : TopicOrder.of(TopicAction.CONFIGURE, PartitionRef.named(topic).inLife(life))
-                        .with(proposed);
-        long least = Math.max(confirmed.version(), order.settings().version());
+    private void order(Broker broker, TopicOrder order) {
+        long least = confirmed.version();
+        long leastTicket = Math.max(confirmed.lastTicket(), order.token());
+        long lastIssued = ticketed.stream().mapToLong(TopicOrder::token).max().orElse(0);
         broker.manage(List.of(order), results -> {
             TopicResult result = results.get(0);
+            if (result.outcome() == Outcome.NEEDS_TICKET) {
+                world.require(result.token() > lastIssued, () -> topic + "'s tickets went back");
+                ticketed.add(order.withTicketFrom(result));
+            }
             if (result.outcome() != Outcome.OK) {
                 return;
             }
-            life = result.found().life();
             TopicSettings found = result.settings();
-            world.require(found.version() >= least, () -> topic + "'s settings went back to " + found);
+            world.require(
+                    found.version() >= least && found.lastTicket() >= leastTicket,
+                    () -> topic + "'s settings went back to " + found);
+            world.require(
+                    found.version() == 0
+                            || ticketed.stream()
+                                    .anyMatch(edit -> edit.token() == found.lastTicket()
+                                            && edit.edit().given().equals(found.values())),
+                    () -> topic + " has " + found + ", which isn't what its latest edit asked for");
             TopicSettings earlier = confirmedByVersion.computeIfAbsent(found.version(), version -> found);
             world.require(earlier.equals(found), () -> topic + " had both " + earlier + " and " + found);
             confirmed = found.version() > confirmed.version() ? found : confirmed;

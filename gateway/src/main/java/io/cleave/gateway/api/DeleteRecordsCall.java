@@ -19,21 +19,24 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.protocol.types.Struct;
 
-/** Has each partition's owner delete its records. It isn't repeated after silence, since a late copy could delete more. */
+/** Has each partition's owner delete its records. Each item names an offset, which {@link EndsCall} has seen to. */
 public final class DeleteRecordsCall implements Call<RecordDeletions.Item> {
     private static final RetryPolicy POLICY = RetryPolicy.atMostOnce(Duration.ofSeconds(5));
 
     private final KafkaRequest request;
     private final RecordDeletions deletions;
 
-    public DeleteRecordsCall(KafkaRequest request) {
+    private final List<RecordDeletions.Item> open;
+
+    public DeleteRecordsCall(KafkaRequest request, RecordDeletions deletions, List<RecordDeletions.Item> open) {
         this.request = request;
-        deletions = new RecordDeletions(request);
+        this.deletions = deletions;
+        this.open = open;
     }
 
     @Override
     public List<RecordDeletions.Item> items() {
-        return deletions.items();
+        return open;
     }
 
     @Override

@@ -51,6 +51,25 @@ public record SingleBroker(Address address) {
         return new RawMessage(response.apiKey(), version, ByteBuffer.wrap(out.toByteArray()));
     }
 
+    /** Whether a Metadata response says that one of its topics doesn't exist. */
+    public static boolean lacksTopic(RawMessage response) {
+        short version = response.version();
+        ByteBuffer in = response.body();
+        for (BoundField field : MetadataResponseData.SCHEMAS[version].fields()) {
+            if (field.def.name.equals("topics")) {
+                break;
+            }
+            field.def.type.read(in);
+        }
+        Readable reader = new ByteBufferAccessor(in);
+        for (int left = readCount(reader, version); left > 0; left--) {
+            if (new MetadataResponseTopic(reader, version).errorCode() == Errors.UNKNOWN_TOPIC_OR_PARTITION.code()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public DescribeClusterResponseData cluster(RawMessage response) {
         DescribeClusterResponseData cluster = response.parse(new DescribeClusterResponseData());
         if (cluster.errorCode() == Errors.NONE.code()) {
@@ -73,7 +92,7 @@ public record SingleBroker(Address address) {
 
     private static void copyTopics(ByteBuffer in, ByteArrayOutputStream out, short version) {
         Readable reader = new ByteBufferAccessor(in);
-        int count = version >= FIRST_FLEXIBLE_METADATA ? reader.readUnsignedVarint() - 1 : reader.readInt();
+        int count = readCount(reader, version);
         writeCount(count, out, version);
         for (int i = 0; i < count; i++) {
             MetadataResponseTopic topic = new MetadataResponseTopic(reader, version);
@@ -97,6 +116,10 @@ public record SingleBroker(Address address) {
     /** The other replicas stay, so that tools count the copies rightly. No client connects to a replica. */
     private static List<Integer> ledHere(List<Integer> replicas) {
         return Stream.concat(Stream.of(ID), replicas.stream().skip(1)).toList();
+    }
+
+    private static int readCount(Readable reader, short version) {
+        return version >= FIRST_FLEXIBLE_METADATA ? reader.readUnsignedVarint() - 1 : reader.readInt();
     }
 
     private static void writeCount(int count, ByteArrayOutputStream out, short version) {

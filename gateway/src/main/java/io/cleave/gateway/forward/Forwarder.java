@@ -5,11 +5,14 @@ import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.core.Clock;
 import io.cleave.core.ring.Ring;
+import io.cleave.server.kafka.order.Ordering;
+import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.process.PauseDetector;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -31,6 +34,7 @@ public final class Forwarder implements Activity {
     private final Transport transport;
     private final Clock clock;
     private final RandomGenerator random;
+    private final Executor thread;
     private final List<Share<?>> shares = new ArrayList<>();
 
     /** Its owner gets the items that any node can serve. It changes when that owner fails to answer. */
@@ -38,11 +42,22 @@ public final class Forwarder implements Activity {
 
     private boolean closed;
 
-    public Forwarder(Transport transport, Clock clock, RandomGenerator random) {
+    /** Within one poll: a change is waiting for word of its client, and what came after it mustn't overtake it. */
+    private boolean isHeldUp;
+
+    /** @param thread the transport's, which polls after each task */
+    public Forwarder(Transport transport, Clock clock, RandomGenerator random, Executor thread) {
+        this.thread = thread;
         this.transport = transport;
         this.clock = clock;
         this.random = random;
         anyHash = random.nextLong();
+    }
+
+    /** The connections of one client then go to the same node for what any can serve, and that node puts them in order. */
+    public void actFor(long clientKey) {
+        transport.actFor(clientKey);
+        anyHash = clientKey;
     }
 
     public Ring ring() {
@@ -51,12 +66,17 @@ public final class Forwarder implements Activity {
 
     /** @param request is hung up on if the call throws */
     public <T> void forward(KafkaRequest request, Call<T> call) {
-        forward(request::guarded, call);
+        start(request::guarded, call, isChange(request) ? request : null, null);
     }
 
     /** @param guard runs the call's methods */
     public <T> void forward(Executor guard, Call<T> call) {
-        start(guard, call, null);
+        start(guard, call, null, null);
+    }
+
+    /** Those that read first, or may create a topic, come through {@link #forwardUnlessLate} when they do change something. */
+    private static boolean isChange(KafkaRequest request) {
+        return Ordering.of(request.api()) == Ordering.CLAIM_AND_RING && request.api() != Api.DELETE_RECORDS;
     }
 
     /**
@@ -66,12 +86,13 @@ public final class Forwarder implements Activity {
      * @param wasPaused whether this process has been paused since the request came
      */
     public <T> void forwardUnlessLate(KafkaRequest request, Call<T> call, BooleanSupplier wasPaused) {
-        start(request::guarded, call, wasPaused);
+        start(request::guarded, call, request, wasPaused);
     }
 
-    private <T> void start(Executor guard, Call<T> call, @Nullable BooleanSupplier wasPaused) {
+    private <T> void start(
+            Executor guard, Call<T> call, @Nullable KafkaRequest change, @Nullable BooleanSupplier wasPaused) {
         Progress<T> progress = new Progress<>(
-                guard, call, clock.nanos() + call.policy().timeout().toNanos(), wasPaused);
+                guard, call, clock.nanos() + call.policy().timeout().toNanos(), change, wasPaused);
         Share<T> whole = new Share<>(progress, call.items(), 0, 0);
         if (closed) {
             whole.fail();
@@ -87,6 +108,7 @@ public final class Forwarder implements Activity {
         }
         long now = clock.nanos();
         long next = now + CHECK_NANOS;
+        isHeldUp = false;
         for (Share<?> share : List.copyOf(shares)) {
             share.progress.guard.execute(() -> share.poll(now));
         }
@@ -118,9 +140,18 @@ public final class Forwarder implements Activity {
         /** Null unless the call is harmful if late. */
         final @Nullable BooleanSupplier wasPaused;
 
+        /** The client's request, if the call changes something. */
+        final @Nullable KafkaRequest change;
+
         int openShares;
 
-        Progress(Executor guard, Call<T> call, long deadlineNanos, @Nullable BooleanSupplier wasPaused) {
+        Progress(
+                Executor guard,
+                Call<T> call,
+                long deadlineNanos,
+                @Nullable KafkaRequest change,
+                @Nullable BooleanSupplier wasPaused) {
+            this.change = change;
             this.guard = guard;
             this.call = call;
             this.deadlineNanos = deadlineNanos;
@@ -144,6 +175,7 @@ public final class Forwarder implements Activity {
         private long sentAtNanos;
         private long movedAtNanos = NEVER;
         private boolean isOver;
+        private @Nullable CompletableFuture<Boolean> wanted;
 
         Share(Progress<T> progress, List<T> items, int refusals, int unanswered) {
             this.progress = progress;
@@ -162,12 +194,29 @@ public final class Forwarder implements Activity {
             } else if (now < notBeforeNanos) {
                 transport.doubtRing();
             } else if (isGreeted(now)) {
-                isSent = true;
-                sentAtNanos = now;
-                transport.send(node, call.request(items), holdNanos(), this);
+                sendIfStillWanted(now);
             } else if (isForAnyNode() && node >= 0 && now - createdAtNanos >= CHECK_NANOS << Math.min(refusals, 4)) {
                 anyHash = random.nextLong();
                 routeAgain(items, refusals + 1, unanswered, now);
+            }
+        }
+
+        /**
+         * A node takes a change to be as young as its connection and its ring. That is true only if the client was still waiting
+         * after the node had answered on that connection.
+         */
+        private void sendIfStillWanted(long now) {
+            if (progress.change != null && wanted == null) {
+                wanted = progress.change.isStillWanted();
+                var unused = wanted.thenRunAsync(() -> {}, thread);
+            }
+            isHeldUp |= wanted != null && !wanted.isDone();
+            if (wanted != null && !wanted.getNow(true)) {
+                fail();
+            } else if (!isHeldUp) {
+                isSent = true;
+                sentAtNanos = now;
+                transport.send(node, call.request(items), holdNanos(), this);
             }
         }
 
@@ -178,6 +227,7 @@ public final class Forwarder implements Activity {
                 awaitsGreetingSinceNanos = NEVER;
                 return true;
             }
+            wanted = null;
             // With TLS, a frozen owner holds up the login. A call for any node moves on instead, and its time adds up
             // over several logins that may all be healthy.
             if (isOpen || !isForAnyNode()) {
@@ -197,6 +247,10 @@ public final class Forwarder implements Activity {
             boolean isOverdue =
                     waited > holdNanos() && (now >= progress.deadlineNanos || (mayRepeat && isForAnyNode()));
             if (isOverdue || (movedAtNanos != NEVER && (mayRepeat || now - movedAtNanos > SILENCE_NANOS))) {
+                if (progress.wasPaused != null) {
+                    // It names neither its topic's life nor a ticket, so it mustn't stay in the socket.
+                    transport.reset(node);
+                }
                 lost();
             } else if (waited > SILENCE_NANOS) {
                 // A node that holds a request can't be told from a frozen one, except by the ring.

@@ -88,7 +88,7 @@ final class HurriedNode implements Clock, ConnectionHandler, AutoCloseable {
                 0,
                 node,
                 node,
-                new TopicAuthorizer(new TopicDirectory(node, (to, message) -> {}, () -> table, thread)),
+                new TopicAuthorizer(new TopicDirectory(0, node, (to, message) -> {}, () -> table, thread)),
                 () -> table,
                 new RingUpdates(() -> table),
                 thread);

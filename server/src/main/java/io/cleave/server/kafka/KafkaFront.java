@@ -29,6 +29,7 @@ import io.cleave.server.kafka.fetch.Fetcher;
 import io.cleave.server.kafka.fetch.LowWatermarks;
 import io.cleave.server.kafka.fetch.Watches;
 import io.cleave.server.kafka.group.GroupApis;
+import io.cleave.server.kafka.order.Precedence;
 import io.cleave.server.kafka.produce.ProduceApi;
 import io.cleave.server.kafka.topic.Caller;
 import io.cleave.server.kafka.topic.Controller;
@@ -61,6 +62,7 @@ import io.netty.util.concurrent.EventExecutorGroup;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -87,6 +89,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
 
     private final PauseDetector pauses = PauseDetector.startedOn(pauseThread);
     private final Watches watches = new Watches();
+    private final Precedence precedence = new Precedence();
+    private final Supplier<Table> tables;
     private final TopicDirectory directory;
     private final Controller controller;
     private final ProduceApi produce;
@@ -108,13 +112,13 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         Limits limits = context.config().flag(Setting.SMALL)
                 ? Limits.SMALL
                 : Limits.forCores(Runtime.getRuntime().availableProcessors());
-        Supplier<Table> tables = context.tables()::current;
+        tables = context.tables()::current;
         queryThreads = new DefaultEventExecutorGroup(limits.threads(), new DefaultThreadFactory("kafka-query", true));
         inflaters = new DefaultEventExecutorGroup(limits.threads(), new DefaultThreadFactory("kafka-inflate", true));
         RingUpdates ringUpdates = new RingUpdates(tables);
         MemoryPools budgets = MemoryPools.of(limits, gate);
         EventExecutor directoryThread = queryThreads.next();
-        directory = new TopicDirectory(broker, context.peers(), tables, directoryThread);
+        directory = new TopicDirectory(self.id(), broker, context.peers(), tables, directoryThread);
         controller = new Controller(self.id(), broker, directory, tables, directoryThread);
         TopicAuthorizer authorizer = new TopicAuthorizer(directory);
         produce = new ProduceApi(self.id(), broker, relaying, authorizer, tables, ringUpdates, inflaters);
@@ -191,6 +195,12 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     @Override
     public void left(HashRange range) {
         watches.left(range);
+        precedence.gaveAway(range, tables.get().ringVersion());
+    }
+
+    @Override
+    public void deposed() {
+        precedence.evicted(tables.get().ringVersion());
     }
 
     @Override
@@ -210,6 +220,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         private final GroupApis groups = groupApis.apply(thread);
         private final ApiVersionsApi greeting = new ApiVersionsApi();
         private final LateRequestGuard lateRequests = new LateRequestGuard(pauses);
+        private final Precedence.Sender sender = precedence.connected();
+        private CompletableFuture<?> lastEdit = CompletableFuture.completedFuture(null);
         private boolean justFetched;
 
         @Override
@@ -221,25 +233,26 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 request.hangUp(LateRequestGuard.REASON);
                 return;
             }
+            sender.admit(request, task -> request.on(thread, task));
             if (justFetched && request.api() != Api.FETCH) {
                 thread.execute(fetcher::hurry);
             }
             justFetched = request.api() == Api.FETCH;
             switch (request.api()) {
                 case PRODUCE -> produce.handle(request);
-                case API_VERSIONS -> greeting.answer(request, clusterId.get(), self.id());
+                case API_VERSIONS -> {
+                    sender.hear(request);
+                    greeting.answer(request, clusterId.get(), self.id());
+                }
                 case FETCH -> request.on(thread, () -> fetcher.handle(request));
                 case LIST_OFFSETS -> request.on(thread, () -> listOffsets.handle(request, thread));
                 case METADATA -> request.on(thread, () -> metadata.handle(request, lateRequests, thread));
                 case CREATE_TOPICS -> request.on(thread, () -> topicAdmin.create(request, thread));
                 case CREATE_PARTITIONS -> request.on(thread, () -> createPartitions.handle(request, thread));
                 case DELETE_TOPICS -> request.on(thread, () -> topicAdmin.delete(request, caller, thread));
-                case DELETE_RECORDS,
-                        DESCRIBE_CONFIGS,
-                        ALTER_CONFIGS,
-                        INCREMENTAL_ALTER_CONFIGS,
-                        DESCRIBE_CLUSTER,
-                        DESCRIBE_LOG_DIRS -> admin.handle(request, thread);
+                case ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS -> lastEdit = admin.alterAfter(lastEdit, request, thread);
+                case DELETE_RECORDS, DESCRIBE_CONFIGS, DESCRIBE_CLUSTER, DESCRIBE_LOG_DIRS ->
+                    admin.handle(request, thread);
                 case INIT_PRODUCER_ID -> request.on(thread, () -> CoordinatorApis.initProducerId(request));
                 case FIND_COORDINATOR,
                         JOIN_GROUP,

@@ -167,8 +167,8 @@ final class NodeThread implements Broker, GroupBroker, Relaying, AutoCloseable {
     }
 
     @Override
-    public <R> void coordinate(GroupRequest<R> request, Consumer<R> answer) {
-        postForClient(node -> node.coordinate(request, answer), 0);
+    public <R> void coordinate(long ringVersion, GroupRequest<R> request, Consumer<R> answer) {
+        postForClient(node -> node.coordinate(ringVersion, request, answer), 0);
     }
 
     @Override

@@ -11,8 +11,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
@@ -37,6 +39,9 @@ final class Specimens {
     private List<?> variants(Type type) {
         if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
             return List.of(variants(list.getActualTypeArguments()[0]));
+        }
+        if (type instanceof ParameterizedType set && set.getRawType() == Set.class) {
+            return List.of(new LinkedHashSet<>(variants(set.getActualTypeArguments()[0])));
         }
         if (type instanceof ParameterizedType map && map.getRawType() == Map.class) {
             Map<Object, Object> entries = new LinkedHashMap<>();

@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
@@ -45,6 +46,7 @@ public final class ClientLoop {
     private final Queue<Work> inbox = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean stepQueued = new AtomicBoolean();
     private final Runnable step = this::step;
+    private final long clientKey = ThreadLocalRandom.current().nextLong();
     private final List<Running> running = new CopyOnWriteArrayList<>();
     private volatile Ring ring = Ring.UNKNOWN;
     private volatile boolean closed;
@@ -150,6 +152,11 @@ public final class ClientLoop {
     @Nullable
     Login login() {
         return login;
+    }
+
+    /** Tells a node which of its connections are this client's. */
+    long clientKey() {
+        return clientKey;
     }
 
     ClientListener listener() {

@@ -54,6 +54,8 @@ final class Connection {
     private long quietSinceNanos = System.nanoTime();
     private long firstTriedNanos = quietSinceNanos;
     private boolean everAnswered;
+    private long introducedKey;
+    private long introducedRing = -1;
 
     /** Until then the node reads nothing, so requests are held back, and its silence doesn't count. */
     private long throttledUntilNanos = quietSinceNanos;
@@ -141,6 +143,16 @@ final class Connection {
     void send(ApiMessage request, long timeoutNanos, Transport.Reply reply) {
         Invariant.check(open, "a request was sent to a node that isn't ready");
         write(request, timeoutNanos, reply);
+    }
+
+    /** Says who makes the next change, and on which ring, unless the node has been told so on this connection. */
+    void introduce(long clientKey, long timeoutNanos) {
+        long ring = engine.ring().version();
+        if (clientKey != introducedKey || ring != introducedRing) {
+            introducedKey = clientKey;
+            introducedRing = ring;
+            send(Frames.introduction(clientKey, ring), timeoutNanos, Transport.Reply.IGNORED);
+        }
     }
 
     /** Returns whether the node has ever answered here, and otherwise gives it something to answer. */

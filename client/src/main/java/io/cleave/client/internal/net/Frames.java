@@ -12,6 +12,7 @@ import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.common.message.ApiMessageType;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -23,9 +24,39 @@ import org.apache.kafka.common.protocol.types.RawTaggedField;
 /** Requests to bytes and bytes to responses. Every node speaks these versions, so none is negotiated. */
 final class Frames {
     private static final Set<ApiKeys> NAME_THE_RING =
-            EnumSet.of(ApiKeys.METADATA, ApiKeys.PRODUCE, ApiKeys.FETCH, ApiKeys.LIST_OFFSETS);
+            EnumSet.of(ApiKeys.METADATA, ApiKeys.PRODUCE, ApiKeys.FETCH, ApiKeys.LIST_OFFSETS, ApiKeys.CREATE_TOPICS);
+
+    private static final Set<ApiKeys> CHANGES = EnumSet.of(
+            ApiKeys.CREATE_TOPICS,
+            ApiKeys.CREATE_PARTITIONS,
+            ApiKeys.DELETE_TOPICS,
+            ApiKeys.DELETE_RECORDS,
+            ApiKeys.ALTER_CONFIGS,
+            ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+            ApiKeys.OFFSET_COMMIT,
+            ApiKeys.OFFSET_DELETE,
+            ApiKeys.DELETE_GROUPS,
+            ApiKeys.JOIN_GROUP,
+            ApiKeys.LEAVE_GROUP);
 
     private Frames() {}
+
+    /** Whether an {@link #introduction} must go ahead of it. */
+    static boolean isChange(ApiMessage request) {
+        return CHANGES.contains(ApiKeys.forId(request.apiKey()));
+    }
+
+    static ApiMessage introduction(long clientKey, long ringVersion) {
+        ApiMessage request = new ApiVersionsRequestData();
+        request.unknownTaggedFields().add(tag(Tags.RING_VERSION, ringVersion));
+        request.unknownTaggedFields().add(tag(Tags.CLIENT_KEY, clientKey));
+        return request;
+    }
+
+    private static RawTaggedField tag(int tag, long value) {
+        return new RawTaggedField(
+                tag, ByteBuffer.allocate(Long.BYTES).putLong(value).array());
+    }
 
     private static short versionOf(ApiKeys api) {
         return switch (api) {
@@ -44,9 +75,9 @@ final class Frames {
         short version = request instanceof CustomRequest custom ? custom.version() : versionOf(api);
         short headerVersion = api.requestHeaderVersion(version);
         if (NAME_THE_RING.contains(api)) {
-            byte[] named = ByteBuffer.allocate(Long.BYTES).putLong(ringVersion).array();
+
             // Tags must be in rising order, and this is the lowest.
-            request.unknownTaggedFields().add(0, new RawTaggedField(Tags.RING_VERSION, named));
+            request.unknownTaggedFields().add(0, tag(Tags.RING_VERSION, ringVersion));
         }
         RequestHeaderData header = new RequestHeaderData()
                 .setRequestApiKey(api.id)

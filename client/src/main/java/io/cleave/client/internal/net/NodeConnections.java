@@ -26,6 +26,7 @@ final class NodeConnections implements Transport {
     private final Int2ObjectMap<Connection> byNode = new Int2ObjectOpenHashMap<>();
     private final int timeoutsBeforeClosing;
     private final List<NodeConnections> children = new ArrayList<>(0);
+    private long clientKey;
     private @Nullable NodeConnections aside;
     private @Nullable NodeConnections toRelays;
 
@@ -36,6 +37,7 @@ final class NodeConnections implements Transport {
     private NodeConnections(ClientLoop engine, int timeoutsBeforeClosing) {
         this.engine = engine;
         this.timeoutsBeforeClosing = timeoutsBeforeClosing;
+        clientKey = engine.clientKey();
     }
 
     @Override
@@ -65,8 +67,25 @@ final class NodeConnections implements Transport {
 
     @Override
     public void send(int node, ApiMessage request, long timeoutNanos, Reply reply) {
-        byNode.get(node).send(request, timeoutNanos, reply);
+        Connection connection = byNode.get(node);
+        if (Frames.isChange(request)) {
+            connection.introduce(clientKey, timeoutNanos);
+        }
+        connection.send(request, timeoutNanos, reply);
         engine.watchBy(System.nanoTime() + timeoutNanos);
+    }
+
+    @Override
+    public void actFor(long key) {
+        clientKey = key;
+    }
+
+    @Override
+    public void reset(int node) {
+        Connection connection = byNode.get(node);
+        if (connection != null) {
+            connection.end();
+        }
     }
 
     @Override

@@ -34,6 +34,12 @@ public interface Transport {
         return false;
     }
 
+    /** Says whose changes are sent from now on, if they aren't this client's own. */
+    default void actFor(long clientKey) {}
+
+    /** Resets the node's connection, so that TCP stops delivering what has been given up. Its other requests are lost. */
+    default void reset(int node) {}
+
     /** A second set of connections, for requests that may be held and would delay those behind them. */
     Transport aside();
 

@@ -9,7 +9,6 @@ import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse.Summary;
 import io.cleave.core.log.RecordKind;
-import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
@@ -81,7 +80,7 @@ public final class GroupRequestHandler {
         tickedAtNanos = environment.clock().nanos();
     }
 
-    public <R> void coordinate(GroupRequest<R> request, Consumer<R> answer) {
+    public <R> void coordinate(long ringVersion, GroupRequest<R> request, Consumer<R> answer) {
         long now = environment.clock().nanos();
         R refusal = request.failure(GroupError.NOT_COORDINATOR);
         // It may be kept for minutes, so it doesn't refer to the request.
@@ -93,7 +92,7 @@ public final class GroupRequestHandler {
         };
         waiting.enter(
                 new ClientRequest<>(
-                        Broker.NO_RING, now, List.of(GroupIds.hash(request.groupId())), false, refuseUnlessServed) {
+                        ringVersion, now, List.of(GroupIds.hash(request.groupId())), false, refuseUnlessServed) {
                     @Override
                     long hashOf(Long hash) {
                         return hash;

@@ -2,6 +2,7 @@ package io.cleave.core.node.serve;
 
 import io.cleave.core.lifecycle.CreationTokens;
 import io.cleave.core.lifecycle.PartitionDriver;
+import io.cleave.core.lifecycle.Tickets;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
@@ -33,6 +34,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     private final RequestHandler handler;
     private final TopicStore store;
     private final CreationTokens tokens;
+    private final Tickets tickets = new Tickets();
 
     public TopicOrderHandler(OwnerState state, NodeEnvironment environment, RequestHandler handler, TopicStore store) {
         this.state = state;
@@ -62,9 +64,8 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
                             tokens.revoke(order.partition().hash());
                         }
                         Topic topic = store.find(order.partition());
-                        return topic == null
-                                ? performOnMissing(order, local.partition().epoch())
-                                : perform(order, topic);
+                        long epoch = local.partition().epoch();
+                        return topic == null ? performOnMissing(order, epoch) : perform(order, topic, epoch);
                     }
 
                     @Override
@@ -74,14 +75,24 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
                 });
     }
 
-    private TopicResult perform(TopicOrder order, Topic topic) {
+    private TopicResult perform(TopicOrder order, Topic topic, long epoch) {
         Partitioning partitioning = topic.partitioning();
+        if (order.action() == TopicAction.CONFIGURE
+                && order.token() == TopicOrder.WANTS_TICKET
+                && partitioning.isPublished()) {
+            // A restored table may have older epochs than the tickets in the logs.
+            long ticket = Math.max(tickets.issue(epoch), topic.settings().lastTicket() + 1);
+            return new TopicResult(Outcome.NEEDS_TICKET, topic.info(), ticket, topic.settings());
+        }
         Outcome outcome = switch (order.action()) {
             case DELETE -> delete(order, topic);
             case CREATE -> partitioning.isPublished() ? Outcome.ALREADY_EXISTS : Outcome.PENDING;
             case PREPARE_PARTITION, CREATE_PARTITION ->
                 configure(topic, order.settings()) ? Outcome.ALREADY_EXISTS : Outcome.DISK_FULL;
-            case CONFIGURE -> partitioning.isPublished() ? configureAll(topic, order.settings()) : Outcome.PENDING;
+            case CONFIGURE ->
+                partitioning.isPublished()
+                        ? configureAll(topic, order.edit().applyTo(topic.settings(), order.token()))
+                        : Outcome.PENDING;
             case GROW -> partitioning.isPublished() ? grow(topic, order.count()) : Outcome.PENDING;
             case CHECK ->
                 partitioning.isPublished() && partitioning.count() >= Math.min(order.count(), partitioning.target())
@@ -135,6 +146,9 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         if (order.partition().life() == TopicId.ANY_LIFE) {
             return Outcome.NO_SUCH_TOPIC;
         }
+        if (topic.partition() == 0) {
+            tickets.deleted(topic.hash());
+        }
         if (topic.partitioning().target() == 1) {
             store.replaceWith(topic.tombstone());
             return Outcome.OK;
@@ -155,7 +169,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         PartitionRef partition = order.partition();
         return switch (order.action()) {
             case CHECK, GROW, CONFIGURE, DELETE -> TopicResult.of(Outcome.NO_SUCH_TOPIC);
-            case CREATE -> ifCreatable(partition, store.hasRoomForTopic(), () -> create(order));
+            case CREATE -> ifCreatable(partition, store.hasRoomForTopic(), () -> create(order, epoch));
             case PREPARE_PARTITION ->
                 ifCreatable(
                         partition,
@@ -185,8 +199,16 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         return hasRoom ? creation.get() : TopicResult.of(Outcome.TOO_MANY_TOPICS);
     }
 
-    private TopicResult create(TopicOrder order) {
+    private TopicResult create(TopicOrder order, long epoch) {
         PartitionRef first = order.partition();
+        if (order.token() != 0) {
+            if (!tickets.canJudge(order.token(), epoch)) {
+                return new TopicResult(Outcome.NEEDS_TICKET, null, tickets.issue(epoch), TopicSettings.NONE);
+            }
+            if (tickets.isOlderThanDeletion(order.token(), epoch, first.hash())) {
+                return TopicResult.of(Outcome.NO_SUCH_TOPIC);
+            }
+        }
         Outcome admitted = store.admit(first, order.count());
         if (admitted != Outcome.OK) {
             return TopicResult.of(admitted);

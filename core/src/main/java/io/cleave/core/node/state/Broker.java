@@ -64,5 +64,8 @@ public interface Broker {
 
         /** This node stopped serving the range. No more changes to it will be shown. */
         void left(HashRange range);
+
+        /** This incarnation has been replaced. Whoever was waiting for it may have gone elsewhere. */
+        default void deposed() {}
     }
 }

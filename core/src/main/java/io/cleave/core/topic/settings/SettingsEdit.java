@@ -11,6 +11,8 @@ import java.util.Set;
  * @param removed the settings that go back to their defaults
  */
 public record SettingsEdit(Map<TopicSetting, Long> given, Set<TopicSetting> removed) {
+    public static final SettingsEdit NONE = new SettingsEdit(Map.of(), Set.of());
+
     /** Every setting that isn't given goes back to its default. */
     public static SettingsEdit replacingAll(Map<TopicSetting, Long> given) {
         return new SettingsEdit(given, EnumSet.allOf(TopicSetting.class));
@@ -22,5 +24,30 @@ public record SettingsEdit(Map<TopicSetting, Long> given, Set<TopicSetting> remo
         values.keySet().removeAll(removed);
         values.putAll(given);
         return current.changedTo(values);
+    }
+
+    /**
+     * Edits count in the order of their tickets, whenever and however often they arrive. So this leaves alone each setting
+     * that has been edited with that ticket or a later one, and returns {@code current} if no other is left.
+     */
+    public TopicSettings applyTo(TopicSettings current, long ticket) {
+        Map<TopicSetting, Long> values = new EnumMap<>(TopicSetting.class);
+        Map<TopicSetting, Long> tickets = new EnumMap<>(TopicSetting.class);
+        values.putAll(current.values());
+        tickets.putAll(current.tickets());
+        for (TopicSetting setting : touched()) {
+            if (tickets.getOrDefault(setting, 0L) < ticket) {
+                tickets.put(setting, ticket);
+                values.compute(setting, (same, old) -> given.get(setting));
+            }
+        }
+        return tickets.equals(current.tickets()) ? current : new TopicSettings(current.version() + 1, values, tickets);
+    }
+
+    private Set<TopicSetting> touched() {
+        Set<TopicSetting> touched = EnumSet.noneOf(TopicSetting.class);
+        touched.addAll(given.keySet());
+        touched.addAll(removed);
+        return touched;
     }
 }

@@ -10,11 +10,11 @@ import java.util.Map;
 /**
  * The settings that have been given to a topic. Partition 0 decides on changes, and each other partition holds a copy.
  *
- * @param version rises with each change. A partition takes only a higher version than it has, so two changes that
- *     started from the same version can't both succeed, and a delayed copy does nothing.
+ * @param version rises with each change. A partition takes only a higher version than it has, so a delayed copy does nothing.
  * @param values a setting that has only one possible value is stored with 0
+ * @param tickets for each setting that has been edited, the ticket of the last edit
  */
-public record TopicSettings(long version, Map<TopicSetting, Long> values) {
+public record TopicSettings(long version, Map<TopicSetting, Long> values, Map<TopicSetting, Long> tickets) {
     public static final TopicSettings NONE = new TopicSettings(0, Map.of());
     public static final long UNLIMITED = Long.MAX_VALUE;
 
@@ -22,31 +22,52 @@ public record TopicSettings(long version, Map<TopicSetting, Long> values) {
     private static final int BASE_HEAP_BYTES = 224;
     private static final int HEAP_BYTES_PER_VALUE = 24;
 
+    /** Set in the byte that says which setting an entry is about, if the entry is its ticket and not its value. */
+    private static final int TICKET = 0x40;
+
     public TopicSettings {
-        values = values.isEmpty() ? Map.of() : Collections.unmodifiableMap(new EnumMap<>(values));
+        values = copyOf(values);
+        tickets = copyOf(tickets);
+    }
+
+    public TopicSettings(long version, Map<TopicSetting, Long> values) {
+        this(version, values, Map.of());
+    }
+
+    private static Map<TopicSetting, Long> copyOf(Map<TopicSetting, Long> map) {
+        return map.isEmpty() ? Map.of() : Collections.unmodifiableMap(new EnumMap<>(map));
     }
 
     public static TopicSettings read(ByteReader in) {
         long version = in.varint();
         Map<TopicSetting, Long> values = new EnumMap<>(TopicSetting.class);
+        Map<TopicSetting, Long> tickets = new EnumMap<>(TopicSetting.class);
         for (int left = in.count(); left > 0; left--) {
-            int ordinal = in.int8();
+            int kind = in.int8();
+            int ordinal = kind & ~TICKET;
             if (ordinal >= BY_ORDINAL.length) {
-                throw new MalformedException("a topic has a setting of unknown kind " + ordinal);
+                throw new MalformedException("a topic has a setting of unknown kind " + kind);
             }
-            values.put(BY_ORDINAL[ordinal], in.varint());
+            (kind == ordinal ? values : tickets).put(BY_ORDINAL[ordinal], in.varint());
         }
-        return version == 0 ? NONE : new TopicSettings(version, values);
+        return version == 0 ? NONE : new TopicSettings(version, values, tickets);
     }
 
     public void writeTo(ByteWriter out) {
-        out.varint(version).varint(values.size());
+        out.varint(version).varint((long) values.size() + tickets.size());
         values.forEach((setting, value) -> out.int8(setting.ordinal()).varint(value));
+        tickets.forEach(
+                (setting, ticket) -> out.int8(setting.ordinal() | TICKET).varint(ticket));
     }
 
-    /** The next version. It rises even if the values are the same, so that an earlier, delayed change does nothing. */
+    /** The next version. */
     public TopicSettings changedTo(Map<TopicSetting, Long> newValues) {
-        return new TopicSettings(version + 1, newValues);
+        return new TopicSettings(version + 1, newValues, tickets);
+    }
+
+    /** 0 if no setting has been edited. */
+    public long lastTicket() {
+        return tickets.values().stream().mapToLong(Long::longValue).max().orElse(0);
     }
 
     /** {@link #UNLIMITED} if only the cluster's retention applies. */
@@ -61,7 +82,8 @@ public record TopicSettings(long version, Map<TopicSetting, Long> values) {
 
     /** An estimate. Topics without settings share one object. */
     public int heapBytes() {
-        return version == 0 ? 0 : BASE_HEAP_BYTES + values.size() * HEAP_BYTES_PER_VALUE;
+        int maps = tickets.isEmpty() ? 1 : 2;
+        return version == 0 ? 0 : maps * BASE_HEAP_BYTES + (values.size() + tickets.size()) * HEAP_BYTES_PER_VALUE;
     }
 
     private long limit(TopicSetting setting) {

@@ -12,6 +12,7 @@ import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.apache.kafka.common.config.ConfigResource;
@@ -37,7 +38,7 @@ record AlterConfigsApi(SettingsEditor editor, Supplier<SettingRules> rules) {
         }
     }
 
-    void handle(KafkaRequest request, Executor thread) {
+    CompletableFuture<Void> handle(KafkaRequest request, Executor thread) {
         Struct asked = SchemaReader.read(
                 request,
                 isIncremental(request) ? IncrementalAlterConfigsRequestData.SCHEMAS : AlterConfigsRequestData.SCHEMAS);
@@ -56,7 +57,7 @@ record AlterConfigsApi(SettingsEditor editor, Supplier<SettingRules> rules) {
                 outcomes.put(resource, Refusal.of(e));
             }
         }
-        var unused = editor.apply(List.copyOf(changes.values()), (Boolean) asked.get("validate_only"))
+        return editor.apply(List.copyOf(changes.values()), (Boolean) asked.get("validate_only"), request::isStillWanted)
                 .thenRun(() -> thread.execute(() -> {
                     changes.values().forEach(change -> audit(request, change));
                     changes.forEach((resource, change) -> outcomes.put(resource, change.refusal));

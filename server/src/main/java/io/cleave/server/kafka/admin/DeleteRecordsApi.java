@@ -4,11 +4,13 @@ import com.google.common.collect.Lists;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.wire.KafkaRequest;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -32,10 +34,17 @@ record DeleteRecordsApi(Broker broker, LogReader logs) {
 
     private CompletableFuture<Void> delete(KafkaRequest request, List<RecordDeletions.Item> items, Executor thread) {
         CompletableFuture<List<TopicStateResult>> stored = new CompletableFuture<>();
-        broker.deleteRecords(
-                request.ring(),
-                items.stream().map(RecordDeletions.Item::deletion).toList(),
-                stored::complete);
+        List<RecordDeletion> deletions =
+                items.stream().map(RecordDeletions.Item::deletion).toList();
+        // The check and the place in the node's queue are one step, so no retry can come between them.
+        var unused = request.catchUpWithClient().thenRun(() -> {
+            String doubt = request.actUnlessLate(
+                    () -> broker.deleteRecords(request.senderRing(), deletions, stored::complete));
+            if (doubt != null) {
+                request.closeAfterAnswer();
+                stored.complete(Collections.nCopies(items.size(), new TopicStateResult(Outcome.NOT_OWNER, null)));
+            }
+        });
         return stored.thenComposeAsync(
                 results -> CompletableFuture.allOf(IntStream.range(0, items.size())
                         .mapToObj(i -> answer(request, items.get(i), results.get(i)))

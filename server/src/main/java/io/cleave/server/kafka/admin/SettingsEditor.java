@@ -8,6 +8,7 @@ import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.settings.SettingsEdit;
 import io.cleave.core.topic.settings.TopicSettings;
 import io.cleave.server.kafka.common.Refusal;
+import io.cleave.server.kafka.common.Requester;
 import io.cleave.server.kafka.common.TopicDirectory;
 import java.time.Duration;
 import java.util.List;
@@ -15,8 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Edits topics' settings by compare-and-set at the owners of their partitions 0. An edit that loses to another is made
- * again on top of it, so two clients that change different settings both get their way.
+ * Has the owners of topics' partitions 0 edit their settings. An owner merges each edit itself, in the order of the
+ * tickets that it gave out, so two clients that change different settings both get their way, and no edit counts twice.
  */
 record SettingsEditor(TopicDirectory directory) {
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
@@ -26,72 +27,40 @@ record SettingsEditor(TopicDirectory directory) {
         final String topic;
         private final SettingsEdit edit;
 
-        /** What the owner was last asked to store, if it was asked. */
+        /** The edit on top of the settings that the owner last showed, unless it was only to be validated. */
         @Nullable
         TopicSettings proposed;
 
         @Nullable
         Refusal refusal;
 
-        private TopicResult latest = TopicResult.UNKNOWN;
-
         Change(String topic, SettingsEdit edit) {
             this.topic = topic;
             this.edit = edit;
         }
 
-        private TopicOrder propose() {
-            proposed = edit.applyTo(latest.settings());
-            return TopicOrder.of(TopicAction.CONFIGURE, latest.found().partition(0))
-                    .with(proposed);
+        private TopicOrder order(boolean validateOnly) {
+            PartitionRef first = PartitionRef.named(topic);
+            return validateOnly ? TopicOrder.of(TopicAction.CHECK, first) : TopicOrder.toConfigure(first, edit);
         }
 
-        private boolean hasLost() {
-            return refusal == null
-                    && !latest.settings()
-                            .values()
-                            .equals(edit.applyTo(latest.settings()).values());
+        private void take(TopicResult result, boolean validateOnly) {
+            // A question that went unanswered has changed nothing.
+            refusal = Refusal.ofOrder(validateOnly && !result.isDecided() ? Outcome.NOT_OWNER : result.outcome());
+            proposed = validateOnly ? null : edit.applyTo(result.settings());
         }
     }
 
     /** When the future completes, each change says how it ended. */
-    CompletableFuture<Void> apply(List<Change> changes, boolean validateOnly) {
-        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-        List<TopicOrder> checks = changes.stream()
-                .map(change -> TopicOrder.of(TopicAction.CHECK, PartitionRef.named(change.topic)))
-                .toList();
-        // A question that went unanswered has changed nothing.
-        CompletableFuture<Void> read = ask(changes, checks, Outcome.NOT_OWNER, deadlineNanos);
-        return validateOnly
-                ? read
-                : read.thenCompose(done -> write(
-                        changes.stream()
-                                .filter(change -> change.refusal == null)
-                                .toList(),
-                        deadlineNanos));
-    }
-
-    private CompletableFuture<Void> write(List<Change> changes, long deadlineNanos) {
-        return ask(changes, changes.stream().map(Change::propose).toList(), Outcome.UNKNOWN, deadlineNanos)
-                .thenCompose(done -> {
-                    List<Change> losers =
-                            changes.stream().filter(Change::hasLost).toList();
-                    if (!losers.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
-                        return write(losers, deadlineNanos);
+    CompletableFuture<Void> apply(List<Change> changes, boolean validateOnly, Requester requester) {
+        List<TopicOrder> orders =
+                changes.stream().map(change -> change.order(validateOnly)).toList();
+        return directory
+                .submitThroughFailover(orders, System.nanoTime() + TIMEOUT.toNanos(), requester)
+                .thenAccept(results -> {
+                    for (int i = 0; i < results.size(); i++) {
+                        changes.get(i).take(results.get(i), validateOnly);
                     }
-                    losers.forEach(change -> change.refusal = Refusal.ofOrder(Outcome.UNKNOWN));
-                    return CompletableFuture.completedFuture(null);
                 });
-    }
-
-    private CompletableFuture<Void> ask(
-            List<Change> changes, List<TopicOrder> orders, Outcome ifUndecided, long deadlineNanos) {
-        return directory.submitThroughFailover(orders, deadlineNanos).thenAccept(results -> {
-            for (int i = 0; i < results.size(); i++) {
-                TopicResult result = results.get(i);
-                changes.get(i).latest = result;
-                changes.get(i).refusal = Refusal.ofOrder(result.isDecided() ? result.outcome() : ifUndecided);
-            }
-        });
     }
 }

@@ -111,7 +111,8 @@ public final class MetadataApi {
         // Only its owner knows a topic's partitions, and a consumer group takes a topic with an error for one that has
         // gone, and rebalances. So a silent owner's heir is waited for.
         directory
-                .submitThroughFailover(orders, request.arrivedAtNanos() + FAILOVER_WAIT.toNanos())
+                .submitThroughFailover(
+                        orders, request.arrivedAtNanos() + FAILOVER_WAIT.toNanos(), request::isStillWanted)
                 .thenAccept(results -> request.on(thread, () -> {
                     for (int i = 0; i < orders.size(); i++) {
                         entries.add(entryOf(request, orders.get(i).partition(), results.get(i)));

@@ -6,11 +6,14 @@ import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
 import io.cleave.core.ring.Address;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.TopicAction;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,14 +43,21 @@ public final class TopicDirectory {
 
     /** An order, and the latest that is known of its fate. */
     private static final class Item {
-        final TopicOrder order;
+        TopicOrder order;
         TopicResult result = TopicResult.NOT_OWNER;
 
         /** Whether an earlier owner may have carried it out. */
         boolean inDoubt;
 
+        /** Whether an owner has said that it is being carried out, or will be looked at again. */
+        boolean wasPending;
+
         Item(TopicOrder order) {
-            this.order = order;
+            this.order = order.wantingTicket();
+        }
+
+        boolean hasFirstTicket() {
+            return order.token() == TopicOrder.WANTS_TICKET && result.outcome() == Outcome.NEEDS_TICKET;
         }
 
         boolean isOpen() {
@@ -56,9 +66,28 @@ public final class TopicDirectory {
 
         /** An answer that says "nothing was changed" is true only of the last attempt. */
         TopicResult resultOfAllAttempts() {
-            boolean deniesAnEffect =
-                    result.outcome() == Outcome.NOT_OWNER || result.outcome() == Outcome.ALREADY_EXISTS;
-            return inDoubt && deniesAnEffect ? TopicResult.UNKNOWN : result;
+            boolean deniesAnEffect = result.outcome() == Outcome.ALREADY_EXISTS
+                    || (result.outcome() == Outcome.NO_SUCH_TOPIC && order.action() == TopicAction.CREATE);
+            return inDoubt && deniesAnEffect ? TopicResult.UNKNOWN : resultOfLastAttempt();
+        }
+
+        TopicResult resultOfLastAttempt() {
+            boolean onlyAskedForTicket =
+                    order.token() == TopicOrder.WANTS_TICKET && result.outcome() == Outcome.UNKNOWN;
+            if (onlyAskedForTicket
+                    || result.outcome() == Outcome.NOT_OWNER
+                    || result.outcome() == Outcome.NEEDS_TICKET) {
+                return inDoubt || wasPending ? TopicResult.UNKNOWN : TopicResult.NOT_OWNER;
+            }
+            return result;
+        }
+
+        void prepareNextAttempt() {
+            inDoubt |= order.isChangeForClient() && result.outcome() == Outcome.UNKNOWN;
+            wasPending |= order.isChangeForClient() && result.outcome() == Outcome.PENDING;
+            if (result.outcome() == Outcome.NEEDS_TICKET) {
+                order = order.withTicketFrom(result);
+            }
         }
     }
 
@@ -96,8 +125,9 @@ public final class TopicDirectory {
     }
 
     /** @param mayResend whether an owner may be sent an order again that it hasn't answered */
-    private record Inquiry(Deadline deadline, boolean mayResend) {}
+    private record Inquiry(Deadline deadline, boolean mayResend, Requester requester) {}
 
+    private final int self;
     private final Broker broker;
     private final Network network;
     private final Supplier<Table> tables;
@@ -108,7 +138,9 @@ public final class TopicDirectory {
     private long nextId = ThreadLocalRandom.current().nextLong(1L << 48);
 
     /** @param thread one thread, which owns this object's state */
-    public TopicDirectory(Broker broker, Network network, Supplier<Table> tables, ScheduledExecutorService thread) {
+    public TopicDirectory(
+            int self, Broker broker, Network network, Supplier<Table> tables, ScheduledExecutorService thread) {
+        this.self = self;
         this.broker = broker;
         this.network = network;
         this.tables = tables;
@@ -118,34 +150,89 @@ public final class TopicDirectory {
     public void receive(Address from, Directory message) {
         if (message instanceof Directory.Manage manage
                 && manage.orders().stream().allMatch(TopicOrder::isWellFormed)) {
-            broker.manage(manage.orders(), results -> network.send(from, new Directory.Managed(manage.id(), results)));
+            Consumer<List<TopicResult>> answer =
+                    results -> network.send(from, new Directory.Managed(manage.id(), results));
+            if (isFromEvictedNode(manage)) {
+                answer.accept(Collections.nCopies(manage.orders().size(), TopicResult.NOT_OWNER));
+            } else {
+                broker.manage(manage.orders(), answer);
+            }
         } else if (message instanceof Directory.Managed managed) {
             deliver(managed.id(), managed);
         }
     }
 
+    /** Its clients have probably gone elsewhere, and it will refuse their changes itself once it knows. */
+    private boolean isFromEvictedNode(Directory.Manage manage) {
+        Incarnation sender = Incarnation.ofLog(manage.senderLog());
+        Table table = tables.get();
+        return manage.senderLog() != 0 && sender.joinedAt() <= table.version() && !table.isLive(sender);
+    }
+
+    /** For orders that change nothing. */
+    public CompletableFuture<List<TopicResult>> submit(List<TopicOrder> orders, Duration timeout) {
+        return submit(orders, timeout, Requester.NOBODY);
+    }
+
+    /** For orders that change nothing. */
+    public CompletableFuture<List<TopicResult>> submitThroughFailover(List<TopicOrder> orders, long deadlineNanos) {
+        return submitThroughFailover(orders, deadlineNanos, Requester.NOBODY);
+    }
+
     /**
      * A result for each order, in the same order: UNKNOWN if it may or may not have been carried out, NOT_OWNER if no owner
-     * was found, and PENDING if the topic was still changing. The orders must be well formed.
+     * was found, and PENDING if the topic was still changing. The orders must be well formed, except that those
+     * which take a ticket are given it here. A change is sent only while its requester is still waiting.
      */
-    public CompletableFuture<List<TopicResult>> submit(List<TopicOrder> orders, Duration timeout) {
-        return submit(orders, new Inquiry(new Deadline(timeout, System.nanoTime()), false), Item::resultOfAllAttempts);
+    public CompletableFuture<List<TopicResult>> submit(List<TopicOrder> orders, Duration timeout, Requester requester) {
+        return submit(
+                orders,
+                new Inquiry(new Deadline(timeout, System.nanoTime()), false, requester),
+                Item::resultOfAllAttempts);
     }
 
     /** The same, for orders that do no harm if repeated, and whose caller doesn't care which attempt had an effect. */
-    public CompletableFuture<List<TopicResult>> submitThroughFailover(List<TopicOrder> orders, long deadlineNanos) {
-        return submit(orders, new Inquiry(new Deadline(SILENCE, deadlineNanos), true), item -> item.result);
+    public CompletableFuture<List<TopicResult>> submitThroughFailover(
+            List<TopicOrder> orders, long deadlineNanos, Requester requester) {
+        return submit(
+                orders, new Inquiry(new Deadline(SILENCE, deadlineNanos), true, requester), Item::resultOfLastAttempt);
     }
 
     private CompletableFuture<List<TopicResult>> submit(
             List<TopicOrder> orders, Inquiry inquiry, Function<Item, TopicResult> verdict) {
         List<Item> items = orders.stream().map(Item::new).toList();
         return CompletableFuture.completedFuture(items)
-                .thenComposeAsync(all -> askOwners(all, inquiry), thread)
+                .thenCompose(all -> askOwners(all, inquiry))
                 .thenApply(done -> items.stream().map(verdict).toList());
     }
 
     private CompletableFuture<Void> askOwners(List<Item> items, Inquiry inquiry) {
+        return mayBeSent(items, inquiry)
+                .thenComposeAsync(
+                        may -> may
+                                ? askOnce(items, inquiry).thenCompose(done -> repeatWhatIsOpen(items, inquiry))
+                                : all(List.of()),
+                        thread);
+    }
+
+    private static CompletableFuture<Boolean> mayBeSent(List<Item> items, Inquiry inquiry) {
+        return items.stream().anyMatch(item -> item.order.isChangeForClient())
+                ? inquiry.requester().isStillWaiting()
+                : CompletableFuture.completedFuture(true);
+    }
+
+    /** It doesn't wait for the other owners, or a silent one would use up the time. */
+    private CompletableFuture<Void> useFirstTickets(List<Item> items, Inquiry inquiry) {
+        List<Item> ready = items.stream().filter(Item::hasFirstTicket).toList();
+        if (ready.isEmpty()) {
+            return all(List.of());
+        }
+        ready.forEach(Item::prepareNextAttempt);
+        return mayBeSent(ready, inquiry)
+                .thenComposeAsync(may -> may ? askOnce(ready, inquiry) : all(List.of()), thread);
+    }
+
+    private CompletableFuture<Void> askOnce(List<Item> items, Inquiry inquiry) {
         Table table = tables.get();
         Map<Integer, List<Item>> byOwner = items.stream()
                 .collect(Collectors.groupingBy(
@@ -161,22 +248,28 @@ public final class TopicDirectory {
                         owner, owned.subList(from, Math.min(owned.size(), from + TOPICS_PER_QUESTION)), inquiry));
             }
         });
-        return all(questions).thenCompose(done -> repeatWhatIsOpen(items, inquiry));
+        return all(questions);
     }
 
     private CompletableFuture<Void> askOwner(Member owner, List<Item> items, Inquiry inquiry) {
         items.forEach(item -> item.result = TopicResult.UNKNOWN);
         List<TopicOrder> orders = items.stream().map(item -> item.order).toList();
-        return ask(owner, id -> new Directory.Manage(id, orders), inquiry, answer -> {
-            if (answer instanceof Directory.Managed managed && managed.results().size() == items.size()) {
-                for (int i = 0; i < items.size(); i++) {
-                    items.get(i).result = managed.results().get(i);
-                }
-                if (!items.stream().allMatch(Item::isOpen)) {
-                    inquiry.deadline().progressAtNanos = System.nanoTime();
-                }
-            }
-        });
+        Member sender = tables.get().member(self);
+        long senderLog = sender != null && sender.live() && orders.stream().anyMatch(TopicOrder::isChangeForClient)
+                ? sender.incarnation().logId()
+                : 0;
+        return ask(owner, id -> new Directory.Manage(id, orders, senderLog), inquiry, answer -> {
+                    if (answer instanceof Directory.Managed managed
+                            && managed.results().size() == items.size()) {
+                        for (int i = 0; i < items.size(); i++) {
+                            items.get(i).result = managed.results().get(i);
+                        }
+                        if (items.stream().anyMatch(item -> !item.isOpen() || item.hasFirstTicket())) {
+                            inquiry.deadline().progressAtNanos = System.nanoTime();
+                        }
+                    }
+                })
+                .thenCompose(done -> useFirstTickets(items, inquiry));
     }
 
     /** While there is time left, an order's fate is unknown only if its owner was deposed and can act on it no more. */
@@ -185,7 +278,9 @@ public final class TopicDirectory {
         if (open.isEmpty() || inquiry.deadline().nanosLeft() < 2 * RETRY_AFTER.toNanos()) {
             return all(List.of());
         }
-        open.forEach(item -> item.inDoubt |= item.result.outcome() == Outcome.UNKNOWN);
+
+        open.forEach(Item::prepareNextAttempt);
+
         CompletableFuture<Boolean> pause = new CompletableFuture<>();
         thread.schedule(() -> pause.complete(true), RETRY_AFTER.toNanos(), TimeUnit.NANOSECONDS);
         return pause.thenCompose(over -> askOwners(open, inquiry));

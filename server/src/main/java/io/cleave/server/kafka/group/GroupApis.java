@@ -3,6 +3,7 @@ package io.cleave.server.kafka.group;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.table.Table;
 import io.cleave.server.kafka.common.TopicDirectory;
+import io.cleave.server.kafka.order.Ordering;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.concurrent.CompletableFuture;
@@ -33,13 +34,19 @@ public final class GroupApis {
     public void handle(KafkaRequest request) {
         request.on(thread, () -> {
             if (request.api() == Api.OFFSET_COMMIT) {
-                inTurn(request, offsets.prepareCommit(request));
+                inTurn(request, offsets.prepareCommit(request).thenCompose(step -> afterCatchingUp(request, step)));
+            } else if (Ordering.of(request.api()).takesClaim()) {
+                inTurn(request, afterCatchingUp(request, () -> dispatch(request)));
             } else if (turn.isDone() || request.api() == Api.HEARTBEAT) {
                 dispatch(request);
             } else {
                 inTurn(request, CompletableFuture.completedFuture(() -> dispatch(request)));
             }
         });
+    }
+
+    private static CompletableFuture<Runnable> afterCatchingUp(KafkaRequest request, Runnable step) {
+        return request.catchUpWithClient().thenApply(done -> step);
     }
 
     private void inTurn(KafkaRequest request, CompletableFuture<Runnable> step) {

@@ -4,6 +4,7 @@ import io.cleave.core.access.Permission;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupRequest;
+import io.cleave.server.kafka.order.Ordering;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,11 +59,22 @@ record GroupCalls(GroupBroker broker, Executor thread) {
     /** Every request about a group passes here, and one of a new kind needs the stronger permission. */
     <R> void coordinate(KafkaRequest request, GroupRequest<R> question, Consumer<R> answer) {
         boolean onlyLooks = question instanceof GroupRequest.Describe || question instanceof GroupRequest.FetchOffsets;
-        if (request.may(onlyLooks ? Permission.DESCRIBE_GROUP : Permission.USE_GROUP, question.groupId())) {
-            broker.coordinate(question, answer);
-        } else {
+        if (!request.may(onlyLooks ? Permission.DESCRIBE_GROUP : Permission.USE_GROUP, question.groupId())) {
             answer.accept(question.failure(GroupError.GROUP_AUTHORIZATION_FAILED));
+        } else if (!Ordering.of(request.api()).takesClaim() || isOwnLeave(question)) {
+            broker.coordinate(question, answer);
+        } else if (request.actUnlessLate(() -> broker.coordinate(request.senderRing(), question, answer)) != null) {
+            // Every client retries this. NOT_COORDINATOR would make a gateway do so, without asking its own client.
+            request.closeAfterAnswer();
+            answer.accept(question.failure(GroupError.COORDINATOR_NOT_AVAILABLE));
         }
+    }
+
+    /** A consumer that is closing may not wait for the answer. Its id is never used again, so a late leave does no harm. */
+    private static boolean isOwnLeave(GroupRequest<?> question) {
+        return question instanceof GroupRequest.Leave leave
+                && leave.members().stream()
+                        .noneMatch(member -> member.memberId().isEmpty());
     }
 
     static short codeOf(GroupError error) {

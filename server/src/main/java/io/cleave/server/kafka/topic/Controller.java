@@ -10,6 +10,7 @@ import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicInfo;
+import io.cleave.server.kafka.common.Requester;
 import io.cleave.server.kafka.common.TopicDirectory;
 import java.time.Duration;
 import java.util.HashMap;
@@ -78,8 +79,8 @@ public final class Controller {
         return new Caller(seated, table.ringVersion(), recent.count());
     }
 
-    CompletableFuture<Result> delete(Caller caller, List<PartitionRef> topics, Duration timeout) {
-        Deletion deletion = new Deletion(caller, topics, System.nanoTime() + timeout.toNanos());
+    CompletableFuture<Result> delete(Caller caller, List<PartitionRef> topics, Duration timeout, Requester requester) {
+        Deletion deletion = new Deletion(caller, requester, topics, System.nanoTime() + timeout.toNanos());
         if (caller.metTheController) {
             deletion.find(FIRST_TIMEOUT);
         } else {
@@ -92,6 +93,7 @@ public final class Controller {
     private final class Deletion {
         final CompletableFuture<Result> result = new CompletableFuture<>();
         private final Caller caller;
+        private final Requester requester;
         private final long deadlineNanos;
         private final Set<PartitionRef> toFind;
 
@@ -100,8 +102,9 @@ public final class Controller {
 
         private final Map<PartitionRef, TopicResult> results = new HashMap<>();
 
-        Deletion(Caller caller, List<PartitionRef> topics, long deadlineNanos) {
+        Deletion(Caller caller, Requester requester, List<PartitionRef> topics, long deadlineNanos) {
             this.caller = caller;
+            this.requester = requester;
             this.deadlineNanos = deadlineNanos;
             toFind = new HashSet<>(topics);
             topics.forEach(topic -> results.put(topic, TopicResult.NOT_OWNER));
@@ -116,6 +119,8 @@ public final class Controller {
                                     .toList(),
                             timeout)
                     .thenAccept(found -> isStillTheController()
+                            .thenCompose(proved ->
+                                    proved ? requester.isStillWaiting() : CompletableFuture.completedFuture(false))
                             .thenAcceptAsync(proved -> check(proved, topics, found, timeout), thread));
         }
 
@@ -162,8 +167,9 @@ public final class Controller {
                     .map(life ->
                             TopicOrder.of(TopicAction.DELETE, life.getValue().partition(0)))
                     .toList();
+            // These lives were read while the client still waited, so their deletion is harmless however late.
             directory
-                    .submit(orders, timeout)
+                    .submit(orders, timeout, () -> CompletableFuture.completedFuture(true))
                     .thenAcceptAsync(
                             deleted -> {
                                 for (int i = 0; i < lives.size(); i++) {

@@ -33,8 +33,11 @@ public record CreatePartitionsApi(TopicCreator creator) {
                             changes.containsKey(name) ? Refusal.REPEATED : objection));
         }
         boolean validateOnly = (Boolean) asked.get("validate_only");
-        creator.grow(List.copyOf(changes.values()), validateOnly, TopicCreator.timeout((Integer)
-                        asked.get("timeout_ms")))
+        creator.grow(
+                        List.copyOf(changes.values()),
+                        validateOnly,
+                        TopicCreator.timeout((Integer) asked.get("timeout_ms")),
+                        request::isStillWanted)
                 .thenRun(() -> request.on(thread, () -> {
                     if (!validateOnly) {
                         changes.values().forEach(change -> audit(request, change));

@@ -5,7 +5,9 @@ import io.cleave.server.kafka.common.SchemaReader;
 import io.cleave.server.kafka.common.Unkeyed;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.apache.kafka.common.protocol.types.Struct;
 
 /** Read by its schema, since Kafka's own class for it has the fault that {@link Unkeyed} describes. */
@@ -16,6 +18,10 @@ record CreateTopicsRequest(List<NewTopic> topics, int timeoutMs, boolean validat
 
     static CreateTopicsRequest parse(KafkaRequest request) {
         Struct asked = SchemaReader.read(request, CreateTopicsRequestData.SCHEMAS);
+        if (asked.hasField("_tagged_fields") && asked.get("_tagged_fields") instanceof Map<?, ?> tags) {
+            request.noteTags(
+                    tags.values().stream().map(RawTaggedField.class::cast).toList());
+        }
         List<NewTopic> topics = SchemaReader.structs(asked, "topics").stream()
                 .map(topic -> new NewTopic(
                         (String) topic.get("name"),

@@ -3,6 +3,7 @@ package io.cleave.server.kafka.topic;
 import io.cleave.core.access.Permission;
 import io.cleave.core.protocol.TopicResult;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.settings.SettingRules;
@@ -58,16 +59,31 @@ public final class TopicAdminApi {
         Map<String, TopicCreator.Change> changes = new LinkedHashMap<>();
         for (NewTopic topic : asked.topics()) {
             Refusal objection = changes.containsKey(topic.name()) ? Refusal.REPEATED : objectionTo(topic);
+            objection = objection == null && hasMovedSince(request.ring(), topic)
+                    ? Refusal.ofOrder(Outcome.NOT_OWNER)
+                    : objection;
             objection = request.may(Permission.WRITE, topic.name()) ? objection : Refusal.NOT_AUTHORIZED;
             changes.put(topic.name(), changeFor(topic, objection, rules));
         }
-        creator.create(List.copyOf(changes.values()), asked.validateOnly(), TopicCreator.timeout(asked.timeoutMs()))
+        creator.create(
+                        List.copyOf(changes.values()),
+                        asked.validateOnly(),
+                        TopicCreator.timeout(asked.timeoutMs()),
+                        request::isStillWanted)
                 .thenRun(() -> request.on(thread, () -> {
                     if (!asked.validateOnly()) {
                         changes.values().forEach(change -> auditSettings(request, change, rules));
                     }
                     request.answer(created(request, changes.values(), rules));
                 }));
+    }
+
+    /** Cleave's client repeats a creation at the new owner as soon as it hears of a move, so this may be the first copy. */
+    private boolean hasMovedSince(long ring, NewTopic topic) {
+        Table table = tables.get();
+        return ring > 0
+                && !table.partitions().isEmpty()
+                && table.routeOf(TopicNames.hash(topic.name())).epoch() > ring;
     }
 
     private static TopicCreator.Change changeFor(NewTopic topic, @Nullable Refusal objection, SettingRules rules) {
@@ -129,7 +145,7 @@ public final class TopicAdminApi {
             }
         }
         controller
-                .delete(caller, legal, TopicCreator.timeout(asked.timeoutMs()))
+                .delete(caller, legal, TopicCreator.timeout(asked.timeoutMs()), request::isStillWanted)
                 .thenAccept(result -> request.on(thread, () -> {
                     result.results().forEach((topic, outcome) -> audit(request, topic, outcome));
                     DeleteTopicsResponseData response = asked.response(

@@ -9,6 +9,7 @@ import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicInfo;
 import io.cleave.core.topic.settings.TopicSettings;
 import io.cleave.server.kafka.common.Refusal;
+import io.cleave.server.kafka.common.Requester;
 import io.cleave.server.kafka.common.TopicDirectory;
 import io.cleave.server.kafka.common.TopicIds;
 import java.time.Duration;
@@ -109,37 +110,50 @@ public final class TopicCreator {
     }
 
     /** When the future completes, each change says how it ended. */
-    public CompletableFuture<Void> create(List<Change> changes, boolean validateOnly, Duration timeout) {
+    public CompletableFuture<Void> create(
+            List<Change> changes, boolean validateOnly, Duration timeout, Requester requester) {
         // A topic that exists must be told so, whether or not there would be room for it.
         List<Change> toCheck = changes.stream()
                 .filter(change -> validateOnly || change.count > 1)
                 .toList();
-        CompletableFuture<Void> tried = ask(TopicAction.CHECK, toCheck, change -> 1, timeout, (change, result) -> {
-                    if (result.outcome() != Outcome.NO_SUCH_TOPIC) {
-                        change.refuse(Refusal.ofOrder(
-                                result.outcome() == Outcome.OK ? Outcome.ALREADY_EXISTS : readOutcome(result)));
-                    }
-                })
+        CompletableFuture<Void> tried = ask(
+                        TopicAction.CHECK, toCheck, change -> 1, timeout, requester, (change, result) -> {
+                            if (result.outcome() != Outcome.NO_SUCH_TOPIC) {
+                                change.refuse(Refusal.ofOrder(
+                                        result.outcome() == Outcome.OK ? Outcome.ALREADY_EXISTS : readOutcome(result)));
+                            }
+                        })
                 .thenCompose(done -> tryPartitions(changes, timeout));
         return validateOnly
                 ? tried
-                : tried.thenCompose(done -> ask(TopicAction.CREATE, changes, Change::count, timeout, Change::take))
+                : tried.thenCompose(done -> ask(
+                                TopicAction.CREATE, changes, Change::count, timeout, requester, (change, result) -> {
+                                    // Somebody else has created and deleted the topic since the request came.
+                                    change.refuse(
+                                            result.outcome() == Outcome.NO_SUCH_TOPIC
+                                                    ? Refusal.ofOrder(Outcome.ALREADY_EXISTS)
+                                                    : null);
+                                    change.take(result);
+                                }))
                         .thenCompose(done -> awaitPartitions(changes, timeout));
     }
 
     /** The same, for adding partitions to topics. */
-    public CompletableFuture<Void> grow(List<Change> changes, boolean validateOnly, Duration timeout) {
-        CompletableFuture<Void> tried = ask(TopicAction.CHECK, changes, change -> 1, timeout, (change, result) -> {
-                    change.take(new TopicResult(readOutcome(result), result.topic(), 0, result.settings()));
-                    change.refuse(change.firstNew() < change.count ? null : noGrowth(change));
-                })
+    public CompletableFuture<Void> grow(
+            List<Change> changes, boolean validateOnly, Duration timeout, Requester requester) {
+        CompletableFuture<Void> tried = ask(
+                        TopicAction.CHECK, changes, change -> 1, timeout, requester, (change, result) -> {
+                            change.take(new TopicResult(readOutcome(result), result.topic(), 0, result.settings()));
+                            change.refuse(change.firstNew() < change.count ? null : noGrowth(change));
+                        })
                 .thenCompose(done -> tryPartitions(changes, timeout));
         return validateOnly
                 ? tried
-                : tried.thenCompose(done -> ask(TopicAction.GROW, changes, Change::count, timeout, (change, result) -> {
-                            change.refuse(result.outcome() == Outcome.ALREADY_EXISTS ? noGrowth(change) : null);
-                            change.take(result);
-                        }))
+                : tried.thenCompose(done ->
+                                ask(TopicAction.GROW, changes, Change::count, timeout, requester, (change, result) -> {
+                                    change.refuse(result.outcome() == Outcome.ALREADY_EXISTS ? noGrowth(change) : null);
+                                    change.take(result);
+                                }))
                         .thenCompose(done -> awaitPartitions(changes, timeout));
     }
 
@@ -196,13 +210,15 @@ public final class TopicCreator {
             List<Change> changes,
             ToIntFunction<Change> count,
             Duration timeout,
+            Requester requester,
             BiConsumer<Change, TopicResult> onResult) {
         List<Change> open = stillOpen(changes);
         List<TopicOrder> orders = open.stream()
                 .map(change -> TopicOrder.of(action, change.first(), count.applyAsInt(change))
                         .with(change.settings))
                 .toList();
-        var answered = action == TopicAction.CHECK ? query(orders, timeout) : directory.submit(orders, timeout);
+        var answered =
+                action == TopicAction.CHECK ? query(orders, timeout) : directory.submit(orders, timeout, requester);
         return answered.thenAccept(results -> {
             for (int i = 0; i < results.size(); i++) {
                 onResult.accept(open.get(i), results.get(i));

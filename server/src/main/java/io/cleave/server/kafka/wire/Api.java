@@ -70,6 +70,10 @@ public enum Api {
         return response;
     }
 
+    public short newest() {
+        return newest;
+    }
+
     public ApiKeys key() {
         return key;
     }

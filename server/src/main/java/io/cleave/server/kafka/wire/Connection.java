@@ -11,11 +11,13 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.nio.AbstractNioChannel;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -33,6 +35,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
     private static final int MAX_UNSENT_BYTES = 2 << 20;
+    private static final int MAX_READS_TO_CATCH_UP = 16;
     private static final Duration IDLE = Duration.ofMinutes(10);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final Duration TIMEOUT_WHILE_OTHERS_WAIT = Duration.ofSeconds(2);
@@ -71,6 +74,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private boolean flushDue;
     private boolean closed;
+    private long reads;
     private long progressAtNanos;
 
     Connection(Channel channel, Limits limits, MemoryPools budgets, ConnectionHandler handler) {
@@ -94,6 +98,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
+        reads++;
         frames.add(channel.alloc(), (ByteBuf) bytes);
         startRequests();
     }
@@ -129,6 +134,41 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     Executor thread() {
         return channel.eventLoop();
+    }
+
+    boolean isOpen() {
+        return channel.isOpen();
+    }
+
+    /**
+     * From any thread. Reads what the socket holds, and so finds a hang-up that lies behind the requests. After a pause or a
+     * cut the two come together, and the I/O thread would otherwise start the requests first.
+     */
+    CompletableFuture<Void> catchUp() {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        Runnable read = () -> {
+            try {
+                readWhatHasArrived();
+            } finally {
+                done.complete(null);
+            }
+        };
+        if (!post(read)) {
+            done.complete(null);
+        }
+        return done;
+    }
+
+    private void readWhatHasArrived() {
+        long before = -1;
+        for (int i = 0; i < MAX_READS_TO_CATCH_UP && reads != before; i++) {
+            before = reads;
+            if (channel.isOpen()
+                    && channel.config().isAutoRead()
+                    && channel.unsafe() instanceof AbstractNioChannel.NioUnsafe socket) {
+                socket.read();
+            }
+        }
     }
 
     WrongNodeDetector wrongNode() {

@@ -48,6 +48,7 @@ public final class KafkaRequest {
     private ByteBuffer frame;
     private OptionalLong ringVersion = OptionalLong.empty();
     private boolean forStockProducers;
+    private volatile ChangeClaim claim = ChangeClaim.UNCONTESTED;
 
     KafkaRequest(
             Connection connection,
@@ -80,6 +81,47 @@ public final class KafkaRequest {
     /** Whether its client had the connection's first answer before it sent this. */
     boolean followsGreeting() {
         return followsGreeting;
+    }
+
+    /** Called once, as it arrives, if it may change something. */
+    public void orderBy(ChangeClaim newClaim) {
+        claim = newClaim;
+    }
+
+    /** For a change: the ring on which its sender chose this node, as a {@link Broker} takes it. */
+    public long senderRing() {
+        return Math.max(ring(), claim.ring());
+    }
+
+    /** Completes on the I/O thread, once {@link #actUnlessLate} knows of any hang-up that has reached this machine. */
+    public CompletableFuture<Void> catchUpWithClient() {
+        return connection.catchUp();
+    }
+
+    /** Returns null if it ran the task, and otherwise why the client may have given this request up. */
+    public @Nullable String actUnlessLate(Runnable act) {
+        return connection.isOpen() ? claim.actUnlessLate(act) : "its client has hung up";
+    }
+
+    /** If not, the connection is closed. A client that does still want the change then asks again on a new one. */
+    public CompletableFuture<Boolean> isStillWanted() {
+        return catchUpWithClient().thenApply(done -> {
+            String doubt = actUnlessLate(() -> {});
+            if (doubt != null) {
+                connection.hangUp(doubt);
+            }
+            return doubt == null;
+        });
+    }
+
+    /** Only a new connection shows that the next request was sent after this one's answer. */
+    public void closeAfterAnswer() {
+        slot.last = true;
+    }
+
+    /** The name of the client's token. */
+    public String principalName() {
+        return connection.principal().name();
     }
 
     /** Fills in an empty message of this request's kind. */

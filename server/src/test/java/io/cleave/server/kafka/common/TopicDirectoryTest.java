@@ -20,10 +20,12 @@ import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicInfo;
+import io.cleave.core.topic.settings.TopicSettings;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
@@ -50,7 +52,11 @@ class TopicDirectoryTest {
     private final AtomicReference<Table> table = new AtomicReference<>(Table.UNSEEDED);
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
     private final TopicDirectory directory = new TopicDirectory(
-            unusedBroker(), (to, message) -> sent.add(new Sent(to, (Directory.Manage) message)), table::get, thread);
+            HEIR.id(),
+            unusedBroker(),
+            (to, message) -> sent.add(new Sent(to, (Directory.Manage) message)),
+            table::get,
+            thread);
 
     @BeforeEach
     void seed() {
@@ -80,7 +86,14 @@ class TopicDirectoryTest {
     @ParameterizedTest
     @CsvSource({"OK, OK", "ALREADY_EXISTS, UNKNOWN"})
     void aCreationGoesToTheHeirOfAnEvictedOwner(Outcome heirSays, Outcome expected) throws Exception {
-        var results = directory.submit(List.of(order(TopicAction.CREATE)), TIMEOUT);
+        var results = directory.submit(
+                List.of(order(TopicAction.CREATE)), TIMEOUT, () -> CompletableFuture.completedFuture(true));
+        Sent first = sent.take();
+        directory.receive(
+                first.to(),
+                new Directory.Managed(
+                        first.question().id(),
+                        List.of(new TopicResult(Outcome.NEEDS_TICKET, null, 5, TopicSettings.NONE))));
         assertThat(sent.take().to()).isEqualTo(OWNER.info().peer());
 
         commit(new Change.PutMember(OWNER.evicted()), new Change.PutPartition(RING.passedTo(HEIR.incarnation(), 3)));

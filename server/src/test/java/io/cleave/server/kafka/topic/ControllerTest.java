@@ -47,7 +47,8 @@ class ControllerTest implements Broker {
     private final EmbeddedChannel thread = new EmbeddedChannel();
     private final List<TopicAction> done = new ArrayList<>();
     private Table table = Table.UNSEEDED;
-    private final TopicDirectory directory = new TopicDirectory(this, this::loopBack, () -> table, thread.eventLoop());
+    private final TopicDirectory directory =
+            new TopicDirectory(DESTINATION.node(), this, this::loopBack, () -> table, thread.eventLoop());
     private final Controller controller =
             new Controller(DESTINATION.node(), this, directory, () -> table, thread.eventLoop());
 
@@ -70,7 +71,8 @@ class ControllerTest implements Broker {
     }
 
     private Controller.Result delete(Caller caller) {
-        CompletableFuture<Controller.Result> result = controller.delete(caller, List.of(TOPIC), Duration.ofMinutes(1));
+        CompletableFuture<Controller.Result> result = controller.delete(
+                caller, List.of(TOPIC), Duration.ofMinutes(1), () -> CompletableFuture.completedFuture(true));
         thread.runPendingTasks();
         assertThat(result).isDone();
         return result.join();

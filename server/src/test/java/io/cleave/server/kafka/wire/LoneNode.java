@@ -49,6 +49,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** The real node and its Kafka APIs behind one connection, all on the caller's thread, with a log in memory. */
@@ -81,7 +82,7 @@ final class LoneNode implements ConnectionHandler, Clock {
                 NodeSettings.of(Duration.ZERO, Duration.ofHours(1)),
                 new NodeEnvironment(this::loopBack, logs, this, () -> 0, thread, thread, watches, line -> {}));
         node.tableChanged(TABLE);
-        directory = new TopicDirectory(node, this::loopBack, () -> TABLE, thread);
+        directory = new TopicDirectory(0, node, this::loopBack, () -> TABLE, thread);
         fetcher = new Fetcher(
                 new FetchApi(
                         node,
@@ -147,12 +148,11 @@ final class LoneNode implements ConnectionHandler, Clock {
             case DELETE_TOPICS ->
                 new TopicAdminApi(new TopicCreator(directory), controller, new TopicAuthorizer(directory), () -> TABLE)
                         .delete(request, caller, thread);
-            case DELETE_RECORDS,
-                    DESCRIBE_CONFIGS,
-                    ALTER_CONFIGS,
-                    INCREMENTAL_ALTER_CONFIGS,
-                    DESCRIBE_CLUSTER,
-                    DESCRIBE_LOG_DIRS ->
+            case ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS -> {
+                var unused = new AdminApis(INFO, "data", node, directory, logs, () -> TABLE)
+                        .alterAfter(CompletableFuture.completedFuture(null), request, thread);
+            }
+            case DELETE_RECORDS, DESCRIBE_CONFIGS, DESCRIBE_CLUSTER, DESCRIBE_LOG_DIRS ->
                 new AdminApis(INFO, "data", node, directory, logs, () -> TABLE).handle(request, thread);
             case INIT_PRODUCER_ID -> CoordinatorApis.initProducerId(request);
             case FIND_COORDINATOR -> FindCoordinatorApi.handle(request, group -> Optional.empty());

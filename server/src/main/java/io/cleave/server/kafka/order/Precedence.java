@@ -1,0 +1,187 @@
+package io.cleave.server.kafka.order;
+
+import io.cleave.common.Tags;
+import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.ring.HashRange;
+import io.cleave.server.kafka.wire.Api;
+import io.cleave.server.kafka.wire.ChangeClaim;
+import io.cleave.server.kafka.wire.KafkaRequest;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.OptionalLong;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders the changes that reach one node or gateway by the age of their connections, which is all that is known of a stock
+ * client's request. A client that gives a request up goes on over a new connection, here or elsewhere. So a change is late if
+ *
+ * <ul>
+ *   <li>the same client has since asked, over a younger connection, for a change to the same thing; or
+ *   <li>since its connection began, this node has been evicted, or has given away what the change is about.
+ * </ul>
+ *
+ * <p>No clock is involved. Thread-safe.
+ */
+public final class Precedence {
+    private static final int MAX_KEYS = 1 << 16;
+    private static final int MAX_HAND_OVERS = 1024;
+    private static final String OVERTAKEN =
+            "its client has since asked for a change to the same thing on a newer connection";
+    private static final String EVICTED =
+            "this node has been evicted since the connection began, so its change may be an old one";
+    private static final String MOVED = "what it changes has been at another node since the connection began";
+
+    /** @param connections how many had begun when this node stopped serving the range */
+    private record Loss(HashRange range, long connections, long ringVersion) {}
+
+    /** The youngest connection that has asked for a change to each subject. The least recently asked for comes first. */
+    private final Long2LongLinkedOpenHashMap youngest = new Long2LongLinkedOpenHashMap();
+
+    /** Clients choose what is hashed, and mustn't be able to choose the keys' places in the map. */
+    private final long scatter = ThreadLocalRandom.current().nextLong() | 1;
+
+    private final Deque<Loss> handOvers = new ArrayDeque<>();
+    private Loss eviction = new Loss(HashRange.ALL, 0, 0);
+    private long connections;
+
+    /** Call it before the client has had any answer. */
+    public synchronized Sender connected() {
+        return new Sender(++connections);
+    }
+
+    public synchronized void evicted(long ringVersion) {
+        eviction = new Loss(HashRange.ALL, connections, ringVersion);
+        handOvers.clear();
+    }
+
+    public synchronized void gaveAway(HashRange range, long ringVersion) {
+        handOvers.addFirst(new Loss(range, connections, ringVersion));
+        if (handOvers.size() > MAX_HAND_OVERS) {
+            handOvers.removeLast();
+        }
+    }
+
+    private synchronized void note(long connection, Subjects subjects) {
+        subjects.decides.forEach((long key) -> {
+            youngest.putAndMoveToLast(key * scatter, Math.max(connection, youngest.get(key * scatter)));
+            if (youngest.size() > MAX_KEYS) {
+                youngest.removeFirstLong();
+            }
+        });
+    }
+
+    /** One connection. For its I/O thread. */
+    public final class Sender {
+        private final long number;
+        private OptionalLong namedKey = OptionalLong.empty();
+        private String token = "";
+        private long ring;
+
+        private Sender(long number) {
+            this.number = number;
+        }
+
+        /** Cleave's client and gateways say in an ApiVersions request whose changes follow, and on which ring. */
+        public void hear(KafkaRequest greeting) {
+            if (greeting.version() != Api.API_VERSIONS.newest()) {
+                return;
+            }
+            for (RawTaggedField field :
+                    greeting.parse(new ApiVersionsRequestData()).unknownTaggedFields()) {
+                if (field.tag() == Tags.CLIENT_KEY) {
+                    if (field.size() != Long.BYTES) {
+                        throw new MalformedException("a client's key must be 8 bytes");
+                    }
+                    namedKey = OptionalLong.of(ByteBuffer.wrap(field.data()).getLong());
+                    ring = greeting.ring();
+                }
+            }
+        }
+
+        /** The same for each connection of one client. Clients on one host that have the same id and token count as one. */
+        public long clientKey(KafkaRequest request) {
+            return namedKey.isPresent()
+                    ? Subjects.key(request.principalName(), namedKey.getAsLong())
+                    : Subjects.key(request.principalName(), token, request.clientHost(), request.clientId());
+        }
+
+        /** For a gateway, whose principals have no names. */
+        public void authenticated(String shown) {
+            token = shown;
+        }
+
+        /** Gives a request that may change something its claim, on the thread that is about to be given the request. */
+        public void admit(KafkaRequest request, Executor queryThread) {
+            if (Ordering.of(request.api()).takesClaim()) {
+                long client = clientKey(request);
+                long namedRing = ring;
+                queryThread.execute(() -> {
+                    Subjects subjects = new Subjects(request, client);
+                    note(number, subjects);
+                    request.orderBy(new Claim(
+                            number, namedRing, subjects.yieldsOn.toLongArray(), subjects.places.toLongArray()));
+                });
+            }
+        }
+    }
+
+    private final class Claim implements ChangeClaim {
+        private final long connection;
+        private final long ring;
+        private final long[] yieldsOn;
+        private final long[] places;
+
+        Claim(long connection, long ring, long[] yieldsOn, long[] places) {
+            this.connection = connection;
+            this.ring = ring;
+            this.yieldsOn = yieldsOn;
+            this.places = places;
+        }
+
+        @Override
+        public long ring() {
+            return ring;
+        }
+
+        @Override
+        public @Nullable String actUnlessLate(Runnable act) {
+            synchronized (Precedence.this) {
+                String doubt = doubt();
+                if (doubt == null) {
+                    act.run();
+                }
+                return doubt;
+            }
+        }
+
+        private @Nullable String doubt() {
+            for (long key : yieldsOn) {
+                if (youngest.get(key * scatter) > connection) {
+                    return OVERTAKEN;
+                }
+            }
+            // The owner compares a named ring with the range's epoch, which is exact.
+            if (ring > 0 && places.length > 0) {
+                return null;
+            }
+            if (predates(eviction)) {
+                return EVICTED;
+            }
+            boolean hasMoved = handOvers.stream()
+                    .takeWhile(this::predates)
+                    .anyMatch(loss -> Arrays.stream(places).anyMatch(loss.range()::contains));
+            return hasMoved ? MOVED : null;
+        }
+
+        private boolean predates(Loss loss) {
+            return connection <= loss.connections() && ring <= loss.ringVersion();
+        }
+    }
+}

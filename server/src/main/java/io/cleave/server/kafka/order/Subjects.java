@@ -1,0 +1,195 @@
+package io.cleave.server.kafka.order;
+
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.cleave.core.group.GroupIds;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.RecordDeletion;
+import io.cleave.core.topic.settings.TopicSetting;
+import io.cleave.server.kafka.common.SchemaReader;
+import io.cleave.server.kafka.wire.KafkaRequest;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.kafka.common.message.AlterConfigsRequestData;
+import org.apache.kafka.common.message.CreatePartitionsRequestData;
+import org.apache.kafka.common.message.CreateTopicsRequestData;
+import org.apache.kafka.common.message.DeleteGroupsRequestData;
+import org.apache.kafka.common.message.DeleteRecordsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetDeleteRequestData;
+import org.apache.kafka.common.protocol.types.Schema;
+import org.apache.kafka.common.protocol.types.Struct;
+
+/**
+ * What one request changes, as hashed keys. Each key includes who asks: a group's member, or else the client. So it is only
+ * ever a client's own later request that overtakes its earlier one, and clients that share a topic don't disturb each other.
+ */
+final class Subjects {
+
+    /** What this request has the last word on, over older connections. */
+    final LongList decides = new LongArrayList();
+
+    /** A younger connection's word on any of these overtakes it. */
+    final LongList yieldsOn = new LongArrayList();
+
+    /** The hashes on the ring that only their owner serves this request for. */
+    final LongList places = new LongArrayList();
+
+    private final KafkaRequest request;
+    private final long client;
+
+    Subjects(KafkaRequest request, long client) {
+        this.request = request;
+        this.client = client;
+        switch (request.api()) {
+            // Whoever deletes a topic, a producer that is still running may create it again.
+            case METADATA -> {}
+            case CREATE_TOPICS -> addCreations(CreateTopicsRequestData.SCHEMAS);
+            case CREATE_PARTITIONS -> addCreations(CreatePartitionsRequestData.SCHEMAS);
+            case DELETE_TOPICS -> addDeletions();
+            case DELETE_RECORDS -> addRecordDeletions();
+            case ALTER_CONFIGS -> addEdits(AlterConfigsRequestData.SCHEMAS, true);
+            case INCREMENTAL_ALTER_CONFIGS -> addEdits(IncrementalAlterConfigsRequestData.SCHEMAS, false);
+            case JOIN_GROUP -> addJoin();
+            case LEAVE_GROUP -> addLeave();
+            case OFFSET_COMMIT -> addCommit();
+            case OFFSET_DELETE -> addOffsetDeletion();
+            case DELETE_GROUPS -> addGroupDeletions();
+            default -> throw new IllegalArgumentException("nobody has said what " + request.api() + " changes");
+        }
+    }
+
+    static long key(Object... parts) {
+        Hasher hasher = Hashing.murmur3_128().newHasher();
+        for (Object part : parts) {
+            hasher.putString(String.valueOf(part), StandardCharsets.UTF_8).putByte((byte) 0);
+        }
+        return hasher.hash().asLong();
+    }
+
+    private void contest(long key) {
+        decides.add(key);
+        yieldsOn.add(key);
+    }
+
+    private long topicDeletion(String topic) {
+        return key(client, "topic", topic);
+    }
+
+    private long groupDeletion(String group) {
+        return key(client, "group", group);
+    }
+
+    private long offset(String group, String topic, int partition) {
+        return key(client, "offset", group, topic, partition);
+    }
+
+    private void addCreations(Schema[] schemas) {
+        Struct asked = SchemaReader.read(request, schemas);
+        if (!(Boolean) asked.get("validate_only")) {
+            SchemaReader.structs(asked, "topics")
+                    .forEach(topic -> yieldsOn.add(topicDeletion(topic.getString("name"))));
+        }
+    }
+
+    /** The controller orders deletions among themselves. */
+    private void addDeletions() {
+        DeleteTopicsRequestData asked = request.parse(new DeleteTopicsRequestData());
+        asked.topicNames().forEach(name -> decides.add(topicDeletion(name)));
+        asked.topics().stream()
+                .filter(topic -> topic.name() != null)
+                .forEach(topic -> decides.add(topicDeletion(topic.name())));
+    }
+
+    private void addRecordDeletions() {
+        for (var topic : request.parse(new DeleteRecordsRequestData()).topics()) {
+            yieldsOn.add(topicDeletion(topic.name()));
+            for (var partition : topic.partitions()) {
+                long key = key(client, "records", topic.name(), partition.partitionIndex());
+                decides.add(key);
+                if (partition.offset() == RecordDeletion.END) {
+                    yieldsOn.add(key);
+                    places.add(PartitionRef.named(topic.name(), partition.partitionIndex())
+                            .hash());
+                }
+            }
+        }
+    }
+
+    private void addEdits(Schema[] schemas, boolean replacesAll) {
+        Struct asked = SchemaReader.read(request, schemas);
+        if ((Boolean) asked.get("validate_only")) {
+            return;
+        }
+        for (Struct resource : SchemaReader.structs(asked, "resources")) {
+            String topic = resource.getString("resource_name");
+            List<String> settings = replacesAll
+                    ? Arrays.stream(TopicSetting.values())
+                            .map(TopicSetting::key)
+                            .toList()
+                    : SchemaReader.structs(resource, "configs").stream()
+                            .map(config -> config.getString("name"))
+                            .toList();
+            yieldsOn.add(topicDeletion(topic));
+            settings.forEach(setting -> contest(key(client, "setting", topic, setting)));
+        }
+    }
+
+    private void addJoin() {
+        JoinGroupRequestData asked = request.parse(new JoinGroupRequestData());
+        places.add(GroupIds.hash(asked.groupId()));
+        if (!asked.memberId().isEmpty()) {
+            contest(key("join", asked.groupId(), asked.memberId()));
+        } else if (asked.groupInstanceId() != null) {
+            // Such a join fences whoever has the instance's place.
+            contest(key("join as instance", asked.groupId(), asked.groupInstanceId()));
+        }
+    }
+
+    private void addLeave() {
+        LeaveGroupRequestData asked = request.parse(new LeaveGroupRequestData());
+        places.add(GroupIds.hash(asked.groupId()));
+        // A member's id is never used again, but an instance's is.
+        asked.members().stream()
+                .filter(member -> member.memberId().isEmpty())
+                .forEach(member -> contest(key(client, "leave", asked.groupId(), member.groupInstanceId())));
+    }
+
+    private void addCommit() {
+        OffsetCommitRequestData asked = request.parse(new OffsetCommitRequestData());
+        places.add(GroupIds.hash(asked.groupId()));
+        if (!asked.memberId().isEmpty()) {
+            // Generations order the commits of different members.
+            contest(key("commit", asked.groupId(), asked.memberId()));
+            return;
+        }
+        yieldsOn.add(groupDeletion(asked.groupId()));
+        for (var topic : asked.topics()) {
+            topic.partitions().forEach(each -> contest(offset(asked.groupId(), topic.name(), each.partitionIndex())));
+        }
+    }
+
+    private void addOffsetDeletion() {
+        Struct asked = SchemaReader.read(request, OffsetDeleteRequestData.SCHEMAS);
+        String group = asked.getString("group_id");
+        places.add(GroupIds.hash(group));
+        for (Struct topic : SchemaReader.structs(asked, "topics")) {
+            SchemaReader.structs(topic, "partitions")
+                    .forEach(each -> contest(offset(group, topic.getString("name"), each.getInt("partition_index"))));
+        }
+    }
+
+    private void addGroupDeletions() {
+        for (String group : request.parse(new DeleteGroupsRequestData()).groupsNames()) {
+            places.add(GroupIds.hash(group));
+            contest(groupDeletion(group));
+        }
+    }
+}

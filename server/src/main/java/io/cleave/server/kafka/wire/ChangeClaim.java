@@ -1,0 +1,32 @@
+package io.cleave.server.kafka.wire;
+
+import org.jspecify.annotations.Nullable;
+
+/** What decides whether a request that changes something may still do so. Thread-safe. */
+public interface ChangeClaim {
+
+    /** For a request that nothing can overtake. */
+    ChangeClaim UNCONTESTED = new ChangeClaim() {
+        @Override
+        public long ring() {
+            return 0;
+        }
+
+        @Override
+        public @Nullable String actUnlessLate(Runnable act) {
+            act.run();
+            return null;
+        }
+    };
+
+    /** The ring on which its sender chose this node, or 0 for a stock client. */
+    long ring();
+
+    /**
+     * Runs a short task, such that no request can overtake this one between the check and the task's end.
+     *
+     * @return null if it ran, and otherwise why the request may have been given up
+     */
+    @Nullable
+    String actUnlessLate(Runnable act);
+}
