@@ -167,12 +167,13 @@ final class ClientSession implements ConnectionHandler {
 
     private static void deleteRecords(Forwarder forwarder, KafkaRequest request, BooleanSupplier wasPaused) {
         RecordDeletions deletions = new RecordDeletions(request);
-        forwarder.forward(
+        forwarder.forwardUnlessLate(
                 request,
                 new EndsCall(
                         deletions.items(),
                         items -> forwarder.forwardUnlessLate(
-                                request, new DeleteRecordsCall(request, deletions, items), wasPaused)));
+                                request, new DeleteRecordsCall(request, deletions, items), wasPaused)),
+                wasPaused);
     }
 
     private void metadata(Upstream upstream, KafkaRequest request, BooleanSupplier wasPaused) {

@@ -29,7 +29,7 @@ public final class Gateway implements Monitored, AutoCloseable {
     private final ExecutorService listThread =
             Executors.newSingleThreadExecutor(new DefaultThreadFactory("gateway-list", true));
     private final PauseDetector pauses = PauseDetector.startedOn(queryThread);
-    private final Precedence precedence = new Precedence();
+    private final Precedence precedence = new Precedence(edited -> {});
     private final GatewayOptions options;
     private final Upstreams upstreams;
     private final KafkaPort port;

@@ -43,6 +43,8 @@ final class DirectoryMapper {
             proto.getReadEndsBuilder()
                     .setId(readEnds.id())
                     .addAllPartitions(map(readEnds.partitions(), DirectoryMapper::toProto));
+        } else if (directory instanceof Directory.Edited edited) {
+            proto.getEditedBuilder().addAllSettings(edited.settings()).addAllEdits(edited.edits());
         } else if (directory instanceof Directory.Ends ends) {
             proto.getEndsBuilder().setId(ends.id()).addAllOffsets(ends.offsets());
         } else {
@@ -69,6 +71,10 @@ final class DirectoryMapper {
             case ENDS ->
                 new Directory.Ends(
                         proto.getEnds().getId(), List.copyOf(proto.getEnds().getOffsetsList()));
+            case EDITED ->
+                new Directory.Edited(
+                        List.copyOf(proto.getEdited().getSettingsList()),
+                        List.copyOf(proto.getEdited().getEditsList()));
             case KIND_NOT_SET -> throw new UnknownCaseException("directory message");
         };
     }

@@ -17,6 +17,14 @@ public sealed interface Directory extends Message {
 
     record Managed(long id, List<TopicResult> results) implements Directory {}
 
+    /**
+     * Tells the other nodes what a client has asked to have set, in case it has left a first attempt with one of them.
+     *
+     * @param settings each a hash of a topic and one of its settings
+     * @param edits for each of those, a hash of the client and what it asked for
+     */
+    record Edited(List<Long> settings, List<Long> edits) implements Directory {}
+
     /** Asks the owner of the range's first hash for up to {@code limit} names, from the start of the range. */
     record ListTopics(long id, HashRange range, List<String> prefixes, int limit) implements Directory {
         public NotListed refusal() {

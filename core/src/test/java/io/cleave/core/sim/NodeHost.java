@@ -83,6 +83,10 @@ public final class NodeHost extends FollowingHost {
         after(wire.latency(), () -> request.accept(node));
     }
 
+    <R> void coordinate(long ringVersion, GroupRequest<R> request, Consumer<R> answer) {
+        after(wire.latency(), () -> node.coordinate(ringVersion, request, answer));
+    }
+
     <R> void coordinate(GroupRequest<R> request, Runnable onArrival, Consumer<R> answer) {
         after(wire.latency(), () -> {
             onArrival.run();

@@ -6,7 +6,6 @@ import io.cleave.client.internal.transport.Transport;
 import io.cleave.core.Clock;
 import io.cleave.core.ring.Ring;
 import io.cleave.server.kafka.order.Ordering;
-import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.process.PauseDetector;
 import java.util.ArrayList;
@@ -74,9 +73,9 @@ public final class Forwarder implements Activity {
         start(guard, call, null, null);
     }
 
-    /** Those that read first, or may create a topic, come through {@link #forwardUnlessLate} when they do change something. */
+    /** About a group. The changes to topics come through {@link #forwardUnlessLate}. */
     private static boolean isChange(KafkaRequest request) {
-        return Ordering.of(request.api()) == Ordering.CLAIM_AND_RING && request.api() != Api.DELETE_RECORDS;
+        return Ordering.of(request.api()) == Ordering.CLAIM_AND_RING;
     }
 
     /**

@@ -89,7 +89,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
 
     private final PauseDetector pauses = PauseDetector.startedOn(pauseThread);
     private final Watches watches = new Watches();
-    private final Precedence precedence = new Precedence();
+    private final Precedence precedence;
     private final Supplier<Table> tables;
     private final TopicDirectory directory;
     private final Controller controller;
@@ -113,6 +113,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 ? Limits.SMALL
                 : Limits.forCores(Runtime.getRuntime().availableProcessors());
         tables = context.tables()::current;
+        precedence = new Precedence(edited -> tellOtherNodes(context, edited));
         queryThreads = new DefaultEventExecutorGroup(limits.threads(), new DefaultThreadFactory("kafka-query", true));
         inflaters = new DefaultEventExecutorGroup(limits.threads(), new DefaultThreadFactory("kafka-inflate", true));
         RingUpdates ringUpdates = new RingUpdates(tables);
@@ -157,6 +158,17 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 Dispatcher::new);
         context.peers().on(Directory.class, directory::receive);
         context.peers().on(Directory.class, lister::receive);
+        context.peers().on(Directory.class, (from, message) -> {
+            if (message instanceof Directory.Edited edited) {
+                precedence.heard(edited);
+            }
+        });
+    }
+
+    private void tellOtherNodes(ProcessContext context, Directory message) {
+        tables.get().members().stream()
+                .filter(member -> member.live() && member.id() != self.id())
+                .forEach(member -> context.peers().send(member.info().peer(), message));
     }
 
     private static NodeAuthenticator authenticatorOf(ProcessContext context, Keys keys) {

@@ -64,7 +64,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
                             tokens.revoke(order.partition().hash());
                         }
                         Topic topic = store.find(order.partition());
-                        long epoch = local.partition().epoch();
+                        long epoch = local.servingEpoch();
                         return topic == null ? performOnMissing(order, epoch) : perform(order, topic, epoch);
                     }
 

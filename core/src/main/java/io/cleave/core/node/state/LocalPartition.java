@@ -50,6 +50,13 @@ public final class LocalPartition {
         return standing(Broker.NO_RING) == Standing.SERVING;
     }
 
+    /** While it is served here: the epoch of this tenure, which for a source is older than the table's. */
+    public long servingEpoch() {
+        return partition.owner().equals(self) && isTaken()
+                ? partition.epoch()
+                : partition.lineage().get(0).epoch();
+    }
+
     public boolean needsAdopting() {
         return partition.owner().equals(self) && !isTaken();
     }

@@ -2,6 +2,7 @@ package io.cleave.server.kafka.order;
 
 import io.cleave.common.Tags;
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.protocol.Directory;
 import io.cleave.core.ring.HashRange;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ChangeClaim;
@@ -11,9 +12,11 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  * client's request. A client that gives a request up goes on over a new connection, here or elsewhere. So a change is late if
  *
  * <ul>
- *   <li>the same client has since asked, over a younger connection, for a change to the same thing; or
+ *   <li>the same client has since asked, over a younger connection, for a change to the same thing;
+ *   <li>it is an edit that the same client has also asked of another node, and the setting has been edited again since this
+ *       connection began; or
  *   <li>since its connection began, this node has been evicted, or has given away what the change is about.
  * </ul>
  *
@@ -32,8 +37,8 @@ import org.jspecify.annotations.Nullable;
 public final class Precedence {
     private static final int MAX_KEYS = 1 << 16;
     private static final int MAX_HAND_OVERS = 1024;
-    private static final String OVERTAKEN =
-            "its client has since asked for a change to the same thing on a newer connection";
+    private static final int MAX_EDITS_TOLD = 4096;
+    private static final String OVERTAKEN = "its client has since changed the same thing over another connection";
     private static final String EVICTED =
             "this node has been evicted since the connection began, so its change may be an old one";
     private static final String MOVED = "what it changes has been at another node since the connection began";
@@ -47,9 +52,18 @@ public final class Precedence {
     /** Clients choose what is hashed, and mustn't be able to choose the keys' places in the map. */
     private final long scatter = ThreadLocalRandom.current().nextLong() | 1;
 
+    /** For each setting of a topic, its last edit, if that was asked of another node. */
+    private final Long2LongLinkedOpenHashMap editsElsewhere = new Long2LongLinkedOpenHashMap();
+
+    private final Consumer<Directory.Edited> otherNodes;
     private final Deque<Loss> handOvers = new ArrayDeque<>();
     private Loss eviction = new Loss(HashRange.ALL, 0, 0);
     private long connections;
+
+    /** @param otherNodes told of each edit, without waiting. A node that can't be told is soon evicted. */
+    public Precedence(Consumer<Directory.Edited> otherNodes) {
+        this.otherNodes = otherNodes;
+    }
 
     /** Call it before the client has had any answer. */
     public synchronized Sender connected() {
@@ -68,13 +82,35 @@ public final class Precedence {
         }
     }
 
+    /** Another node was asked for these edits. */
+    public synchronized void heard(Directory.Edited edited) {
+        for (int i = 0; i < Math.min(edited.settings().size(), edited.edits().size()); i++) {
+            supersede(edited.settings().get(i), edited.edits().get(i));
+            put(editsElsewhere, edited.settings().get(i), edited.edits().get(i));
+        }
+    }
+
     private synchronized void note(long connection, Subjects subjects) {
-        subjects.decides.forEach((long key) -> {
-            youngest.putAndMoveToLast(key * scatter, Math.max(connection, youngest.get(key * scatter)));
-            if (youngest.size() > MAX_KEYS) {
-                youngest.removeFirstLong();
-            }
-        });
+        subjects.decides.forEach((long key) -> put(youngest, key, Math.max(connection, youngest.get(key * scatter))));
+        for (int i = 0; i < subjects.settings.size(); i++) {
+            supersede(subjects.settings.getLong(i), subjects.edits.getLong(i));
+        }
+    }
+
+    /** From now on, the edit that was last asked of another node can come only over a new connection. */
+    private void supersede(long setting, long edit) {
+        long earlier = editsElsewhere.get(setting * scatter);
+        if (earlier != 0 && earlier != edit) {
+            editsElsewhere.remove(setting * scatter);
+            put(youngest, earlier, connections + 1);
+        }
+    }
+
+    private void put(Long2LongLinkedOpenHashMap map, long key, long value) {
+        map.putAndMoveToLast(key * scatter, value);
+        if (map.size() > MAX_KEYS) {
+            map.removeFirstLong();
+        }
     }
 
     /** One connection. For its I/O thread. */
@@ -125,6 +161,12 @@ public final class Precedence {
                 queryThread.execute(() -> {
                     Subjects subjects = new Subjects(request, client);
                     note(number, subjects);
+                    if (!subjects.edits.isEmpty()) {
+                        int told = Math.min(subjects.edits.size(), MAX_EDITS_TOLD);
+                        otherNodes.accept(new Directory.Edited(
+                                List.copyOf(subjects.settings.subList(0, told)),
+                                List.copyOf(subjects.edits.subList(0, told))));
+                    }
                     request.orderBy(new Claim(
                             number, namedRing, subjects.yieldsOn.toLongArray(), subjects.places.toLongArray()));
                 });

@@ -2,6 +2,7 @@ package io.cleave.server.kafka.order;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.cleave.core.access.Permission;
 import io.cleave.core.group.GroupIds;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.RecordDeletion;
@@ -12,7 +13,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
@@ -26,6 +28,7 @@ import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.protocol.types.Schema;
 import org.apache.kafka.common.protocol.types.Struct;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one request changes, as hashed keys. Each key includes who asks: a group's member, or else the client. So it is only
@@ -41,6 +44,11 @@ final class Subjects {
 
     /** The hashes on the ring that only their owner serves this request for. */
     final LongList places = new LongArrayList();
+
+    /** What it edits, and how, as in {@link io.cleave.core.protocol.Directory.Edited}. */
+    final LongList settings = new LongArrayList();
+
+    final LongList edits = new LongArrayList();
 
     private final KafkaRequest request;
     private final long client;
@@ -130,16 +138,25 @@ final class Subjects {
         }
         for (Struct resource : SchemaReader.structs(asked, "resources")) {
             String topic = resource.getString("resource_name");
-            List<String> settings = replacesAll
-                    ? Arrays.stream(TopicSetting.values())
-                            .map(TopicSetting::key)
-                            .toList()
-                    : SchemaReader.structs(resource, "configs").stream()
-                            .map(config -> config.getString("name"))
-                            .toList();
-            yieldsOn.add(topicDeletion(topic));
-            settings.forEach(setting -> contest(key(client, "setting", topic, setting)));
+            Map<String, String> values = new HashMap<>();
+            if (replacesAll) {
+                Arrays.stream(TopicSetting.values()).forEach(setting -> values.put(setting.key(), null));
+            }
+            SchemaReader.structs(resource, "configs")
+                    .forEach(each -> values.put(each.getString("name"), each.getString("value")));
+            if (request.scope().permits(Permission.MANAGE, topic)) {
+                yieldsOn.add(topicDeletion(topic));
+                values.forEach((setting, value) -> addEdit(topic, setting, value));
+            }
         }
+    }
+
+    private void addEdit(String topic, String setting, @Nullable String value) {
+        contest(key(client, "setting", topic, setting));
+        long edit = key(client, "edit", topic, setting, String.valueOf(value));
+        yieldsOn.add(edit);
+        settings.add(key(topic, setting));
+        edits.add(edit);
     }
 
     private void addJoin() {

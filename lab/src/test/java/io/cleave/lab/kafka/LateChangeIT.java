@@ -1,0 +1,310 @@
+package io.cleave.lab.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.cleave.core.knownbugs.KnownBug;
+import io.cleave.core.ring.Address;
+import io.cleave.core.ring.TopicNames;
+import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.server.kafka.wire.Api;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.ApiMessageType;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.FindCoordinatorRequestData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
+import org.apache.kafka.common.message.HeartbeatRequestData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * To a server, a request that the network has delayed is one that comes late on an old connection. So each test opens a
+ * connection, lets the same client go on over newer ones, and only then sends the first attempt.
+ */
+@Timeout(120)
+class LateChangeIT {
+    private static final long HOUR_MS = 3_600_000;
+    private static final long DAY_MS = 24 * HOUR_MS;
+
+    enum Way {
+        DIRECT,
+        GATEWAY
+    }
+
+    private static Stock stock;
+    private static Admin admin;
+    private static Address gateway;
+
+    @BeforeAll
+    static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+        stock = Stock.start(folder);
+        admin = stock.admin();
+        gateway = stock.cluster().startGateway().address();
+    }
+
+    @AfterAll
+    static void stop() {
+        if (stock != null) {
+            admin.close();
+            stock.close();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLateEditUndoesNoLaterOne(Way way) throws Exception {
+        String topic = created("edited-" + way);
+        Address server = at(way, topic);
+        try (RawClient old = connect(server)) {
+            ask(server, Changes.retention(topic, DAY_MS));
+            sendLate(old, Changes.retention(topic, HOUR_MS));
+        }
+        assertThat(retentionOf(topic)).isEqualTo(DAY_MS);
+    }
+
+    /** Kafka's admin client may repeat an edit at any node. */
+    @Test
+    void anEditThatWasRepeatedAtAnotherNodeUndoesNoLaterOne() throws Exception {
+        String topic = created("edited-elsewhere");
+        try (RawClient old = connect(node(0))) {
+            ask(node(1), Changes.retention(topic, HOUR_MS));
+            ask(node(1), Changes.retention(topic, DAY_MS));
+            // It goes over the same link as the news of those edits.
+            ask(node(1), Changes.creation(ownedBy(0)));
+            sendLate(old, Changes.retention(topic, HOUR_MS));
+        }
+        assertThat(retentionOf(topic)).isEqualTo(DAY_MS);
+    }
+
+    @Test
+    void anEditThatNobodyRepeatedUndoesNoLaterOneAtAnotherNode() throws Exception {
+        String topic = created("never-repeated");
+        try (RawClient old = connect(node(0))) {
+            ask(node(1), Changes.retention(topic, DAY_MS));
+            sendLate(old, Changes.retention(topic, HOUR_MS));
+        }
+        long retention = retentionOf(topic);
+        KnownBug.stillShows(
+                "late-request-without-a-trace", () -> assertThat(retention).isEqualTo(DAY_MS));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void anotherClientsEditDisturbsNobody(Way way) throws Exception {
+        String topic = created("shared-" + way);
+        try (RawClient old = connect(at(way, topic));
+                Admin other =
+                        Admin.create(Map.of("bootstrap.servers", at(way, topic).toString()))) {
+            var edit =
+                    new AlterConfigOp(new ConfigEntry("retention.ms", Long.toString(DAY_MS)), AlterConfigOp.OpType.SET);
+            other.incrementalAlterConfigs(Map.of(settingsOf(topic), List.of(edit)))
+                    .all()
+                    .get();
+            call(old, Changes.retention(topic, HOUR_MS));
+        }
+        assertThat(retentionOf(topic)).isEqualTo(HOUR_MS);
+    }
+
+    /** The pause is too short to be noticed as one. */
+    @Test
+    void aChangeWithAHangUpBehindItIsDropped() throws Exception {
+        String topic = created("abandoned");
+        ask(node(1), Changes.retention(topic, DAY_MS));
+        ServerProcess process = stock.cluster().node(0);
+        try (RawClient old = connect(node(0))) {
+            process.freeze();
+            Thread.sleep(50);
+            old.send(RawClient.frame(Changes.retention(topic, HOUR_MS)));
+        } finally {
+            process.resume();
+        }
+        await().during(Duration.ofSeconds(1)).atMost(Stock.TIMEOUT).until(() -> retentionOf(topic) == DAY_MS);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLateDeletionOfAllRecordsTakesNoNewOnes(Way way) throws Exception {
+        String topic = created("emptied-" + way);
+        Address server = at(way, topic);
+        try (RawClient old = connect(server);
+                var producer = stock.producer(Map.of())) {
+            producer.send(new ProducerRecord<>(topic, "old")).get();
+            ask(server, LateCreationIT.deletionOfAllRecords(topic));
+            producer.send(new ProducerRecord<>(topic, "new")).get();
+            sendLate(old, LateCreationIT.deletionOfAllRecords(topic));
+        }
+        var first = Stock.partition(topic);
+        assertThat(admin.listOffsets(Map.of(first, OffsetSpec.earliest()))
+                        .partitionResult(first)
+                        .get()
+                        .offset())
+                .isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLateCreationOrGrowthTouchesNoLaterTopic(Way way) throws Exception {
+        String topic = created("deleted-" + way);
+        Address server = at(way, TopicNames.CONTROLLER);
+        try (RawClient creator = connect(server);
+                RawClient grower = connect(server)) {
+            await().atMost(Stock.TIMEOUT)
+                    .until(() -> ((DeleteTopicsResponseData) ask(server, Changes.deletion(topic)))
+                                    .responses()
+                                    .find(topic)
+                                    .errorCode()
+                            == Errors.NONE.code());
+            sendLate(creator, Changes.creation(topic));
+            assertThat(admin.listTopics().names().get()).doesNotContain(topic);
+
+            created(topic);
+            sendLate(grower, Changes.growth(topic));
+        }
+        assertThat(admin.describeTopics(List.of(topic))
+                        .allTopicNames()
+                        .get()
+                        .get(topic)
+                        .partitions())
+                .hasSize(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void lateChangesToAGroupUndoNoLaterCommit(Way way) throws Exception {
+        String topic = created("read-" + way);
+        Address server = coordinator(way, topic);
+        try (RawClient committer = connect(server);
+                RawClient eraser = connect(server);
+                RawClient deleter = connect(server)) {
+            for (ApiMessage change :
+                    List.of(Changes.commit(topic, 20), Changes.groupDeletion(topic), Changes.commit(topic, 30))) {
+                ask(server, change);
+            }
+            sendLate(committer, Changes.commit(topic, 20));
+            sendLate(eraser, Changes.offsetDeletion(topic));
+            sendLate(deleter, Changes.groupDeletion(topic));
+        }
+        assertThat(admin.listConsumerGroupOffsets(topic + "-readers")
+                        .partitionsToOffsetAndMetadata()
+                        .get())
+                .hasEntrySatisfying(
+                        Stock.partition(topic),
+                        stored -> assertThat(stored.offset()).isEqualTo(30));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLateJoinFencesNoStaticMember(Way way) throws Exception {
+        String topic = "joined-" + way;
+        Address server = coordinator(way, topic);
+        try (RawClient old = connect(server)) {
+            var joined = (JoinGroupResponseData) ask(server, Changes.staticJoin(topic));
+            sendLate(old, Changes.staticJoin(topic));
+
+            var heartbeat = new HeartbeatRequestData()
+                    .setGroupId(topic + "-readers")
+                    .setGroupInstanceId("instance")
+                    .setMemberId(joined.memberId())
+                    .setGenerationId(joined.generationId());
+            // The leader never sends an assignment, so the group may have dropped it, but nobody may have taken its
+            // place.
+            assertThat(Errors.forCode(((HeartbeatResponseData) ask(server, heartbeat)).errorCode()))
+                    .isNotEqualTo(Errors.FENCED_INSTANCE_ID);
+        }
+    }
+
+    private static String created(String topic) throws Exception {
+        admin.createTopics(List.of(new NewTopic(topic, 1, (short) 3))).all().get();
+        return topic;
+    }
+
+    private static String ownedBy(int node) {
+        return IntStream.range(0, 1000)
+                .mapToObj(i -> "any-" + i)
+                .filter(topic -> stock.ownerOf(topic) == node)
+                .findFirst()
+                .orElse("any");
+    }
+
+    private static Address node(int id) {
+        return stock.cluster().kafkaAddresses().get(id);
+    }
+
+    private static Address at(Way way, String topic) {
+        return way == Way.GATEWAY ? gateway : node(stock.ownerOf(topic));
+    }
+
+    private static Address coordinator(Way way, String topic) throws IOException {
+        var question = new FindCoordinatorRequestData().setKey(topic + "-readers");
+        try (RawClient client = connect(at(way, topic))) {
+            var found = client.call(question, new FindCoordinatorResponseData(), 3);
+            return new Address(found.host(), found.port());
+        }
+    }
+
+    private static ConfigResource settingsOf(String topic) {
+        return new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    }
+
+    private static long retentionOf(String topic) throws Exception {
+        return Long.parseLong(admin.describeConfigs(List.of(settingsOf(topic)))
+                .all()
+                .get()
+                .get(settingsOf(topic))
+                .get("retention.ms")
+                .value());
+    }
+
+    private static RawClient connect(Address server) throws IOException {
+        RawClient client = new RawClient(server);
+        call(client, new ApiVersionsRequestData());
+        return client;
+    }
+
+    private static ApiMessage ask(Address server, ApiMessage request) throws IOException {
+        try (RawClient client = connect(server)) {
+            return call(client, request);
+        }
+    }
+
+    private static ApiMessage call(RawClient client, ApiMessage request) throws IOException {
+        return client.call(request, ApiMessageType.fromApiKey(request.apiKey()).newResponse(), versionOf(request));
+    }
+
+    /** Either an answer or the connection's end shows that the server has finished with it. */
+    private static void sendLate(RawClient old, ApiMessage request) throws IOException {
+        old.send(RawClient.frame(request, versionOf(request)));
+        var unused = old.isClosedByNode();
+    }
+
+    private static short versionOf(ApiMessage request) {
+        ApiKeys api = ApiKeys.forId(request.apiKey());
+        return api == ApiKeys.DELETE_TOPICS
+                ? 5
+                : Api.advertised().apiKeys().find(api.id).maxVersion();
+    }
+}
