@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.TopicNames;
+import io.cleave.lab.cluster.GatewayProcess;
 import io.cleave.lab.cluster.ServerProcess;
 import io.cleave.server.kafka.wire.Api;
 import java.io.IOException;
@@ -29,6 +30,7 @@ import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -184,12 +186,9 @@ class LateChangeIT {
             created(topic);
             sendLate(grower, Changes.growth(topic));
         }
-        assertThat(admin.describeTopics(List.of(topic))
-                        .allTopicNames()
-                        .get()
-                        .get(topic)
-                        .partitions())
-                .hasSize(1);
+        assertThat(admin.describeTopics(List.of(topic)).allTopicNames().get())
+                .hasEntrySatisfying(
+                        topic, found -> assertThat(found.partitions()).hasSize(1));
     }
 
     @ParameterizedTest
@@ -237,6 +236,32 @@ class LateChangeIT {
         }
     }
 
+    /** The nodes are silent for a moment, so that the gateway is paused with the request under way. */
+    @Test
+    void aGatewayCreatesNothingForMetadataThatItHeldThroughAPause() throws Exception {
+        String topic = "never-created";
+        GatewayProcess paused = stock.cluster().startGateway();
+        List<ServerProcess> nodes =
+                IntStream.range(0, 3).mapToObj(stock.cluster()::node).toList();
+        ask(paused.address(), new MetadataRequestData().setTopics(List.of()));
+        try (RawClient producer = connect(paused.address())) {
+            try {
+                nodes.forEach(ServerProcess::freeze);
+                Thread.sleep(50);
+                producer.send(RawClient.frame(new MetadataRequestData()
+                        .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(topic)))));
+                Thread.sleep(100);
+                paused.pause();
+            } finally {
+                nodes.forEach(ServerProcess::resume);
+            }
+            Thread.sleep(1500);
+            paused.resume();
+            var unused = producer.isClosedByNode();
+        }
+        assertThat(admin.listTopics().names().get()).doesNotContain(topic);
+    }
+
     private static String created(String topic) throws Exception {
         admin.createTopics(List.of(new NewTopic(topic, 1, (short) 3))).all().get();
         return topic;
@@ -274,7 +299,9 @@ class LateChangeIT {
         return Long.parseLong(admin.describeConfigs(List.of(settingsOf(topic)))
                 .all()
                 .get()
-                .get(settingsOf(topic))
+                .values()
+                .iterator()
+                .next()
                 .get("retention.ms")
                 .value());
     }
