@@ -36,7 +36,10 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,7 +51,11 @@ import org.junit.jupiter.params.provider.EnumSource;
  * connection, lets the same client go on over newer ones, and only then sends the first attempt.
  */
 @Timeout(120)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LateChangeIT {
+    /** On a busy machine a short pause can end in an eviction, which would disturb the other tests. */
+    private static final int LAST = Integer.MAX_VALUE - 1;
+
     private static final long HOUR_MS = 3_600_000;
     private static final long DAY_MS = 24 * HOUR_MS;
 
@@ -133,6 +140,7 @@ class LateChangeIT {
 
     /** The pause is too short to be noticed as one. */
     @Test
+    @Order(LAST)
     void aChangeWithAHangUpBehindItIsDropped() throws Exception {
         String topic = created("abandoned");
         ask(node(1), Changes.retention(topic, DAY_MS));
@@ -238,6 +246,7 @@ class LateChangeIT {
 
     /** The nodes are silent for a moment, so that the gateway is paused with the request under way. */
     @Test
+    @Order(LAST + 1)
     void aGatewayCreatesNothingForMetadataThatItHeldThroughAPause() throws Exception {
         String topic = "never-created";
         GatewayProcess paused = stock.cluster().startGateway();
