@@ -52,6 +52,7 @@
                 <include>**/FuzzTarget.class</include>
                 <include>**/sim/*.class</include>
                 <include>**/testlogs/*.class</include>
+                <include>**/knownbugs/*.class</include>
                 <include>META-INF/services/*</include>
                 <include>junit-platform.properties</include>
               </includes>
