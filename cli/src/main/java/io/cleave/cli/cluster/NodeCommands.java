@@ -4,7 +4,9 @@ import io.cleave.cli.terminal.Columns;
 import io.cleave.cli.terminal.Terminal;
 import io.cleave.core.Units;
 import io.cleave.server.admin.api.AdminClient;
+import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.NodeView;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -81,9 +83,29 @@ public final class NodeCommands {
                     boolean confirmed,
             @Mixin Terminal terminal) {
         AdminClient admin = terminal.connect();
-        terminal.show(
-                ids.stream().map(admin::acceptLoss).toList(),
-                nodes -> "Gave up the earlier disks of nodes %s.".formatted(ids));
+        terminal.show(acceptLossOfAll(admin, ids), nodes -> "Gave up the earlier disks of nodes %s.".formatted(ids));
+    }
+
+    /** Each node takes an order of its own, which can't be undone, so all are checked before the first is given. */
+    private static List<NodeView> acceptLossOfAll(AdminClient admin, List<Integer> ids) {
+        List<Integer> known = admin.status().nodes().stream().map(NodeView::id).toList();
+        for (int id : ids) {
+            if (!known.contains(id)) {
+                throw AdminException.unknown("there is no node " + id + "; 'cleave node list' shows them");
+            }
+        }
+        List<NodeView> done = new ArrayList<>();
+        for (int id : ids) {
+            try {
+                done.add(admin.acceptLoss(id));
+            } catch (AdminException e) {
+                throw done.isEmpty()
+                        ? e
+                        : AdminException.unavailable("gave up the earlier disks of nodes %s, and then stopped at node %d: %s"
+                                .formatted(ids.subList(0, done.size()), id, e.getMessage()));
+            }
+        }
+        return done;
     }
 
     private static String table(List<NodeView> nodes) {

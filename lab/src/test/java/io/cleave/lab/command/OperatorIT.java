@@ -158,6 +158,12 @@ class OperatorIT {
     }
 
     @Test
+    void aLossThatIsRefusedForOneNodeIsAcceptedForNone() {
+        assertThat(cleave("node accept-loss 1 99 --yes")).satisfies(refusal("there is no node 99"));
+        assertThat(cleave("ring history").succeeded().output()).doesNotContain("accepted the loss");
+    }
+
+    @Test
     void everyCoordinatorAnswersAndRefusesClearly() {
         for (Address endpoint : cluster.adminAddresses()) {
             assertThat(run("status --admin " + endpoint).output()).contains("4 of 4 live");
