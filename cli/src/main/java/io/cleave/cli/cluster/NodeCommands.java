@@ -101,8 +101,9 @@ public final class NodeCommands {
             } catch (AdminException e) {
                 throw done.isEmpty()
                         ? e
-                        : AdminException.unavailable("gave up the earlier disks of nodes %s, and then stopped at node %d: %s"
-                                .formatted(ids.subList(0, done.size()), id, e.getMessage()));
+                        : AdminException.unavailable(
+                                "gave up the earlier disks of nodes %s, and then stopped at node %d: %s"
+                                        .formatted(ids.subList(0, done.size()), id, e.getMessage()));
             }
         }
         return done;

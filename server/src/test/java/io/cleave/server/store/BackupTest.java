@@ -78,7 +78,8 @@ class BackupTest {
                     return earlier;
                 }))
                 .isInstanceOf(IOException.class);
-        assertThat(Disk.load(file, Backup.FORMAT).others()).anyMatch(znode -> znode.path().equals("/logs"));
+        assertThat(Disk.load(file, Backup.FORMAT).others())
+                .anyMatch(znode -> znode.path().equals("/logs"));
     }
 
     private void assertRefused(StoreSession session, String why) {

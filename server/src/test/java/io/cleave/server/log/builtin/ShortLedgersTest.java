@@ -20,7 +20,8 @@ class ShortLedgersTest {
             Ledger open = cluster.lastLedger(log);
             Ledger absent = Ledger.on(open.id() + 1, List.of(0)).startingAt(0);
             Entries disk = cluster.bookie(0).bookie().store();
-            LogCluster.eventually().until(() -> disk.ledgers().contains(open.id()) && disk.firstMissing(open.id(), 0) == 10);
+            LogCluster.eventually()
+                    .until(() -> disk.ledgers().contains(open.id()) && disk.firstMissing(open.id(), 0) == 10);
 
             assertThat(ShortLedgers.first(endedAt(open, 11), 0, disk)).isPresent();
             assertThat(ShortLedgers.first(endedAt(open, 10), 0, disk)).isEmpty();
