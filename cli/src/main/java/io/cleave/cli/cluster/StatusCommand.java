@@ -28,13 +28,17 @@ public final class StatusCommand implements Callable<Integer> {
         if (status.healthy()) {
             return ExitCodes.OK;
         }
-        return status.serving() ? ExitCodes.DEGRADED : ExitCodes.NOT_SERVING;
+        if (status.serving()) {
+            return ExitCodes.DEGRADED;
+        }
+        // The nodes may have turned to a successor, of which this coordinator knows nothing.
+        return status.mayBeOld() ? ExitCodes.UNREACHABLE : ExitCodes.NOT_SERVING;
     }
 
     static String verdict(StatusView status) {
         String headline = status.healthy()
                 ? "Healthy: every partition is being served."
-                : status.serving() ? "Serving, with problems:" : "NOT FULLY SERVING:";
+                : status.serving() ? "Serving, with problems:" : status.mayBeOld() ? "UNKNOWN:" : "NOT FULLY SERVING:";
         return headline
                 + status.problems().stream().map(problem -> "\n  - " + problem).collect(Collectors.joining());
     }

@@ -19,6 +19,7 @@ import io.cleave.core.coordinator.membership.InitialAssignment;
 import io.cleave.core.coordinator.membership.IsolationDetector;
 import io.cleave.core.coordinator.membership.Membership;
 import io.cleave.core.coordinator.membership.SurgeDetector;
+import io.cleave.core.coordinator.request.Basis;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.split.AdoptionTracker;
@@ -47,6 +48,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -188,9 +190,19 @@ public final class Coordinator {
         heirPlanner.onFalseSuspicion(listener);
     }
 
+    /** What an order that is given now is based on. */
+    public Basis basis() {
+        return Basis.of(index.table().version());
+    }
+
+    /** The same, for accepting the loss of a node's earlier disks. It throws if the node isn't running. */
+    public Basis basisOfLoss(int node) {
+        return new Basis(index.table().version(), OptionalLong.of(membership.presentDisk(node, index.table())), false);
+    }
+
     /** The reply is called exactly once, on the driving thread. */
-    public void request(OperatorRequest request, Consumer<OperatorAnswer> reply) {
-        requests.add(request, reply);
+    public void request(OperatorRequest request, Basis basis, Consumer<OperatorAnswer> reply) {
+        requests.add(request, basis, reply);
     }
 
     public void tick() {

@@ -5,6 +5,7 @@ import static io.cleave.core.format.Format.map;
 import io.cleave.core.proto.CommitProto;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
+import java.util.List;
 
 /** Writes to the table, to and from {@code commit.proto}. */
 final class CommitMapper {
@@ -58,6 +59,8 @@ final class CommitMapper {
             proto.setPutRetention(TableMapper.toProto(put.retention()));
         } else if (change instanceof Change.PutToken put) {
             proto.setPutToken(TokenMapper.toProto(put.token()));
+        } else if (change instanceof Change.Ordered ordered) {
+            proto.getOrderedBuilder().addAllSubjects(ordered.subjects());
         } else {
             throw new IllegalArgumentException("no format for " + change.getClass());
         }
@@ -76,6 +79,7 @@ final class CommitMapper {
             case PUT_TOKEN -> new Change.PutToken(TokenMapper.fromProto(proto.getPutToken()));
             case PUT_POLICY -> fromProto(proto.getPutPolicy());
             case RAISE_FORMAT_LEVEL -> fromProto(proto.getRaiseFormatLevel());
+            case ORDERED -> new Change.Ordered(List.copyOf(proto.getOrdered().getSubjectsList()));
             case KIND_NOT_SET -> throw new UnknownCaseException("table change");
         };
     }

@@ -41,6 +41,7 @@ public final class TableMapper {
                 .addAllTokens(map(snapshot.tokens(), TokenMapper::toProto))
                 .setTableEpoch(snapshot.tableEpoch())
                 .setCommitId(snapshot.commitId())
+                .setPastOrders(PastOrdersMapper.toProto(snapshot.pastOrders()))
                 .build();
     }
 
@@ -64,7 +65,8 @@ public final class TableMapper {
                 fromProto(proto.getRetention()),
                 map(proto.getTokensList(), TokenMapper::fromProto),
                 proto.getTableEpoch(),
-                proto.getCommitId());
+                proto.getCommitId(),
+                PastOrdersMapper.fromProto(proto.getPastOrders()));
     }
 
     static TableProto.EngineKind toProto(EngineKind engine) {

@@ -97,6 +97,7 @@ public final class EpochChange {
                 table.retention(),
                 table.tokens(),
                 epoch,
-                table.commitId());
+                table.commitId(),
+                table.pastOrders().forgettingUpTo(table.version() + skipped));
     }
 }

@@ -1,6 +1,7 @@
 package io.cleave.core.table;
 
 import io.cleave.core.access.Token;
+import java.util.List;
 
 /** One edit to the table. Its size doesn't depend on the ring's. */
 public sealed interface Change {
@@ -35,4 +36,7 @@ public sealed interface Change {
 
     /** Adds a token, or replaces the one with its digest. */
     record PutToken(Token token) implements Change {}
+
+    /** Notes in {@link PastOrders} that an operator has given an order about these subjects. */
+    record Ordered(List<String> subjects) implements Change {}
 }

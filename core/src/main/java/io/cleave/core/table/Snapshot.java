@@ -33,4 +33,5 @@ public record Snapshot(
         Retention retention,
         List<Token> tokens,
         long tableEpoch,
-        long commitId) {}
+        long commitId,
+        PastOrders pastOrders) {}

@@ -36,7 +36,8 @@ public final class Table {
             Retention.DEFAULT,
             List.of(),
             0,
-            0));
+            0,
+            PastOrders.NONE));
 
     private final Snapshot state;
     private final Map<Integer, Member> members;
@@ -112,6 +113,10 @@ public final class Table {
     /** The very same list until a token changes. */
     public List<Token> tokens() {
         return state.tokens();
+    }
+
+    public PastOrders pastOrders() {
+        return state.pastOrders();
     }
 
     public long nextId() {

@@ -37,6 +37,7 @@ final class TableEditor {
     private int formatLevel;
     private Retention retention;
     private List<Token> tokens;
+    private PastOrders pastOrders;
 
     TableEditor(Table before, Commit commit) {
         this.before = before;
@@ -55,6 +56,7 @@ final class TableEditor {
         formatLevel = before.formatLevel();
         retention = before.retention();
         tokens = before.tokens();
+        pastOrders = before.pastOrders();
     }
 
     Snapshot edit() {
@@ -82,7 +84,8 @@ final class TableEditor {
                 retention,
                 tokens,
                 before.tableEpoch(),
-                commit.id());
+                commit.id(),
+                pastOrders);
     }
 
     /** A list that wasn't edited stays the very same object, which tells readers of the table to skip it. */
@@ -124,6 +127,8 @@ final class TableEditor {
             retention = put.retention();
         } else if (change instanceof Change.PutToken put) {
             putToken(put.token());
+        } else if (change instanceof Change.Ordered ordered) {
+            pastOrders = pastOrders.with(ordered.subjects(), commit.version());
         } else if (change instanceof Change.PutPartition put) {
             putPartition(put.partition());
         } else if (change instanceof Change.PutSplit put) {
@@ -219,6 +224,9 @@ final class TableEditor {
         List<Split> ended = splits.values().stream()
                 .filter(split -> !split.phase().isOpen() && (split.kind() == Split.Kind.REBALANCE) == rebalances)
                 .toList();
-        ended.subList(0, Math.max(0, ended.size() - kept)).forEach(split -> splits.remove(split.id()));
+        for (Split split : ended.subList(0, Math.max(0, ended.size() - kept))) {
+            splits.remove(split.id());
+            pastOrders = pastOrders.withKeyOf(split);
+        }
     }
 }

@@ -3,6 +3,7 @@ package io.cleave.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.Clock;
+import io.cleave.core.coordinator.request.Basis;
 import io.cleave.core.coordinator.request.Cut;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
@@ -171,9 +172,20 @@ final class ScriptedCluster implements Clock {
         return coordinator.overview();
     }
 
+    /** What an operator who gave this order now would be told to send with it. */
+    Basis basis(OperatorRequest request) {
+        return request instanceof OperatorRequest.AcceptLoss loss
+                ? coordinator.basisOfLoss(loss.node())
+                : coordinator.basis();
+    }
+
     OperatorAnswer ask(OperatorRequest request) {
+        return ask(request, Basis.PRESENT);
+    }
+
+    OperatorAnswer ask(OperatorRequest request, Basis basis) {
         List<OperatorAnswer> answers = new ArrayList<>();
-        coordinator.request(request, answers::add);
+        coordinator.request(request, basis, answers::add);
         runUntil(() -> !answers.isEmpty());
         return answers.get(0);
     }

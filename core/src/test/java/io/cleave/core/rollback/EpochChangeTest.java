@@ -40,7 +40,7 @@ class EpochChangeTest {
     void theClusterItsNodesAndItsRingStayAsTheyWere() {
         assertThat(EpochChange.after(OLD, TableMark.NONE, 100))
                 .usingRecursiveComparison()
-                .ignoringFields("tableEpoch", "version", "ringVersion", "nextId")
+                .ignoringFields("tableEpoch", "version", "ringVersion", "nextId", "pastOrders.forgottenUpTo")
                 .isEqualTo(OLD);
     }
 

@@ -1,6 +1,7 @@
 package io.cleave.core.sim;
 
 import io.cleave.core.coordinator.Coordinator;
+import io.cleave.core.coordinator.request.Basis;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.state.Overview;
@@ -61,7 +62,7 @@ public final class CoordinatorHost extends FollowingHost {
         execute(() -> {
             if (coordinator != null) {
                 world.trace(() -> this + " is asked " + request);
-                coordinator.request(request, answer -> {
+                coordinator.request(request, Basis.PRESENT, answer -> {
                     world.trace(() -> this + " answers " + answer);
                     reply.accept(answer);
                 });

@@ -187,7 +187,8 @@ class RulesTest {
                         0,
                         0,
                         new FormatView(1, 1, List.of()),
-                        List.of()),
+                        List.of(),
+                        false),
                 List.of(new PartitionView(
                         1, first, HashRange.format(last), 3, 5, PartitionView.State.SERVING, 1, 0, 0, "", 0)),
                 splits));

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -124,6 +125,11 @@ final class PaperCluster implements Candidate, Clock, LogEnds {
         task.accept(coordinator);
         coordinator.decide();
         return true;
+    }
+
+    @Override
+    public boolean afterCheckingFence(BiConsumer<Coordinator, Standing> task) {
+        return whileLeading(leading -> task.accept(leading, Standing.HOLDS_THE_LEASE));
     }
 
     @Override

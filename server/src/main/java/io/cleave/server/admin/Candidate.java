@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** What the admin API needs from the process that it runs in. Called on any thread. */
@@ -28,6 +29,21 @@ public interface Candidate {
      * @return false, and the task is never run, if this process doesn't hold the lease or the queue is full
      */
     boolean whileLeading(Consumer<Coordinator> task);
+
+    /** What the store says of a term, when asked. */
+    enum Standing {
+        HOLDS_THE_LEASE,
+        REPLACED,
+        UNKNOWN
+    }
+
+    /**
+     * Has the store check this term's fence, and then queues a task for the coordinator's thread, with the verdict. If it
+     * holds the lease, its table has every commit that was made before this call.
+     *
+     * @return as {@link #whileLeading} does. The task may also never be run if the term ends first
+     */
+    boolean afterCheckingFence(BiConsumer<Coordinator, Standing> task);
 
     /** Counts the logs' copies. It fails if this process doesn't hold the lease, or the store is away. */
     CompletableFuture<CopyReport> copies(Map<Integer, List<Integer>> laggingByWriter);

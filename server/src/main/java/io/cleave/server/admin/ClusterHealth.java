@@ -12,19 +12,23 @@ import java.util.Optional;
  * All that the lease holder can find out about the cluster. The status and the metrics are both made from it, so that an
  * alert and {@code cleave status} can't disagree.
  *
+ * @param confirmed whether the store has said that this process still holds the lease
  * @param copies empty if the store doesn't answer
  */
 record ClusterHealth(
         Overview overview,
+        boolean confirmed,
         Optional<CopyReport> copies,
         List<MemberHealth> storeMembers,
         Optional<String> storeObstacle,
         ClusterSymptoms symptoms) {
     /** It blocks for a few seconds at most, and throws as {@link LeaseHolder#overview} does. */
     static ClusterHealth gather(Candidate candidate, LeaseHolder leaseHolder) {
-        Overview overview = leaseHolder.overview();
+        Optional<Overview> confirmed = leaseHolder.overviewIfConfirmed();
+        Overview overview = confirmed.orElseGet(leaseHolder::overviewFromMemory);
         return new ClusterHealth(
                 overview,
+                confirmed.isPresent(),
                 leaseHolder.countCopies(overview),
                 candidate.storeMembers(),
                 candidate.storeObstacle(),
@@ -32,8 +36,8 @@ record ClusterHealth(
     }
 
     StatusView status() {
-        return new Views(overview)
-                .status()
+        StatusView status = new Views(overview).status();
+        return (confirmed ? status : status.unconfirmed())
                 .withProblems(copies.map(CopyReport::problems).orElse(List.of(LeaseHolder.UNCOUNTED)))
                 .withProblems(storeObstacle.stream().toList())
                 .withProblems(MemberHealth.problems(storeMembers))

@@ -1,13 +1,16 @@
 package io.cleave.server.admin;
 
 import io.cleave.core.coordinator.Coordinator;
+import io.cleave.core.coordinator.request.Basis;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.coordinator.request.RefusedException;
 import io.cleave.core.coordinator.state.HeatHistory;
 import io.cleave.core.coordinator.state.Overview;
 import io.cleave.core.metrics.LatencyHistory;
 import io.cleave.core.table.Leader;
 import io.cleave.server.admin.api.AdminException;
+import io.cleave.server.admin.api.BasisView;
 import io.cleave.server.admin.api.Http;
 import io.cleave.server.admin.http.HttpCall;
 import io.cleave.server.log.retention.CopyReport;
@@ -31,10 +34,16 @@ import java.util.function.Function;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 
-/** The way to the coordinator: in this process if it holds the lease, or else by passing the call on. */
+/**
+ * The way to the coordinator: in this process if it holds the lease, or else by passing the call on. A holder may have
+ * been replaced without knowing, so what it says of the table is said only after the store has checked its fence.
+ */
 final class LeaseHolder {
     /** A little over the time for which the coordinator keeps a request waiting. */
     private static final Duration TIMEOUT = Duration.ofMillis(3500);
+
+    /** It leaves the status time to count the copies. */
+    private static final Duration STATUS_CHECK_TIMEOUT = Duration.ofSeconds(2);
 
     private static final Duration COUNTING_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration FORWARDING_TIMEOUT = TIMEOUT.plusMillis(250);
@@ -59,7 +68,33 @@ final class LeaseHolder {
     }
 
     Overview overview() {
+        return confirmed(TIMEOUT, (coordinator, reply) -> reply.complete(coordinator.overview()));
+    }
+
+    /** Empty if the store doesn't say whether this process still holds the lease. */
+    Optional<Overview> overviewIfConfirmed() {
+        try {
+            return Optional.of(
+                    confirmed(STATUS_CHECK_TIMEOUT, (coordinator, reply) -> reply.complete(coordinator.overview())));
+        } catch (AdminException unconfirmed) {
+            return Optional.empty();
+        }
+    }
+
+    /** For a call that has had the fence checked already, or that says that it couldn't. */
+    Overview overviewFromMemory() {
         return await((coordinator, reply) -> reply.accept(coordinator.overview()));
+    }
+
+    BasisView basis(HttpCall call) {
+        Optional<Integer> lossOf = call.parameter("node").map(node -> Orders.node(HttpCall.number(node, "'node'")));
+        return confirmed(TIMEOUT, (coordinator, reply) -> {
+            try {
+                reply.complete(BasisView.of(lossOf.map(coordinator::basisOfLoss).orElseGet(coordinator::basis)));
+            } catch (RefusedException refusal) {
+                reply.completeExceptionally(failure((OperatorAnswer.Refused) refusal.answer()));
+            }
+        });
     }
 
     List<HeatHistory.Sample> heatAfter(long wallMillis) {
@@ -98,18 +133,40 @@ final class LeaseHolder {
         }
     }
 
-    OperatorAnswer ask(OperatorRequest request) {
-        OperatorAnswer answer = await((coordinator, reply) -> coordinator.request(request, reply));
+    OperatorAnswer ask(OperatorRequest request, HttpCall call) {
+        Basis basis = basisOf(call, this::basis);
+        OperatorAnswer answer =
+                confirmed(TIMEOUT, (coordinator, reply) -> coordinator.request(request, basis, reply::complete));
         if (answer instanceof OperatorAnswer.Refused refused) {
-            int status = switch (refused.reason()) {
-                case INVALID -> 400;
-                case UNKNOWN -> 404;
-                case CONFLICT -> 409;
-                case UNAVAILABLE, LEASE_LOST -> AdminException.UNAVAILABLE;
-            };
-            throw new AdminException(status, refused.reason().name().toLowerCase(Locale.ROOT), refused.message());
+            throw failure(refused);
         }
         return answer;
+    }
+
+    private static AdminException failure(OperatorAnswer.Refused refused) {
+        int status = switch (refused.reason()) {
+            case INVALID -> 400;
+            case UNKNOWN -> 404;
+            case CONFLICT, OVERTAKEN -> 409;
+            case UNAVAILABLE, LEASE_LOST -> AdminException.UNAVAILABLE;
+        };
+        return new AdminException(status, refused.reason().name().toLowerCase(Locale.ROOT), refused.message());
+    }
+
+    /**
+     * A change whose caller named no basis gets the present one, provided that the caller is found to be still waiting
+     * afterwards. Whatever it orders once it has given up is then committed after that basis.
+     */
+    private static Basis basisOf(HttpCall call, Function<HttpCall, BasisView> holder) {
+        if (!call.basis().isEmpty()) {
+            return new BasisView(call.basis()).toBasis();
+        }
+        BasisView basis = holder.apply(new HttpCall(
+                "GET", BasisView.targetFor(call.path()), new byte[0], call.caller(), call.forwardedIn(), call.token()));
+        if (!call.awaited().getAsBoolean()) {
+            throw AdminException.unavailable("the caller has hung up, or has sent more without waiting for an answer");
+        }
+        return basis.toBasis();
     }
 
     Http.Reply forward(HttpCall call) {
@@ -127,10 +184,16 @@ final class LeaseHolder {
         if (call.forwarded()) {
             throw AdminException.unavailable(waiting);
         }
+        String basis = call.method().equals("GET")
+                ? ""
+                : BasisView.of(basisOf(call, question -> forward(question).read(BasisView.class)))
+                        .basis();
         try {
             Map<String, String> headers = Map.of(
                     HttpCall.FORWARDED,
                     candidate.table().clusterId(),
+                    Http.BASIS,
+                    basis,
                     Http.CALLER,
                     call.caller(),
                     Http.AUTHORIZATION,
@@ -150,15 +213,40 @@ final class LeaseHolder {
                 question.accept(coordinator, answer::complete);
             }
         });
+        return result(leading, answer, TIMEOUT);
+    }
+
+    private <T> T confirmed(Duration timeout, BiConsumer<Coordinator, CompletableFuture<T>> question) {
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        boolean leading = candidate.afterCheckingFence((coordinator, standing) -> {
+            if (standing == Candidate.Standing.REPLACED) {
+                answer.completeExceptionally(new Elsewhere());
+            } else if (standing == Candidate.Standing.UNKNOWN) {
+                answer.completeExceptionally(
+                        AdminException.unavailable(
+                                candidate
+                                        .storeObstacle()
+                                        .orElse(
+                                                "the store doesn't answer, so this coordinator can't tell whether it still holds the lease")));
+            } else if (!answer.isDone()) {
+                question.accept(coordinator, answer);
+            }
+        });
+        return result(leading, answer, timeout);
+    }
+
+    private static <T> T result(boolean leading, CompletableFuture<T> answer, Duration timeout) {
         if (!leading) {
             throw new Elsewhere();
         }
         try {
-            return answer.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+            return answer.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (ExecutionException e) {
+            throw e.getCause() instanceof RuntimeException refusal ? refusal : new IllegalStateException(e);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw AdminException.unavailable("this coordinator is stopping; ask another");
-        } catch (ExecutionException | TimeoutException e) {
+        } catch (TimeoutException e) {
             answer.cancel(false);
             throw AdminException.unavailable(
                     "the lease holder is waiting for the store. A change may still take effect; repeating it with the same key is safe");

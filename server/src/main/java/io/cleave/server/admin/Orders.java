@@ -76,10 +76,14 @@ final class Orders {
     }
 
     static int node(HttpCall call) {
-        if (call.id() > Incarnation.MAX_NODE_ID) {
-            throw AdminException.unknown("there is no node " + call.id() + "; 'cleave node list' shows them");
+        return node(call.id());
+    }
+
+    static int node(long id) {
+        if (id > Incarnation.MAX_NODE_ID) {
+            throw AdminException.unknown("there is no node " + id + "; 'cleave node list' shows them");
         }
-        return (int) call.id();
+        return (int) id;
     }
 
     private static SplitOrder uncut(HttpCall call) {

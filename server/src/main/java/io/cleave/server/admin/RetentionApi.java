@@ -52,7 +52,7 @@ final class RetentionApi {
                     String.join(" ", deletions(overview, wanted))
                             + " Nothing was changed. To go ahead, repeat the request with \"confirm\": true.");
         }
-        return view(((OperatorAnswer.OfRetention) leaseHolder.ask(request)).retention(), List.of());
+        return view(((OperatorAnswer.OfRetention) leaseHolder.ask(request, call)).retention(), List.of());
     }
 
     private List<String> deletions(Overview overview, Retention wanted) {

@@ -40,6 +40,7 @@ public final class Routes implements HttpService {
         json(
                 "GET /v1/status",
                 call -> ClusterHealth.gather(candidate, leaseHolder).status());
+        json("GET /v1/basis", call -> leaseHolder.basis(call));
         json("GET /v1/partitions", call -> views().partitions(call));
         json(
                 "GET /v1/heat",
@@ -79,12 +80,12 @@ public final class Routes implements HttpService {
         order("POST /v1/nodes/{id}/undrain", call -> Orders.drain(call, false));
         json("GET /v1/format", call -> views().format());
         json("POST /v1/format", call -> {
-            leaseHolder.ask(Orders.formatLevel(call));
-            return views().format();
+            leaseHolder.ask(Orders.formatLevel(call), call);
+            return viewsAfterOrder().format();
         });
         json("POST /v1/policy", call -> {
-            leaseHolder.ask(Orders.policy(call));
-            return views().policy();
+            leaseHolder.ask(Orders.policy(call), call);
+            return viewsAfterOrder().policy();
         });
     }
 
@@ -135,10 +136,10 @@ public final class Routes implements HttpService {
 
     private void order(String route, Function<HttpCall, OperatorRequest> parser) {
         json(route, call -> {
-            OperatorAnswer answer = leaseHolder.ask(parser.apply(call));
+            OperatorAnswer answer = leaseHolder.ask(parser.apply(call), call);
             return answer instanceof OperatorAnswer.OfSplit of
                     ? Views.split(of.split(), of.notes())
-                    : views().node(((OperatorAnswer.OfMember) answer).member());
+                    : viewsAfterOrder().node(((OperatorAnswer.OfMember) answer).member());
         });
     }
 
@@ -152,6 +153,10 @@ public final class Routes implements HttpService {
 
     private Views views() {
         return new Views(leaseHolder.overview());
+    }
+
+    private Views viewsAfterOrder() {
+        return new Views(leaseHolder.overviewFromMemory());
     }
 
     private Http.Reply live() {

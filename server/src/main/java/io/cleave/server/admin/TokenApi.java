@@ -4,12 +4,15 @@ import io.cleave.core.access.Quota;
 import io.cleave.core.access.Right;
 import io.cleave.core.access.Scope;
 import io.cleave.core.access.Token;
+import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.state.Overview;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.Json;
+import io.cleave.server.admin.api.QuotaView;
+import io.cleave.server.admin.api.ScopeView;
 import io.cleave.server.admin.api.TokenChangeView;
 import io.cleave.server.admin.api.TokenLimits;
 import io.cleave.server.admin.api.TokenOrder;
@@ -22,6 +25,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
 
@@ -63,12 +67,30 @@ final class TokenApi {
             throw new AdminException(409, "conflict", "the tokens file has a token of that name; choose another");
         }
         Token bare = new Token(order.name(), right, digest, Scope.NOTHING, Quota.NONE, false, false);
-        return commit(new TokenLimits(order.scope(), order.quota()).applyTo(bare), true, call, secret);
+        return commit(
+                new OperatorRequest.AddToken(
+                        limits(new TokenLimits(order.scope(), order.quota()), bare, call)
+                                .applyTo(bare),
+                        call.caller()),
+                call,
+                secret);
     }
 
     TokenChangeView limit(HttpCall call) {
         Token token = named(call.name()).orElseThrow(() -> unknown(call));
-        return commit(Json.read(call.body(), TokenLimits.class).applyTo(token), false, call, "");
+        return commit(limits(Json.read(call.body(), TokenLimits.class), token, call), call, "");
+    }
+
+    private static OperatorRequest.LimitToken limits(TokenLimits limits, Token token, HttpCall call) {
+        ScopeView scope = limits.scope();
+        QuotaView quota = Objects.requireNonNullElse(limits.quota(), new QuotaView(null, null, null));
+        return new OperatorRequest.LimitToken(
+                token,
+                scope == null ? null : scope.toScope(),
+                quota.writeBytesPerSecond(),
+                quota.readBytesPerSecond(),
+                quota.topics(),
+                call.caller());
     }
 
     /** A repeat finds the revoked token, and is answered as the first call was. */
@@ -78,15 +100,8 @@ final class TokenApi {
                         .filter(each -> each.name().equals(call.name()))
                         .reduce((earlier, later) -> later))
                 .orElseThrow(() -> unknown(call));
-        if (!token.revoked()
-                && token.right() == Right.OPERATOR
-                && valid().stream()
-                                .filter(each -> each.right() == Right.OPERATOR)
-                                .count()
-                        == 1) {
-            throw new AdminException(409, "conflict", "that is the last operator's token; add another first");
-        }
-        return commit(token.asRevoked(), false, call, "");
+        List<Token> inFile = List.copyOf(directoryOf(Table.UNSEEDED).valid().values());
+        return commit(new OperatorRequest.RevokeToken(token, inFile, call.caller()), call, "");
     }
 
     private Optional<Token> named(String name) {
@@ -104,9 +119,9 @@ final class TokenApi {
                 () -> table);
     }
 
-    private TokenChangeView commit(Token token, boolean isNew, HttpCall call, String secret) {
-        leaseHolder.ask(new OperatorRequest.PutToken(token, isNew, call.caller()));
-        long version = leaseHolder.overview().table().version();
+    private TokenChangeView commit(OperatorRequest request, HttpCall call, String secret) {
+        Token token = ((OperatorAnswer.OfToken) leaseHolder.ask(request, call)).token();
+        long version = leaseHolder.overviewFromMemory().table().version();
         long deadline = System.nanoTime() + SPREAD_TIMEOUT.toNanos();
         List<Integer> behind = nodesBehind(version);
         while (!behind.isEmpty() && System.nanoTime() - deadline < 0) {
@@ -117,7 +132,7 @@ final class TokenApi {
     }
 
     private List<Integer> nodesBehind(long version) {
-        Overview overview = leaseHolder.overview();
+        Overview overview = leaseHolder.overviewFromMemory();
         return overview.table().members().stream()
                 .filter(Member::live)
                 .map(Member::id)

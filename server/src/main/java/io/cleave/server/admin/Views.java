@@ -70,7 +70,8 @@ final class Views {
                 partitions.stream().mapToDouble(PartitionView::appendsPerSecond).sum(),
                 table.openSplits().size(),
                 format(),
-                nodes);
+                nodes,
+                false);
     }
 
     List<PartitionView> partitions() {

@@ -2,6 +2,7 @@ package io.cleave.server.coordinator;
 
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Table;
+import io.cleave.server.admin.Candidate.Standing;
 import io.cleave.server.store.SnapshotWriter;
 import io.cleave.server.store.StoreException;
 import io.cleave.server.store.StoreSession;
@@ -21,6 +22,8 @@ final class CommitWriter implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CommitWriter.class);
     private static final Duration RETRY_AFTER = Duration.ofMillis(20);
 
+    private final StoreSession store;
+    private final long fence;
     private final StoreTrust trust;
     private final TableWriter writer;
     private final SnapshotWriter snapshots;
@@ -31,6 +34,8 @@ final class CommitWriter implements AutoCloseable {
     private long nextSnapshot;
 
     CommitWriter(StoreSession store, long fence, int commitsKept) {
+        this.store = store;
+        this.fence = fence;
         trust = store.trust();
         writer = new TableWriter(store);
         snapshots = new SnapshotWriter(store, fence, commitsKept);
@@ -57,6 +62,26 @@ final class CommitWriter implements AutoCloseable {
                             "the term ended before version " + commit.version() + " was settled");
                 },
                 writing);
+    }
+
+    /** It waits its turn behind a commit that is under way, so whoever hears of that commit hears of it first. */
+    CompletableFuture<Standing> checkFence() {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        if (canCheckFence()) {
+                            return writer.isHighest(fence) ? Standing.HOLDS_THE_LEASE : Standing.REPLACED;
+                        }
+                    } catch (StoreException unanswered) {
+                        LOG.debug("the check of fence {} got no answer", fence, unanswered);
+                    }
+                    return Standing.UNKNOWN;
+                },
+                writing);
+    }
+
+    boolean canCheckFence() {
+        return store.isConnected() && trust.isAtLeast(StoreTrust.Level.CHECKED);
     }
 
     /** Takes a snapshot when one is due. The first is due at once, so that a string of short terms takes some too. */

@@ -45,6 +45,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -158,6 +159,12 @@ public final class CoordinatorRole implements Candidate, Monitored, AutoCloseabl
     public boolean whileLeading(Consumer<Coordinator> task) {
         Term serving = term;
         return serving != null && serving.submit(task);
+    }
+
+    @Override
+    public boolean afterCheckingFence(BiConsumer<Coordinator, Standing> task) {
+        Term serving = term;
+        return serving != null && serving.submitAfterCheck(task);
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
+import io.cleave.server.admin.Candidate.Standing;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.context.ProcessContext;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -56,6 +58,7 @@ final class Term implements AutoCloseable {
     private final long fence;
     private final Inbox inbox = new Inbox();
     private final CommitWriter writer;
+    private final FenceChecks fenceChecks;
     private final CoordinatorLogs logs;
     private final MemberMonitor storeMembers;
     private final SymptomCollector symptoms;
@@ -75,6 +78,7 @@ final class Term implements AutoCloseable {
                 process.store(),
                 fence,
                 Math.max(SnapshotWriter.SNAPSHOT_EVERY, process.config().number(Setting.HISTORY)));
+        fenceChecks = new FenceChecks(writer::checkFence, inbox);
         logs = process.logEngine().forCoordinator(process.store(), this::table);
         coordinator = new Coordinator(
                 settings(process.config()), first, SystemClock.INSTANCE, new Random(), this::send, logs, inbox);
@@ -109,6 +113,17 @@ final class Term implements AutoCloseable {
     /** Called on any thread. */
     boolean submit(Consumer<Coordinator> task) {
         return !inDoubt && inbox.offer(() -> task.accept(coordinator));
+    }
+
+    /** Called on any thread. */
+    boolean submitAfterCheck(BiConsumer<Coordinator, Standing> task) {
+        return submit(unused -> {
+            if (writer.canCheckFence()) {
+                fenceChecks.ask(standing -> task.accept(coordinator, standing));
+            } else {
+                task.accept(coordinator, Standing.UNKNOWN);
+            }
+        });
     }
 
     /** Called on any thread. */
@@ -240,6 +255,7 @@ final class Term implements AutoCloseable {
         try (storeMembers;
                 logs;
                 writer) {
+            fenceChecks.close();
             inbox.close();
             coordinator.resign();
         }

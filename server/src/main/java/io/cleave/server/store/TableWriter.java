@@ -83,6 +83,11 @@ public final class TableWriter {
         return reader.commitsAfter(commit.version() - 1, 1).stream().anyMatch(stored -> stored.id() == commit.id());
     }
 
+    /** Whether the fence is still the highest. Unlike a read, this needs a quorum of the store, so it can't be stale. */
+    public boolean isHighest(long fence) {
+        return fenced(fence, List.of()) == Verdict.COMMITTED;
+    }
+
     /** One transaction, which does nothing unless {@code fence} is the highest. */
     Verdict fenced(long fence, List<Op> edits) {
         Invariant.check(fence > 0, "a write without a fence");

@@ -5,7 +5,9 @@ info:
   description: |
     Every coordinator serves this API, and passes a call on to the lease holder if it isn't that itself.
     A change is answered only once it is committed. After a 503 a change may or may not have been made, and
-    repeating it is safe: give a start a `key`. The header `Cleave-Caller` names the caller in the table's history.
+    repeating it is safe: give a start a `key`. Send what GET /v1/basis answers as the header `Cleave-Basis` with a change and
+    with each repeat, and no copy of it can undo a later change; one that would is refused with 409 and the code `overtaken`.
+    Reads of the table are answered only once the store has confirmed the lease holder. The header `Cleave-Caller` names the caller in the table's history.
     A secure cluster speaks HTTPS and records the token's name instead. Everything but /livez then needs a token:
     a viewer's for GET, an operator's for POST. The answer is 401 without one, and 403 with too weak a one.
 security: [{}, {token: []}]
@@ -41,6 +43,16 @@ paths:
         "200":
           description: As the lease holder sees it.
           content: {application/json: {schema: {$ref: "#/components/schemas/StatusView"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/basis:
+    get:
+      summary: What a change that is made now is based on
+      parameters:
+        - {name: node, in: query, description: "For accept-loss, the node. It must be running.", schema: {type: integer}}
+      responses:
+        "200":
+          description: The value for the header `Cleave-Basis`.
+          content: {application/json: {schema: {$ref: "#/components/schemas/BasisView"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/partitions:
     get:
@@ -636,6 +648,10 @@ components:
         topics: {type: integer}
         copied: {type: integer}
         appends_per_second: {type: number}
+    BasisView:
+      type: object
+      properties:
+        basis: {type: string, description: "add '; repeated' to it once an attempt has gone unanswered, and a refusal then holds for that attempt too"}
     StatusView:
       type: object
       properties:
@@ -652,5 +668,6 @@ components:
         topics: {type: integer}
         appends_per_second: {type: number}
         open_splits: {type: integer}
+        may_be_old: {type: boolean, description: "whether the store has failed to confirm that this is still the lease holder"}
         format: {$ref: "#/components/schemas/FormatView"}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeView"}}

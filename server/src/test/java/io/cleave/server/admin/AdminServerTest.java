@@ -13,6 +13,7 @@ import io.cleave.core.metrics.SplitLatency;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Table;
+import io.cleave.server.admin.api.BasisView;
 import io.cleave.server.admin.api.CommitView;
 import io.cleave.server.admin.api.FormatOrder;
 import io.cleave.server.admin.api.FormatView;
@@ -44,6 +45,7 @@ import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,6 +55,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
@@ -70,6 +73,11 @@ class AdminServerTest {
 
         @Override
         public boolean whileLeading(Consumer<Coordinator> task) {
+            return false;
+        }
+
+        @Override
+        public boolean afterCheckingFence(BiConsumer<Coordinator, Standing> task) {
             return false;
         }
 
@@ -296,6 +304,7 @@ class AdminServerTest {
         }
         for (Class<?> view : List.of(
                 StatusView.class,
+                BasisView.class,
                 NodeView.class,
                 TopicListView.class,
                 GroupListView.class,
@@ -329,6 +338,17 @@ class AdminServerTest {
                                             .toLowerCase(Locale.ROOT) + ":")
                             .toList());
         }
+    }
+
+    @Test
+    void everyRouteThatChangesAnythingIsListedWithWhatOrdersIt() throws IOException {
+        assertThat(Path.of("../docs/reference/admin-changes.md"))
+                .content()
+                .contains(new Routes(new Standby(), Optional.empty())
+                        .names().stream()
+                                .filter(route -> !route.startsWith("GET "))
+                                .map(route -> "`" + route + "`")
+                                .toList());
     }
 
     private static String section(String yaml, String indent, String name) {

@@ -7,15 +7,8 @@ import io.cleave.core.protocol.Control;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Table;
-import io.cleave.server.audit.AuditLog;
-import io.cleave.server.config.Config;
 import io.cleave.server.context.ProcessContext;
-import io.cleave.server.log.LogEngine;
-import io.cleave.server.peer.ClusterIdentity;
-import io.cleave.server.peer.Peers;
-import io.cleave.server.peer.TableFeed;
 import io.cleave.server.store.LocalEnsemble;
-import io.cleave.server.store.StoreSession;
 import io.cleave.server.store.StoreTrust;
 import io.cleave.server.store.TableReader;
 import io.cleave.server.store.TableWriter;
@@ -25,12 +18,8 @@ import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -42,24 +31,21 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Candidates with real sockets, against a real store. */
 class CoordinatorRoleTest {
-    private final Deque<AutoCloseable> started = new ArrayDeque<>();
     private final ByteArrayOutputStream logged = new ByteArrayOutputStream();
     private final PrintStream standardError = System.err;
-    private Path folder;
+    private Candidates candidates;
     private LocalEnsemble store;
 
     @BeforeEach
     void found(@TempDir Path temporary) {
         System.setErr(new PrintStream(logged, true, StandardCharsets.UTF_8));
-        folder = temporary;
-        store = keep(LocalEnsemble.found(folder, 1));
+        candidates = new Candidates(temporary);
+        store = candidates.store;
     }
 
     @AfterEach
-    void close() throws Exception {
-        for (AutoCloseable part : started) {
-            part.close();
-        }
+    void close() {
+        candidates.close();
         System.setErr(standardError);
         standardError.print(log());
     }
@@ -211,24 +197,11 @@ class CoordinatorRoleTest {
     }
 
     private ProcessContext process(int index, Map<String, String> more) {
-        Map<String, String> settings = new HashMap<>(more);
-        settings.put("store.members", store.members());
-        settings.put("host", store.host());
-        settings.put("peer.port", "" + peer(index).port());
-        settings.put("admin.port", "" + (peer(index).port() + 100));
-        settings.put("node.timeout", "1h");
-        settings.put("roles", "coordinator");
-        Config config = new Config(settings);
-        ClusterIdentity identity = keep(ClusterIdentity.open(folder.resolve("process" + index)));
-        Peers peers = keep(new Peers(peer(index), identity, Optional.empty()));
-        StoreSession session = keep(new StoreSession(config));
-        TableFeed tables = keep(TableFeed.start(config, peers, version -> new TableReader(session).load(), identity));
-        return new ProcessContext(
-                config, peers, session, tables, identity, LogEngine.open(config, identity), AuditLog.NONE);
+        return candidates.process(index, more);
     }
 
     private Address peer(int index) {
-        return new Address(store.host(), 12_200 + index);
+        return candidates.peer(index);
     }
 
     private static boolean leads(CoordinatorRole role) {
@@ -240,7 +213,6 @@ class CoordinatorRoleTest {
     }
 
     private <T extends AutoCloseable> T keep(T part) {
-        started.push(part);
-        return part;
+        return candidates.keep(part);
     }
 }

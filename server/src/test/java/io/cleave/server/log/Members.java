@@ -9,6 +9,7 @@ import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Partition;
+import io.cleave.core.table.PastOrders;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Retention;
@@ -80,7 +81,8 @@ public final class Members {
                 retention,
                 List.of(),
                 0,
-                0));
+                0,
+                PastOrders.NONE));
     }
 
     public Members replaceDisk(int node, long disk) {
@@ -146,7 +148,8 @@ public final class Members {
                 retention,
                 List.of(),
                 0,
-                0));
+                0,
+                PastOrders.NONE));
     }
 
     private Members put(Member member) {
@@ -168,7 +171,8 @@ public final class Members {
                 retention,
                 List.of(),
                 0,
-                0));
+                0,
+                PastOrders.NONE));
         return this;
     }
 }

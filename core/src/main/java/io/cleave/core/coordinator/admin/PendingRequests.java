@@ -2,6 +2,7 @@ package io.cleave.core.coordinator.admin;
 
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Membership;
+import io.cleave.core.coordinator.request.Basis;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.request.RefusedException;
@@ -14,8 +15,11 @@ import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.protocol.Control.Surveyed;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Change;
 import io.cleave.core.table.Child;
+import io.cleave.core.table.Commit;
 import io.cleave.core.table.Partition;
+import io.cleave.core.table.PastOrders;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import java.util.ArrayList;
@@ -31,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The operators' requests that have no answer yet. Each is weighed afresh against the current table until it is
  * granted, refused or too old. Once an intent is committed, nothing depends on its caller.
+ *
+ * <p>An order is refused if one of its {@link Subjects} has been given another since its {@link Basis}. So that this
+ * holds, even an order that finds nothing to change is noted in the table before it is answered.
  */
 public final class PendingRequests {
     private static final int MAX_WAITING = 256;
@@ -43,13 +50,15 @@ public final class PendingRequests {
 
     private static final class Waiting {
         final OperatorRequest request;
+        final Basis basis;
         final Consumer<OperatorAnswer> reply;
         final long askedAt;
 
         @Nullable
         Partition surveying;
 
-        Waiting(OperatorRequest request, Consumer<OperatorAnswer> reply, long askedAt) {
+        Waiting(OperatorRequest request, Basis basis, Consumer<OperatorAnswer> reply, long askedAt) {
+            this.basis = basis;
             this.request = request;
             this.reply = reply;
             this.askedAt = askedAt;
@@ -83,9 +92,9 @@ public final class PendingRequests {
         return queue.isEmpty();
     }
 
-    public void add(OperatorRequest request, Consumer<OperatorAnswer> reply) {
+    public void add(OperatorRequest request, Basis basis, Consumer<OperatorAnswer> reply) {
         if (queue.size() < MAX_WAITING) {
-            queue.add(new Waiting(request, reply, time.now()));
+            queue.add(new Waiting(request, basis, reply, time.now()));
         } else {
             reply.accept(RefusedException.notYet("too many requests are waiting; try again shortly")
                     .answer());
@@ -96,7 +105,7 @@ public final class PendingRequests {
     public void weigh(CommitDraft draft, TableIndex index) {
         for (Waiting waiting : List.copyOf(queue)) {
             try {
-                OperatorAnswer answer = grant(waiting, draft, index);
+                OperatorAnswer answer = decide(waiting, draft, index);
                 if (!draft.isEmpty()) {
                     draft.onBehalfOf(waiting.request.who());
                     draft.onLanding(() -> answer(waiting, answer));
@@ -111,6 +120,42 @@ public final class PendingRequests {
         }
     }
 
+    private OperatorAnswer decide(Waiting waiting, CommitDraft draft, TableIndex index) {
+        if (waiting.basis.equals(Basis.PRESENT)) {
+            return grant(waiting, draft, index);
+        }
+        Subjects subjects = Subjects.of(waiting.request);
+        OperatorAnswer answer;
+        try {
+            answer = subjects.orderedSince(waiting.basis, index.table())
+                    ? answerOvertaken(waiting, new CommitDraft(index.table(), draft.wallMillis()), index)
+                    : grant(waiting, draft, index);
+        } catch (RefusedException refusal) {
+            // If another copy may be on its way, the refusal is noted like an order, which refuses that copy too.
+            if (!waiting.basis.repeated() || !refusal.dependsOnTheTable()) {
+                throw refusal;
+            }
+            answer = refusal.answer();
+        }
+        List<String> toNote = subjects.notOrderedSince(waiting.basis, index.table());
+        if (!toNote.isEmpty()) {
+            if (draft.isEmpty()) {
+                draft.because(Commit.NOTED + "an order that changes nothing, about " + String.join(", ", toNote));
+            }
+            draft.add(new Change.Ordered(toNote));
+        }
+        return answer;
+    }
+
+    /** What overtook it may be another copy of itself, so it succeeds if things already stand as it asks. */
+    private OperatorAnswer answerOvertaken(Waiting waiting, CommitDraft discarded, TableIndex index) {
+        OperatorAnswer answer = grant(waiting, discarded, index);
+        if (!discarded.isEmpty()) {
+            throw RefusedException.overtaken();
+        }
+        return answer;
+    }
+
     private OperatorAnswer grant(Waiting waiting, CommitDraft draft, TableIndex index) {
         if (waiting.request instanceof OperatorRequest.Start start) {
             return start(start, waiting, draft, index);
@@ -118,11 +163,17 @@ public final class PendingRequests {
         if (waiting.request instanceof OperatorRequest.RaiseFormatLevel raise) {
             return formats.raise(raise.level(), draft, index.table());
         }
-        if (waiting.request instanceof OperatorRequest.PutToken put) {
-            return TokenChanges.put(put, draft, index.table());
+        if (waiting.request instanceof OperatorRequest.AddToken add) {
+            return TokenChanges.add(add, draft, index.table());
+        }
+        if (waiting.request instanceof OperatorRequest.LimitToken limit) {
+            return TokenChanges.limit(limit, draft, index.table());
+        }
+        if (waiting.request instanceof OperatorRequest.RevokeToken revoke) {
+            return TokenChanges.revoke(revoke, draft, index.table());
         }
         if (waiting.request instanceof OperatorRequest.AcceptLoss loss) {
-            return membership.acceptLoss(loss.node(), draft, index.table());
+            return membership.acceptLoss(loss.node(), waiting.basis, draft, index.table());
         }
         return new ClusterChanges(draft, index.table()).apply(waiting.request);
     }
@@ -151,6 +202,12 @@ public final class PendingRequests {
             if (!key.isEmpty() && earlier.terms().key().equals(key)) {
                 return new OperatorAnswer.OfSplit(earlier, List.of("an earlier request with this key started it"));
             }
+        }
+        Optional<PastOrders.UsedKey> used = index.table().pastOrders().use(key);
+        if (used.isPresent()) {
+            throw RefusedException.conflict(
+                    "an earlier request with this key started split %d, which was %s too long ago to be listed; nothing new was started"
+                            .formatted(used.get().split(), used.get().completed() ? "completed" : "aborted"));
         }
         check(request, index);
         Partition parent = request.partition() == OperatorRequest.BUSIEST

@@ -12,6 +12,8 @@ import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Table;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The requests that add, limit or revoke a token. Repeating one changes nothing more, and none undoes a revocation. */
 final class TokenChanges {
@@ -24,16 +26,49 @@ final class TokenChanges {
 
     private TokenChanges() {}
 
-    static OperatorAnswer put(OperatorRequest.PutToken request, CommitDraft draft, Table table) {
-        Token wanted = request.token();
-        Token known = table.tokens().stream()
-                .filter(token -> token.digest().equals(wanted.digest()))
-                .findFirst()
-                .orElse(null);
+    static OperatorAnswer add(OperatorRequest.AddToken request, CommitDraft draft, Table table) {
+        return put(request.token(), true, draft, table);
+    }
+
+    static OperatorAnswer limit(OperatorRequest.LimitToken request, CommitDraft draft, Table table) {
+        Token current = current(request.token(), table);
+        if (current.revoked()) {
+            throw RefusedException.conflict("the token '" + current.name() + "' has been revoked");
+        }
+        return put(request.applyTo(current), false, draft, table);
+    }
+
+    static OperatorAnswer revoke(OperatorRequest.RevokeToken request, CommitDraft draft, Table table) {
+        Token current = current(request.token(), table);
+        boolean anotherOperator = Stream.concat(
+                        table.tokens().stream(), request.inFile().stream().map(token -> current(token, table)))
+                .anyMatch(token -> isOperator(token) && !token.digest().equals(current.digest()));
+        if (isOperator(current) && !anotherOperator) {
+            throw RefusedException.conflict("that is the last operator's token; add another first");
+        }
+        return put(current.asRevoked(), false, draft, table);
+    }
+
+    private static boolean isOperator(Token token) {
+        return token.right() == Right.OPERATOR && !token.revoked();
+    }
+
+    private static Token current(Token token, Table table) {
+        return listed(token, table).orElse(token);
+    }
+
+    private static Optional<Token> listed(Token token, Table table) {
+        return table.tokens().stream()
+                .filter(each -> each.digest().equals(token.digest()))
+                .findFirst();
+    }
+
+    private static OperatorAnswer put(Token wanted, boolean isNew, CommitDraft draft, Table table) {
+        Token known = listed(wanted, table).orElse(null);
         if (wanted.equals(known)) {
             return new OperatorAnswer.OfToken(wanted);
         }
-        if (known != null && (known.revoked() || request.isNew())) {
+        if (known != null && (known.revoked() || isNew)) {
             throw RefusedException.conflict("that secret belongs to the %stoken '%s'; make a new one"
                     .formatted(known.revoked() ? "revoked " : "", known.name()));
         }
@@ -44,7 +79,7 @@ final class TokenChanges {
             checkRoomFor(wanted, table);
         }
         draft.add(new Change.PutToken(wanted));
-        draft.because(describe(wanted, request.isNew()));
+        draft.because(describe(wanted, isNew));
         return new OperatorAnswer.OfToken(wanted);
     }
 

@@ -3,6 +3,7 @@ package io.cleave.core.coordinator.balance;
 import io.cleave.core.Clock;
 import io.cleave.core.coordinator.admin.PendingRequests;
 import io.cleave.core.coordinator.membership.FailureDetector;
+import io.cleave.core.coordinator.request.Basis;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.request.PolicyVerdict;
@@ -114,7 +115,7 @@ public final class PolicyRunner {
         }
         unanswered++;
         askedAt.put(request.partition(), time.now());
-        requests.add(request, answer -> answered(verdict, request, answer, index.table()));
+        requests.add(request, Basis.PRESENT, answer -> answered(verdict, request, answer, index.table()));
         return verdict.why();
     }
 

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.membership;
 
+import io.cleave.core.coordinator.request.Basis;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.RefusedException;
 import io.cleave.core.coordinator.state.CommitDraft;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**
@@ -81,21 +83,38 @@ public final class Membership {
         }
     }
 
-    /** Admits a node that waits with another disk in the same commit, so that no consent is left lying about. */
-    public OperatorAnswer acceptLoss(int node, CommitDraft draft, Table table) {
+    /** The disk with which a node is running, as a member or while it waits to be admitted. */
+    public long presentDisk(int node, Table table) {
         Member member = table.member(node);
         if (member == null) {
             throw RefusedException.unknown("there is no node " + node + "; 'cleave node list' shows them");
         }
-        Application waiting = asking.get(node);
-        if (waiting != null
-                && DiskAdmission.changesDisk(waiting.info(), table)
-                && !isDuplicate(waiting.info(), table)) {
-            member = admitted(waiting.join(), draft, table);
-        } else if (!failureDetector.isHeard(member.incarnation())) {
+        Optional<Application> waiting = waitingWithAnotherDisk(node, table);
+        if (waiting.isEmpty() && !failureDetector.isHeard(member.incarnation())) {
             throw RefusedException.notYet(
                     "node " + node + " is not running; first start it with the disk that it is to have");
         }
+        return waiting.map(Application::info).orElse(member.info()).disk();
+    }
+
+    private Optional<Application> waitingWithAnotherDisk(int node, Table table) {
+        return Optional.ofNullable(asking.get(node))
+                .filter(waiting ->
+                        DiskAdmission.changesDisk(waiting.info(), table) && !isDuplicate(waiting.info(), table));
+    }
+
+    /**
+     * Admits a node that waits with another disk in the same commit, so that no consent is left lying about. The basis
+     * names the disk, so that a late order gives up none that was lost after it was given.
+     */
+    public OperatorAnswer acceptLoss(int node, Basis basis, CommitDraft draft, Table table) {
+        long disk = presentDisk(node, table);
+        if (!basis.equals(Basis.PRESENT) && !basis.disk().equals(OptionalLong.of(disk))) {
+            throw RefusedException.overtaken();
+        }
+        Member member = waitingWithAnotherDisk(node, table)
+                .map(waiting -> admitted(waiting.join(), draft, table))
+                .orElse(Objects.requireNonNull(table.member(node)));
         Member accepted = member.withLossAccepted();
         if (!accepted.equals(table.member(node))) {
             draft.add(new Change.PutMember(accepted));

@@ -36,6 +36,8 @@ public sealed interface OperatorAnswer {
         INVALID,
         /** It can't be granted as things stand. */
         CONFLICT,
+        /** It would undo something that happened after its {@link Basis}. An earlier copy of it may have been granted. */
+        OVERTAKEN,
         /** Asking again shortly may work. */
         UNAVAILABLE,
         /** The request may or may not have been committed. Repeating it with the same key is safe. */

@@ -1,5 +1,7 @@
 package io.cleave.core.coordinator.request;
 
+import io.cleave.core.access.Quota;
+import io.cleave.core.access.Scope;
 import io.cleave.core.access.Token;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Retention;
@@ -61,8 +63,34 @@ public sealed interface OperatorRequest {
         }
     }
 
-    /** @param isNew whether it must not replace a token that has the same secret */
-    record PutToken(Token token, boolean isNew, String who) implements OperatorRequest {}
+    record AddToken(Token token, String who) implements OperatorRequest {}
+
+    /**
+     * Changes a token's scope, some of its quotas or both. What is null stays as it is.
+     *
+     * @param token as the caller found it, which counts only if the table doesn't list it
+     */
+    record LimitToken(
+            Token token,
+            @Nullable Scope scope,
+            @Nullable Long writeBytesPerSecond,
+            @Nullable Long readBytesPerSecond,
+            @Nullable Long topics,
+            String who)
+            implements OperatorRequest {
+        public Token applyTo(Token current) {
+            Quota quota = current.quota();
+            return current.limitedTo(
+                    Objects.requireNonNullElse(scope, current.scope()),
+                    new Quota(
+                            Objects.requireNonNullElse(writeBytesPerSecond, quota.writeBytesPerSecond()),
+                            Objects.requireNonNullElse(readBytesPerSecond, quota.readBytesPerSecond()),
+                            Objects.requireNonNullElse(topics, quota.topics())));
+        }
+    }
+
+    /** @param inFile the tokens that the lease holder's file lists */
+    record RevokeToken(Token token, List<Token> inFile, String who) implements OperatorRequest {}
 
     record Drain(int node, boolean draining, String who) implements OperatorRequest {}
 

@@ -23,6 +23,12 @@ public final class RefusedException extends RuntimeException {
         return new RefusedException(OperatorAnswer.Reason.CONFLICT, message);
     }
 
+    public static RefusedException overtaken() {
+        return new RefusedException(
+                OperatorAnswer.Reason.OVERTAKEN,
+                "what this request would change has changed since it was made, and the newer state stands; look again, and make the request anew if it is still wanted");
+    }
+
     /** The request is weighed again, and is refused only if this lasts. */
     public static RefusedException notYet(String message) {
         return new RefusedException(OperatorAnswer.Reason.UNAVAILABLE, message);
@@ -30,6 +36,11 @@ public final class RefusedException extends RuntimeException {
 
     public boolean mayPass() {
         return reason == OperatorAnswer.Reason.UNAVAILABLE;
+    }
+
+    /** Whether a later table could grant what this one refuses for good. */
+    public boolean dependsOnTheTable() {
+        return reason == OperatorAnswer.Reason.UNKNOWN || reason == OperatorAnswer.Reason.CONFLICT;
     }
 
     public OperatorAnswer answer() {

@@ -11,9 +11,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,8 @@ public final class AdminClient {
     private static final Duration ATTEMPT = Duration.ofSeconds(4);
 
     private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(50);
+
+    private static final byte[] NO_BODY = new byte[0];
 
     private final List<Address> endpoints;
     private final Duration timeout;
@@ -45,8 +50,25 @@ public final class AdminClient {
         this.timeout = timeout;
     }
 
+    /** One that may be old is returned only if no other coordinator has a better one. */
     public StatusView status() {
-        return get("/v1/status", StatusView.class);
+        long deadline = deadline();
+        StatusView first = get("/v1/status", StatusView.class);
+        int answered = preferred;
+        for (int step = 1; first.mayBeOld() && step < endpoints.size() && deadline - System.nanoTime() > 0; step++) {
+            int turn = (answered + step) % endpoints.size();
+            try {
+                StatusView other = attempt(
+                        endpoints.get(turn), "GET", "/v1/status", headers, NO_BODY, left(deadline), StatusView.class);
+                if (!other.mayBeOld()) {
+                    preferred = turn;
+                    return other;
+                }
+            } catch (AdminException unanswered) {
+                // The first answer says that it may be old, and is better than none.
+            }
+        }
+        return first;
     }
 
     /** In hash order. */
@@ -186,19 +208,39 @@ public final class AdminClient {
     }
 
     private <T> T get(String path, Class<T> type) {
-        return call("GET", path, new byte[0], type);
+        return call(deadline(), (endpoint, wait) -> attempt(endpoint, "GET", path, headers, NO_BODY, wait, type));
     }
 
+    /** Every attempt carries the same basis, so one that was given up can't undo a later change. */
     private <T> T post(String path, Object body, Class<T> type) {
-        return call("POST", path, Json.write(body).getBytes(StandardCharsets.UTF_8), type);
+        long deadline = deadline();
+        byte[] json = Json.write(body).getBytes(StandardCharsets.UTF_8);
+        String target = BasisView.targetFor(path);
+        BasisView first = call(
+                deadline,
+                (endpoint, wait) -> attempt(endpoint, "GET", target, headers, NO_BODY, wait, BasisView.class));
+        AtomicReference<BasisView> basis = new AtomicReference<>(first);
+        return call(deadline, (endpoint, wait) -> {
+            Map<String, String> based = new HashMap<>(headers);
+            based.put(
+                    Http.BASIS,
+                    basis.getAndSet(BasisView.of(first.toBasis().again())).basis());
+            return attempt(endpoint, "POST", path, based, json, wait, type);
+        });
     }
 
-    private <T> T call(String method, String path, byte[] body, Class<T> type) {
-        long deadline = System.nanoTime() + timeout.toNanos();
+    private long deadline() {
+        return System.nanoTime() + timeout.toNanos();
+    }
+
+    private static Duration left(long deadline) {
+        return Duration.ofNanos(Math.min(ATTEMPT.toNanos(), deadline - System.nanoTime()));
+    }
+
+    private <T> T call(long deadline, BiFunction<Address, Duration, T> attempt) {
         for (int turn = preferred; ; turn = (turn + 1) % endpoints.size()) {
-            Duration left = Duration.ofNanos(Math.min(ATTEMPT.toNanos(), deadline - System.nanoTime()));
             try {
-                T answer = attempt(endpoints.get(turn), method, path, body, left, type);
+                T answer = attempt.apply(endpoints.get(turn), left(deadline));
                 preferred = turn;
                 return answer;
             } catch (AdminException e) {
@@ -212,10 +254,17 @@ public final class AdminClient {
         }
     }
 
-    private <T> T attempt(Address endpoint, String method, String path, byte[] body, Duration wait, Class<T> type) {
+    private <T> T attempt(
+            Address endpoint,
+            String method,
+            String path,
+            Map<String, String> head,
+            byte[] body,
+            Duration wait,
+            Class<T> type) {
         Http.Reply reply;
         try {
-            reply = Http.send(tls, endpoint, method, path, headers, body, wait);
+            reply = Http.send(tls, endpoint, method, path, head, body, wait);
         } catch (IOException e) {
             throw AdminException.unavailable(
                     "no coordinator answers at %s (%s). Is the cluster up, and is that its admin port? A secure one needs its own --ca and --token-file."
@@ -224,10 +273,6 @@ public final class AdminClient {
         if (!reply.contentType().startsWith(Http.JSON)) {
             throw AdminException.unavailable("what listens at " + endpoint + " is not Cleave's admin API");
         }
-        if (reply.status() >= 400) {
-            ErrorView error = Json.readAnswer(reply.body(), ErrorView.class);
-            throw new AdminException(reply.status(), error.code(), error.message());
-        }
-        return Json.readAnswer(reply.body(), type);
+        return reply.read(type);
     }
 }

@@ -18,13 +18,25 @@ public final class Http {
     /** Names the caller, for the table's history. */
     public static final String CALLER = "Cleave-Caller";
 
+    /** Says what a change is based on, as {@link BasisView} gives it. */
+    public static final String BASIS = "Cleave-Basis";
+
     public static final String AUTHORIZATION = "Authorization";
     public static final String BEARER = "Bearer ";
     public static final String JSON = "application/json";
 
     private static final int CONNECT_TIMEOUT_MS = 1000;
 
-    public record Reply(int status, String contentType, byte[] body) {}
+    public record Reply(int status, String contentType, byte[] body) {
+        /** Throws the {@link AdminException} that it carries, if it is an error. */
+        public <T> T read(Class<T> type) {
+            if (status >= 400) {
+                ErrorView error = Json.readAnswer(body, ErrorView.class);
+                throw new AdminException(status, error.code(), error.message());
+            }
+            return Json.readAnswer(body, type);
+        }
+    }
 
     private Http() {}
 

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
  *     and none refuses appends for lack of disk space
  * @param healthy whether it is serving, and there are no problems
  * @param problems in plain words, what is wrong and what is being waited for
+ * @param mayBeOld whether the store has failed to confirm that this is still the lease holder
  */
 public record StatusView(
         String clusterId,
@@ -26,9 +27,20 @@ public record StatusView(
         double appendsPerSecond,
         int openSplits,
         FormatView format,
-        List<NodeView> nodes) {
+        List<NodeView> nodes,
+        boolean mayBeOld) {
+    private static final String UNCONFIRMED =
+            "this table may be old: the store hasn't confirmed that this coordinator still holds the lease";
+
     public StatusView withProblems(List<String> more) {
-        List<String> all = Stream.concat(problems.stream(), more.stream()).toList();
+        return with(Stream.concat(problems.stream(), more.stream()).toList(), mayBeOld);
+    }
+
+    public StatusView unconfirmed() {
+        return with(Stream.concat(Stream.of(UNCONFIRMED), problems.stream()).toList(), true);
+    }
+
+    private StatusView with(List<String> all, boolean old) {
         return new StatusView(
                 clusterId,
                 serving,
@@ -44,6 +56,7 @@ public record StatusView(
                 appendsPerSecond,
                 openSplits,
                 format,
-                nodes);
+                nodes,
+                old);
     }
 }

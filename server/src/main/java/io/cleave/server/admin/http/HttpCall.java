@@ -10,6 +10,7 @@ import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /**
  * One request to the admin API, read in full.
@@ -18,14 +19,29 @@ import java.util.Optional;
  * @param caller who asked, for the table's history
  * @param forwardedIn the cluster of the candidate that passed it on, or empty. It is not passed on again
  * @param token the bearer token, or empty
+ * @param basis what a change is based on, or empty
+ * @param awaited looks, there and then, whether the caller is still connected. It blocks, so it is for workers only
  */
-public record HttpCall(String method, String target, byte[] body, String caller, String forwardedIn, String token) {
+public record HttpCall(
+        String method,
+        String target,
+        byte[] body,
+        String caller,
+        String forwardedIn,
+        String token,
+        String basis,
+        BooleanSupplier awaited) {
     public static final String FORWARDED = "Cleave-Forwarded";
 
     private static final int LONGEST_CALLER = 100;
 
+    /** A call that this process makes itself. */
+    public HttpCall(String method, String target, byte[] body, String caller, String forwardedIn, String token) {
+        this(method, target, body, caller, forwardedIn, token, "", () -> true);
+    }
+
     /** @param from the caller's IP address */
-    static HttpCall of(FullHttpRequest request, String from) {
+    static HttpCall of(FullHttpRequest request, String from, BooleanSupplier awaited) {
         String forwardedIn = request.headers().get(FORWARDED, "");
         String name = request.headers().get(Http.CALLER, "anonymous");
         String caller = forwardedIn.isEmpty() ? name + "@" + from : name;
@@ -35,7 +51,9 @@ public record HttpCall(String method, String target, byte[] body, String caller,
                 ByteBufUtil.getBytes(request.content()),
                 caller.substring(0, Math.min(caller.length(), LONGEST_CALLER)).replaceAll("[^!-~]", "_"),
                 forwardedIn,
-                bearerToken(request.headers().get(Http.AUTHORIZATION, "")));
+                bearerToken(request.headers().get(Http.AUTHORIZATION, "")),
+                request.headers().get(Http.BASIS, ""),
+                awaited);
     }
 
     private static String target(String sent) {
@@ -55,7 +73,7 @@ public record HttpCall(String method, String target, byte[] body, String caller,
     }
 
     HttpCall madeBy(String name) {
-        return new HttpCall(method, target, body, name, forwardedIn, token);
+        return new HttpCall(method, target, body, name, forwardedIn, token, basis, awaited);
     }
 
     public boolean forwarded() {

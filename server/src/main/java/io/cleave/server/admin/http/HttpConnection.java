@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.AbstractNioChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -15,6 +16,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +33,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
 
     interface Handler {
         /** Must not block, nor keep the request. */
-        CompletableFuture<Http.Reply> answer(FullHttpRequest request, String from);
+        CompletableFuture<Http.Reply> answer(FullHttpRequest request, String from, BooleanSupplier awaited);
     }
 
     private final Channel channel;
@@ -39,6 +41,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
     private final PendingChannels waiting;
     private final Handler handler;
     private boolean answering;
+    private boolean pipelined;
     private boolean keepAlive;
     private boolean unreadInput;
 
@@ -59,6 +62,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         if (answering) {
             // Pipelined. HTTP lets a server close after any response, and the caller then sends the rest again.
             keepAlive = false;
+            pipelined = true;
             return;
         }
         answering = true;
@@ -67,7 +71,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         waiting.remove(channel);
         HttpVersion version =
                 HttpVersion.HTTP_1_0.equals(request.protocolVersion()) ? HttpVersion.HTTP_1_0 : HttpVersion.HTTP_1_1;
-        handler.answer(request, from).thenAcceptAsync(reply -> send(version, reply), channel.eventLoop());
+        handler.answer(request, from, this::isAwaited)
+                .thenAcceptAsync(reply -> send(version, reply), channel.eventLoop());
     }
 
     @Override
@@ -75,6 +80,23 @@ final class HttpConnection extends SimpleChannelInboundHandler<FullHttpRequest> 
         // Only the kind of failure, since the messages of some quote what was sent, which may be a token.
         LOG.debug("closing the connection from {}: {}", from, cause.getClass().getSimpleName());
         PendingChannels.drop(channel);
+    }
+
+    /**
+     * Reads the socket now, since after a pause the caller's hanging up may lie unread behind its request. A caller
+     * that has sent anything more doesn't count as waiting, because that could hide the end.
+     */
+    private boolean isAwaited() {
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            // With TLS, the first read may find only the notice that comes before the end.
+                            for (int reads = 0; reads < 2 && channel.isActive(); reads++) {
+                                ((AbstractNioChannel.NioUnsafe) channel.unsafe()).read();
+                            }
+                            return channel.isActive() && !pipelined;
+                        },
+                        channel.eventLoop())
+                .join();
     }
 
     private void send(HttpVersion version, Http.Reply reply) {

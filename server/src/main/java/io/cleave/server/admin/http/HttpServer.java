@@ -33,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -125,9 +126,9 @@ public final class HttpServer implements AutoCloseable {
                 .addLast(new HttpConnection(channel, waiting, this::answer));
     }
 
-    private CompletableFuture<Http.Reply> answer(FullHttpRequest request, String from) {
+    private CompletableFuture<Http.Reply> answer(FullHttpRequest request, String from, BooleanSupplier awaited) {
         try {
-            HttpCall call = admit(request, from);
+            HttpCall call = admit(request, from, awaited);
             if (service.isPublic(call)) {
                 // These never block. Answering here keeps strangers out of the queue, and /livez out of a full one.
                 return CompletableFuture.completedFuture(route(call));
@@ -143,13 +144,13 @@ public final class HttpServer implements AutoCloseable {
         }
     }
 
-    private HttpCall admit(FullHttpRequest request, String from) {
+    private HttpCall admit(FullHttpRequest request, String from, BooleanSupplier awaited) {
         if (request.decoderResult().isFailure()) {
             throw request.decoderResult().cause() instanceof AdminException known
                     ? known
                     : AdminException.invalid("the request is not valid HTTP, or its head is too long");
         }
-        HttpCall call = HttpCall.of(request, from);
+        HttpCall call = HttpCall.of(request, from, awaited);
         try {
             sites.check(request.headers().get("Host"), request.headers().get("Origin"));
             return service.isPublic(call) ? call : guard.admit(call);

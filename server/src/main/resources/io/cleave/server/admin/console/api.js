@@ -6,11 +6,15 @@ const PATIENCE_MS = 8000;
 let asking = null;
 
 export const get = path => call('GET', path);
-export const post = (path, body = {}) => call('POST', path, JSON.stringify(body));
+// The basis keeps a change that arrives late from undoing a newer one.
+export const post = async (path, body = {}) => call('POST', path, JSON.stringify(body), (await get('basis')).basis);
 
-async function call(method, path, body) {
+async function call(method, path, body, basis) {
   const token = sessionStorage.getItem('token');
   const headers = { 'Cleave-Caller': 'console', 'Content-Type': 'application/json' };
+  if (basis) {
+    headers['Cleave-Basis'] = basis;
+  }
   if (token) {
     headers.Authorization = `Bearer ${token}`;
   }
@@ -23,7 +27,7 @@ async function call(method, path, body) {
   // A 403 to a change means a viewer's token, and the person may have a better one.
   if (response.status === 401 || (response.status === 403 && token && method === 'POST')) {
     if (sessionStorage.getItem('token') !== token || (await askForToken(token ? answer.message : ''))) {
-      return call(method, path, body);
+      return call(method, path, body, basis);
     }
   }
   throw new Error(answer.message);
