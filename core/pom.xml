@@ -50,6 +50,8 @@
               <includes>
                 <include>**/Examples.class</include>
                 <include>**/FuzzTarget.class</include>
+                <include>**/KnownBug.class</include>
+                <include>**/KnownBug$*.class</include>
                 <include>**/sim/*.class</include>
                 <include>**/testlogs/*.class</include>
                 <include>META-INF/services/*</include>
