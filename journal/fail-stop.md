@@ -44,7 +44,7 @@ thread is off the list, and its loss is still fatal, since the node's next write
 ## Limits
 
 - An exception inside one task of a Netty event loop is logged, and the loop goes on. So is one inside a future's callback.
-- A coordinator thread that is stuck, rather than dead, isn't noticed.
+- A coordinator thread that is stuck, rather than dead, wasn't noticed [until later](bugs/kb15-stuck-coordinator.md).
 - A process without the coordinator role has no admin port, and so no `/livez`.
 
 ## The same mistake in the client

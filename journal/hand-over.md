@@ -115,7 +115,7 @@ through the last passes, which took 3.8 s. That run had 138,766 refused attempts
 
 An eviction, an adoption or any other change of route makes it news again. The price: a client that can't reach a
 live giver waits until the adoption is committed, and so through any outage of the coordinator just then. Stock clients, and ours
-when they are new, can still come early.
+when they are new, can still come early. That wait has [since been bounded](bugs/kb18-append-waits-for-coordinator.md).
 
 `extra/slow-source.yaml` stages it, by delaying the giver's packets so that appends take about 600 ms anyway. Timed alternately
 on an idle 32-core machine, with every promise kept:

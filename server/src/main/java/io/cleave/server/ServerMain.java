@@ -132,7 +132,9 @@ public final class ServerMain {
                 monitor.started(nameOf(Role.NODE), role);
             }
             if (roles.contains(Role.COORDINATOR)) {
-                monitor.started(nameOf(Role.COORDINATOR), keep(CoordinatorRole.start(process, watchdog::problem)));
+                CoordinatorRole role = keep(CoordinatorRole.start(process, watchdog::problem));
+                watchdog.watchCoordinator(role::checkProgress);
+                monitor.started(nameOf(Role.COORDINATOR), role);
             }
             SymptomReporter.start(process, Optional.ofNullable(node).map(NodeRole::logWriteLatencies));
         }

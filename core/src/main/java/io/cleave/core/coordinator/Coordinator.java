@@ -148,7 +148,7 @@ public final class Coordinator {
         followTable();
     }
 
-    /** Takes Join, Heartbeat, Leaving, Surveyed and Standby, and ignores the rest. */
+    /** Takes Join, Heartbeat, Leaving, Surveyed, Standby and Symptoms, and ignores the rest. */
     public void receive(Address from, Control message) {
         Table table = index.table();
         if (message instanceof Control.Join join) {
@@ -177,6 +177,8 @@ public final class Coordinator {
             surveys.answered(surveyed);
         } else if (message instanceof Control.Standby standby) {
             formats.heard(from, standby);
+        } else if (message instanceof Control.Symptoms symptoms) {
+            failureDetector.heard(from, symptoms);
         }
     }
 

@@ -13,7 +13,10 @@ final class PastOrdersMapper {
     static TableProto.PastOrders toProto(PastOrders orders) {
         var proto = TableProto.PastOrders.newBuilder().setForgottenUpTo(orders.forgottenUpTo());
         for (PastOrders.Latest latest : orders.latest()) {
-            proto.addLatestBuilder().setSubject(latest.subject()).setVersion(latest.version());
+            proto.addLatestBuilder()
+                    .setSubject(latest.subject())
+                    .setVersion(latest.version())
+                    .setNextId(latest.nextId());
         }
         for (PastOrders.UsedKey key : orders.keys()) {
             proto.addKeysBuilder().setDigest(key.digest()).setSplit(key.split()).setCompleted(key.completed());
@@ -23,7 +26,9 @@ final class PastOrdersMapper {
 
     static PastOrders fromProto(TableProto.PastOrders proto) {
         return new PastOrders(
-                map(proto.getLatestList(), latest -> new PastOrders.Latest(latest.getSubject(), latest.getVersion())),
+                map(
+                        proto.getLatestList(),
+                        latest -> new PastOrders.Latest(latest.getSubject(), latest.getVersion(), latest.getNextId())),
                 proto.getForgottenUpTo(),
                 map(
                         proto.getKeysList(),

@@ -19,8 +19,11 @@ public record PastOrders(List<Latest> latest, long forgottenUpTo, List<UsedKey> 
     public static final int SUBJECTS_KEPT = 1024;
     public static final int KEYS_KEPT = 10_000;
 
-    /** @param subject one thing that an order sets, such as {@code retention/age} */
-    public record Latest(String subject, long version) {}
+    /**
+     * @param subject one thing that an order sets, such as {@code retention/age}
+     * @param nextId above the id of every split that had begun by then
+     */
+    public record Latest(String subject, long version, long nextId) {}
 
     /** @param completed whether the split was done, and not aborted */
     public record UsedKey(long digest, long split, boolean completed) {}
@@ -29,6 +32,17 @@ public record PastOrders(List<Latest> latest, long forgottenUpTo, List<UsedKey> 
     public boolean anyAfter(long version, Collection<String> subjects) {
         return version < forgottenUpTo
                 || latest.stream().anyMatch(each -> each.version() > version && subjects.contains(each.subject()));
+    }
+
+    /** Whether the subject was given an order after this split began. */
+    public boolean anyAfter(Split split, String subject) {
+        return latest.stream()
+                .anyMatch(each -> each.nextId() > split.id() && each.subject().equals(subject));
+    }
+
+    /** The subject of draining and undraining a node. */
+    public static String drainOf(int node) {
+        return "node/" + node + "/drain";
     }
 
     public Optional<UsedKey> use(String key) {
@@ -41,10 +55,10 @@ public record PastOrders(List<Latest> latest, long forgottenUpTo, List<UsedKey> 
         return new PastOrders(List.of(), version, keys);
     }
 
-    PastOrders with(List<String> subjects, long version) {
+    PastOrders with(List<String> subjects, long version, long nextId) {
         List<Latest> edited = new ArrayList<>(latest);
         edited.removeIf(each -> subjects.contains(each.subject()));
-        subjects.forEach(subject -> edited.add(new Latest(subject, version)));
+        subjects.forEach(subject -> edited.add(new Latest(subject, version, nextId)));
         long forgotten = forgottenUpTo;
         while (edited.size() > SUBJECTS_KEPT) {
             forgotten = edited.remove(0).version();

@@ -128,7 +128,7 @@ final class TableEditor {
         } else if (change instanceof Change.PutToken put) {
             putToken(put.token());
         } else if (change instanceof Change.Ordered ordered) {
-            pastOrders = pastOrders.with(ordered.subjects(), commit.version());
+            pastOrders = pastOrders.with(ordered.subjects(), commit.version(), nextId);
         } else if (change instanceof Change.PutPartition put) {
             putPartition(put.partition());
         } else if (change instanceof Change.PutSplit put) {

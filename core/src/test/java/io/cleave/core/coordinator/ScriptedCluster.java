@@ -72,6 +72,7 @@ final class ScriptedCluster implements Clock {
         boolean silent;
         boolean writable = true;
         boolean adopts = true;
+        boolean cutFromStore;
         long logStalledMs;
         long toldVersion;
         long toldTimeoutMs;
@@ -291,6 +292,9 @@ final class ScriptedCluster implements Clock {
     }
 
     private void speak(Actor node) {
+        if (node.cutFromStore) {
+            coordinator.receive(node.info.peer(), new Control.Symptoms(true, List.of(), 0));
+        }
         Member member = table.member(node.info.id());
         if (member == null || member.run() != node.run) {
             coordinator.receive(

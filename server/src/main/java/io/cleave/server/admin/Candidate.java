@@ -51,6 +51,11 @@ public interface Candidate {
     /** Empty if this process doesn't hold the lease. It may block for a second. */
     List<MemberHealth> storeMembers();
 
+    /** The same, from answers to questions that are sent after this call. It may block for two seconds. */
+    default List<MemberHealth> storeMembersAfresh() {
+        return storeMembers();
+    }
+
     /** None if this process doesn't hold the lease. */
     default ClusterSymptoms symptoms() {
         return ClusterSymptoms.NONE;

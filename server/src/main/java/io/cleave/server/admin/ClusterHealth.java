@@ -35,6 +35,12 @@ record ClusterHealth(
                 candidate.symptoms());
     }
 
+    /** An operator takes a healthy status as leave to stop the next machine, so that one mustn't rest on an old poll. */
+    StatusView statusForOperator(Candidate candidate) {
+        StatusView status = status();
+        return status.healthy() ? status.withProblems(MemberHealth.problems(candidate.storeMembersAfresh())) : status;
+    }
+
     StatusView status() {
         StatusView status = new Views(overview).status();
         return (confirmed ? status : status.unconfirmed())

@@ -40,7 +40,8 @@ final class HealthDiagnosis {
     boolean isServing() {
         return in(State.OFFLINE).isEmpty()
                 && in(State.RECOVERING).isEmpty()
-                && refusingAppends().isEmpty();
+                && refusingAppends().isEmpty()
+                && nodes(node -> node.partitions() > 0 && !canWrite(node)).isEmpty();
     }
 
     List<String> problems() {

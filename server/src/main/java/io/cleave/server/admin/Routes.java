@@ -39,7 +39,7 @@ public final class Routes implements HttpService {
         routes.put("GET /v1/openapi.yaml", call -> Console.resource("openapi.yaml"));
         json(
                 "GET /v1/status",
-                call -> ClusterHealth.gather(candidate, leaseHolder).status());
+                call -> ClusterHealth.gather(candidate, leaseHolder).statusForOperator(candidate));
         json("GET /v1/basis", call -> leaseHolder.basis(call));
         json("GET /v1/partitions", call -> views().partitions(call));
         json(

@@ -64,6 +64,7 @@ public final class CoordinatorRole implements Candidate, Monitored, AutoCloseabl
     private static final Duration STANDBY_REFRESH_EVERY = Duration.ofSeconds(1);
     private static final Duration WATCH_HOLDER_EVERY = Duration.ofMillis(200);
     private static final int USUAL_DEDICATED_CANDIDATES = 5;
+    private static final int CHECKS_UNTIL_LEASE_IS_GIVEN_UP = 5;
     private static final int MAX_QUEUED_REPORTS = 2048;
     private static final Duration SHUTDOWN = Duration.ofSeconds(2);
 
@@ -148,6 +149,37 @@ public final class CoordinatorRole implements Candidate, Monitored, AutoCloseabl
         return role;
     }
 
+    /**
+     * For the watchdog, once a second. The store's client keeps the lease alive whatever the coordinator's thread does,
+     * so a term whose thread is stuck is abandoned from here. It never blocks.
+     *
+     * @return for how many checks the thread has been stuck in a term
+     */
+    public int checkProgress() {
+        Term serving = term;
+        if (serving == null) {
+            return 0;
+        }
+        int checks = serving.checkProgress();
+        if (checks > 0 && checks % CHECKS_UNTIL_LEASE_IS_GIVEN_UP == 0) {
+            Thread release = new Thread(() -> abandon(serving, checks), "lease-release");
+            release.setDaemon(true);
+            release.start();
+        }
+        return checks;
+    }
+
+    private void abandon(Term stuck, int checks) {
+        IllegalStateException where = new IllegalStateException("the coordinator's thread is here");
+        where.setStackTrace(thread.getStackTrace());
+        LOG.warn("gives up the lease, because the coordinator's thread has been stuck for {} s", checks, where);
+        try {
+            stuck.abandon();
+        } catch (StoreException e) {
+            LOG.debug("the lease may not have been released yet", e);
+        }
+    }
+
     @Override
     public Table table() {
         Term serving = term;
@@ -179,6 +211,12 @@ public final class CoordinatorRole implements Candidate, Monitored, AutoCloseabl
     public List<MemberHealth> storeMembers() {
         Term serving = term;
         return serving != null ? serving.storeMembers() : List.of();
+    }
+
+    @Override
+    public List<MemberHealth> storeMembersAfresh() {
+        Term serving = term;
+        return serving != null ? serving.storeMembersAfresh() : List.of();
     }
 
     @Override
@@ -259,7 +297,10 @@ public final class CoordinatorRole implements Candidate, Monitored, AutoCloseabl
             LOG.info("the process that held the lease with fence {} has gone", leader.fence());
             lease.holderHasGone(leader.fence());
         }
-        whileLeading(coordinator -> coordinator.vanished(peer));
+        Term serving = term;
+        if (serving != null) {
+            serving.vanished(peer);
+        }
     }
 
     /**

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -63,6 +64,7 @@ final class Term implements AutoCloseable {
     private final MemberMonitor storeMembers;
     private final SymptomCollector symptoms;
     private final Coordinator coordinator;
+    private final AtomicInteger checksWithoutTurn = new AtomicInteger();
     private volatile Table table;
     private volatile boolean inDoubt;
     private boolean writing;
@@ -103,6 +105,28 @@ final class Term implements AutoCloseable {
     /** Called on any thread. */
     List<MemberHealth> storeMembers() {
         return storeMembers.members();
+    }
+
+    /** Called on any thread. */
+    List<MemberHealth> storeMembersAfresh() {
+        return storeMembers.membersAfresh();
+    }
+
+    /** Called on any thread. */
+    void vanished(Address peer) {
+        symptoms.vanished(peer);
+        submit(unused -> coordinator.vanished(peer));
+    }
+
+    /** Counts the calls, on any thread, since the coordinator's thread last finished a turn. */
+    int checkProgress() {
+        return checksWithoutTurn.getAndIncrement();
+    }
+
+    /** Lets another candidate in, without the coordinator's thread. It blocks until the store answers or fails. */
+    void abandon() {
+        inDoubt = true;
+        lease.release(fence);
     }
 
     /** Called on any thread. */
@@ -147,11 +171,12 @@ final class Term implements AutoCloseable {
                 .forEach(member -> process.peers().checkListening(member.info().peer()));
         writer.committed(table);
         while (!rejected
+                && !inDoubt
                 && !refusedByNode
                 && !lease.hasLapsed()
                 && process.store().trust().refusal().isEmpty()
                 && process.tables().current().leader().fence() <= fence) {
-            inbox.runArrived(TICK);
+            takeTurn();
             // Time without a store doesn't count against nodes or splits.
             if (process.store().isConnected() && process.store().trust().isAtLeast(StoreTrust.Level.CONFIRMED)) {
                 coordinator.tick();
@@ -233,10 +258,15 @@ final class Term implements AutoCloseable {
         }
     }
 
+    private void takeTurn() throws InterruptedException {
+        inbox.runArrived(TICK);
+        checksWithoutTurn.set(0);
+    }
+
     private void runUntil(BooleanSupplier done, Duration limit) throws InterruptedException {
         long deadline = System.nanoTime() + limit.toNanos();
         while (!done.getAsBoolean() && System.nanoTime() - deadline < 0) {
-            inbox.runArrived(TICK);
+            takeTurn();
         }
     }
 

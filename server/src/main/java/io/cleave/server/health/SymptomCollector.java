@@ -43,6 +43,11 @@ public final class SymptomCollector {
         }
     }
 
+    /** A coordinator whose process is known to have gone is missed at once. If that is wrong, it soon announces itself again. */
+    public synchronized void vanished(Address peer) {
+        coordinatorsHeardAtNanos.remove(peer);
+    }
+
     public synchronized ClusterSymptoms summarize(Table table) {
         long now = clock.nanos();
         reports.values().removeIf(report -> now - report.heardAtNanos() > EXPIRY_NANOS);

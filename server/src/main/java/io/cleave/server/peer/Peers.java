@@ -8,6 +8,7 @@ import io.cleave.server.net.Handshake;
 import io.cleave.server.net.Hello;
 import io.cleave.server.net.PendingChannels;
 import io.cleave.server.net.Sockets;
+import io.cleave.server.process.FailStop;
 import io.cleave.server.security.Keys;
 import io.cleave.server.util.ConfigException;
 import io.netty.bootstrap.Bootstrap;
@@ -155,7 +156,7 @@ public final class Peers implements Network, AutoCloseable {
 
     /** Runs a task on the I/O thread until this is closed. Like a handler, it must not block. */
     public void repeat(Duration interval, Runnable task) {
-        thread.scheduleWithFixedDelay(task, 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+        thread.scheduleWithFixedDelay(FailStop.guarded(task), 0, interval.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     @Override

@@ -33,6 +33,17 @@ public final class FailStop extends ThreadGroup {
         thread.getThreadGroup().uncaughtException(thread, cause);
     }
 
+    /** For a task that is repeated. An executor keeps its exception to itself, and never runs it again. */
+    public static Runnable guarded(Runnable task) {
+        return () -> {
+            try {
+                task.run();
+            } catch (RuntimeException | Error e) {
+                report(e);
+            }
+        };
+    }
+
     /** From now on the parts are being closed, so threads are expected to end, and not always tidily. */
     public void beginShutdown() {
         stopping = true;

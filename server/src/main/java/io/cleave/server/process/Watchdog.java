@@ -7,12 +7,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the failures that no exception reports to {@link FailStop}: a thread that a library let end with only a line in
- * the log, and a node thread that is stuck.
+ * the log, and a node's or a lease holder's thread that is stuck.
  *
  * <p>Time is counted in checks and not read from a clock, so a process that was paused as a whole isn't taken for stuck.
  */
@@ -46,6 +48,8 @@ public final class Watchdog {
     private final Set<Thread> essential = new HashSet<>();
     private final AtomicInteger unansweredChecks = new AtomicInteger();
     private volatile @Nullable Executor nodeThread;
+    private volatile IntSupplier checkCoordinator = () -> 0;
+    private volatile int coordinatorsStuckChecks;
 
     public Watchdog(FailStop failStop) {
         this.failStop = failStop;
@@ -55,12 +59,20 @@ public final class Watchdog {
         nodeThread = thread;
     }
 
+    /** @param check is called once in every check, and says for how many the coordinator's thread has been stuck */
+    public void watchCoordinator(IntSupplier check) {
+        checkCoordinator = check;
+    }
+
     /** Why this process should be restarted, if it should. Any thread may ask. */
     public Optional<String> problem() {
-        int checks = unansweredChecks.get();
+        return problemOf("node", unansweredChecks.get()).or(() -> problemOf("coordinator", coordinatorsStuckChecks));
+    }
+
+    private static Optional<String> problemOf(String role, int checks) {
         return checks < CHECKS_UNTIL_NOT_LIVE
                 ? Optional.empty()
-                : Optional.of("the node's thread has been stuck for %d s".formatted(checks * INTERVAL.toSeconds()));
+                : Optional.of("the %s's thread has been stuck for %d s".formatted(role, checks * INTERVAL.toSeconds()));
     }
 
     /** Call it once in every {@link #INTERVAL}, from one thread, after all parts have started. */
@@ -73,11 +85,18 @@ public final class Watchdog {
             if (checks == 0) {
                 node.execute(() -> unansweredChecks.set(0));
             } else if (checks >= CHECKS_UNTIL_EXIT) {
-                essential.stream()
-                        .filter(thread -> thread.getName().equals("node"))
-                        .forEach(this::stuck);
+                named("node").forEach(this::stuck);
             }
         }
+        int stuckChecks = checkCoordinator.getAsInt();
+        coordinatorsStuckChecks = stuckChecks;
+        if (stuckChecks >= CHECKS_UNTIL_EXIT) {
+            named("coordinator").forEach(this::stuck);
+        }
+    }
+
+    private Stream<Thread> named(String name) {
+        return essential.stream().filter(thread -> thread.getName().equals(name));
     }
 
     /** Again and again, since Netty starts a thread only when it first has work for it. */

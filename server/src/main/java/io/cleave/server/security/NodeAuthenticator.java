@@ -9,6 +9,7 @@ import io.cleave.core.quota.RateLimiter;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Table;
 import io.cleave.server.audit.AuditLog;
+import io.cleave.server.process.FailStop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.HashMap;
@@ -53,7 +54,8 @@ public final class NodeAuthenticator implements Authenticator, AutoCloseable {
         this.network = network;
         this.audit = audit;
         long gapMillis = Quotas.REPORT_INTERVAL.toMillis();
-        var unused = thread.scheduleAtFixedRate(this::tick, gapMillis, gapMillis, TimeUnit.MILLISECONDS);
+        var unused =
+                thread.scheduleAtFixedRate(FailStop.guarded(this::tick), gapMillis, gapMillis, TimeUnit.MILLISECONDS);
     }
 
     @Override

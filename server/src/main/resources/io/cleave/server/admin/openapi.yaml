@@ -656,7 +656,7 @@ components:
       type: object
       properties:
         cluster_id: {type: string}
-        serving: {type: boolean, description: "whether every partition is settled with a live owner, or is being handed over between live nodes"}
+        serving: {type: boolean, description: "whether every partition is settled with a live owner, or is being handed over between live nodes, and every owner can take appends"}
         healthy: {type: boolean, description: "whether it is serving, and there are no problems"}
         problems: {type: array, items: {type: string}, description: "in plain words, what is wrong and what is being waited for"}
         lease_holder: {type: string}

@@ -96,6 +96,24 @@ class CoordinatorRoleTest {
     }
 
     @Test
+    void aHolderWhoseThreadIsStuckGivesUpTheLease() {
+        CoordinatorRole first = keep(CoordinatorRole.start(process(0, Map.of())));
+        await().until(() -> leads(first));
+        CoordinatorRole second = keep(CoordinatorRole.start(process(1, Map.of())));
+        CompletableFuture<Void> wake = new CompletableFuture<Void>().orTimeout(120, TimeUnit.SECONDS);
+        first.whileLeading(coordinator -> wake.join());
+
+        await().until(() -> {
+            first.checkProgress();
+            return leads(second);
+        });
+        assertThat(leads(first)).isFalse();
+        wake.complete(null);
+        await().until(() -> log().contains("stepped down from fence 1"));
+        assertThat(first.checkProgress()).isZero();
+    }
+
+    @Test
     void aHolderCarriesOnAfterTheStoreWasAway() {
         CoordinatorRole only = keep(CoordinatorRole.start(process(0, Map.of("coordinator.lease", "500ms"))));
         await().until(() -> leads(only));

@@ -54,16 +54,18 @@ class LateAdminCallsTest {
     @Test
     void anAttemptThatTheClientGaveUpIsRefusedWhenItArrivesAtLast() throws Exception {
         String abandoned;
+        CompletableFuture<Long> shortened;
         try (ServerSocket slowLink = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
             slowLink.setSoTimeout(30_000);
             AdminClient client = new AdminClient(
                     List.of(new Address("127.0.0.1", slowLink.getLocalPort()), candidates.admin(0)),
                     Duration.ofSeconds(30),
                     null);
-            var shortened = CompletableFuture.supplyAsync(() -> client.setRetention(keep(10_000)));
+            shortened = CompletableFuture.supplyAsync(
+                    () -> client.setRetention(keep(10_000)).ageMs());
             abandoned = holdBackTheChange(slowLink);
-            assertThat(shortened.get(30, TimeUnit.SECONDS).ageMs()).isEqualTo(10_000);
         }
+        assertThat(shortened.get(30, TimeUnit.SECONDS)).isEqualTo(10_000);
         admin.setRetention(keep(WEEK));
 
         assertThat(exchange(abandoned)).contains(" 409 ", "overtaken");

@@ -2,12 +2,23 @@ package io.cleave.server.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.knownbugs.KnownBug;
+import io.cleave.core.ring.Address;
+import io.cleave.server.peer.ClusterIdentity;
+import io.cleave.server.peer.Peers;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class WatchdogTest {
     private final List<Integer> exits = new CopyOnWriteArrayList<>();
@@ -83,6 +94,51 @@ class WatchdogTest {
         assertThat(exits).isEmpty();
         check(1);
         assertThat(exits).containsExactly(FailStop.FAILED);
+    }
+
+    @Test
+    void aStuckCoordinatorIsFirstNotLiveAndThenEnded() {
+        start("coordinator", end::join);
+        watchdog.watchCoordinator(new AtomicInteger()::incrementAndGet);
+
+        check(Watchdog.CHECKS_UNTIL_NOT_LIVE);
+        assertThat(watchdog.problem()).get().asString().contains("coordinator's thread");
+        assertThat(exits).isEmpty();
+        check(Watchdog.CHECKS_UNTIL_EXIT - Watchdog.CHECKS_UNTIL_NOT_LIVE);
+        assertThat(exits).containsExactly(FailStop.FAILED);
+    }
+
+    @Test
+    void aRepeatedTaskOfThePeersThatFailsEndsTheProcess(@TempDir Path folder) throws InterruptedException {
+        CountDownLatch ended = new CountDownLatch(1);
+        Thread process = new Thread(new FailStop(code -> ended.countDown()), () -> {
+            try (ClusterIdentity identity = ClusterIdentity.open(folder);
+                    Peers peers = new Peers(new Address("127.0.0.1", 0), identity, Optional.empty())) {
+                peers.repeat(Duration.ofHours(1), () -> {
+                    throw new IllegalStateException("planted");
+                });
+                end.join();
+            } catch (Exception e) {
+                e.printStackTrace();
+            }
+        });
+        process.start();
+
+        assertThat(ended.await(20, TimeUnit.SECONDS)).isTrue();
+        end.complete(null);
+        process.join();
+    }
+
+    @Test
+    void aFailureInAFuturesCallbackEndsTheProcess() throws InterruptedException {
+        start("node", () -> {
+                    var unused = CompletableFuture.completedFuture(0).thenRun(() -> {
+                        throw new IllegalStateException("planted");
+                    });
+                })
+                .join();
+
+        KnownBug.stillShows("kb16-swallowed-exceptions", () -> assertThat(exits).isNotEmpty());
     }
 
     private void check(int times) {

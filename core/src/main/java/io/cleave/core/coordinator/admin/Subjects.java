@@ -3,6 +3,7 @@ package io.cleave.core.coordinator.admin;
 import io.cleave.core.access.Token;
 import io.cleave.core.coordinator.request.Basis;
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.table.PastOrders;
 import io.cleave.core.table.Table;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +29,7 @@ record Subjects(List<String> set, List<String> assumed) {
         } else if (request instanceof OperatorRequest.SetPace pace) {
             return setting("split/" + pace.split() + "/pace");
         } else if (request instanceof OperatorRequest.Drain drain) {
-            return setting("node/" + drain.node() + "/drain");
+            return setting(PastOrders.drainOf(drain.node()));
         } else if (request instanceof OperatorRequest.AcceptLoss loss) {
             return setting("node/" + loss.node() + "/loss");
         } else if (request instanceof OperatorRequest.SetPolicy) {

@@ -13,6 +13,8 @@ import io.cleave.core.table.Child;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
+import io.cleave.core.table.PastOrders;
+import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import java.util.Collections;
@@ -220,9 +222,12 @@ public final class Rebalancer {
         return index.ownedBy(member.incarnation()).stream().filter(index::isFree);
     }
 
+    /** Undraining a node asks for it to be filled, whatever was moved off it before. */
     private static boolean wasEmptiedOnPurpose(Incarnation incarnation, Table table) {
         return table.splits().stream()
-                .anyMatch(split ->
-                        split.kind() == Split.Kind.MOVE && split.source().equals(incarnation));
+                .anyMatch(split -> split.kind() == Split.Kind.MOVE
+                        && split.source().equals(incarnation)
+                        && split.phase() != Phase.ABORTED
+                        && !table.pastOrders().anyAfter(split, PastOrders.drainOf(incarnation.node())));
     }
 }

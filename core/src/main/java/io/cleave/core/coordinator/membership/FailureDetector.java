@@ -4,6 +4,7 @@ import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.coordinator.state.Overview;
 import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.protocol.Control.Heartbeat;
+import io.cleave.core.protocol.Control.Symptoms;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
@@ -36,6 +37,7 @@ public final class FailureDetector {
         long writableAt = NEVER;
         long restartedAt = NEVER;
         long vanishedAt = NEVER;
+        long cutFromStoreAt = NEVER;
         boolean leaving;
 
         @Nullable
@@ -56,6 +58,9 @@ public final class FailureDetector {
     private static final int VANISHED_SHARE_OF_TIMEOUT = 20;
     /** From here up, two machines are under a third of the cluster, and the others can carry their load. */
     private static final int MACHINES_THAT_SPARE_TWO = 7;
+
+    /** A node repeats its symptoms every second, and the one message that says they have gone may be lost. */
+    private static final long SYMPTOMS_LAST_MS = 3000;
 
     private final TermClock time;
     private final long timeoutMs;
@@ -130,6 +135,24 @@ public final class FailureDetector {
         if (!isStalled(watch)) {
             watch.logWorkedAt = time.now();
         }
+    }
+
+    public void heard(Address from, Symptoms symptoms) {
+        for (Watch watch : watches.values()) {
+            if (watch.peer.equals(from)) {
+                watch.cutFromStoreAt = symptoms.cutFromStore() ? time.now() : NEVER;
+            }
+        }
+    }
+
+    /** Such a node serves what it has, but can't find a dead node's log. */
+    public boolean lacksStore(Incarnation incarnation) {
+        Watch watch = watchOf(incarnation);
+        return watch != null && time.since(watch.cutFromStoreAt) < SYMPTOMS_LAST_MS;
+    }
+
+    public boolean anyFitWithStore() {
+        return watches.values().stream().anyMatch(watch -> isFit(watch) && !lacksStore(watch.incarnation));
     }
 
     /** A node that is being stopped is expected to vanish, and if it wasn't seen off, the whole cluster is stopping. */

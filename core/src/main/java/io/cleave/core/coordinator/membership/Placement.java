@@ -68,8 +68,12 @@ public final class Placement {
 
     /** Fit nodes, the least loaded first. Retiring ones are offered only if there are no others. */
     public List<Member> lightestFirst() {
-        boolean allRetiring = fit.stream().allMatch(failureDetector::isRetiring);
-        return fit.stream()
+        return lightestFirst(fit);
+    }
+
+    private List<Member> lightestFirst(List<Member> candidates) {
+        boolean allRetiring = candidates.stream().allMatch(failureDetector::isRetiring);
+        return candidates.stream()
                 .filter(member -> allRetiring || !failureDetector.isRetiring(member))
                 .sorted(Comparator.comparingDouble(this::weightOf))
                 .toList();
@@ -78,12 +82,16 @@ public final class Placement {
     /**
      * The same nodes, for an heir. It has a backlog to work off with whatever cores its machine has to spare, so its
      * neighbours' load counts as much as its own, and both count for more on a machine that is busy for other reasons.
+     * Nodes without the store are offered only if there are no others, since they can't begin until it is back.
      */
     public List<Member> roomiestFirst() {
         Map<String, Double> meanByMachine = fit.stream()
                 .collect(Collectors.groupingBy(
                         member -> member.info().machine(), Collectors.averagingDouble(this::weightOf)));
-        return lightestFirst().stream()
+        List<Member> withStore = fit.stream()
+                .filter(member -> !failureDetector.lacksStore(member.incarnation()))
+                .toList();
+        return lightestFirst(withStore.isEmpty() ? fit : withStore).stream()
                 .sorted(Comparator.comparingDouble(member -> (weightOf(member)
                                 + meanByMachine.getOrDefault(member.info().machine(), 0.0))
                         / Math.max(MIN_IDLE_SHARE, 1 - busyShareOf(member))))

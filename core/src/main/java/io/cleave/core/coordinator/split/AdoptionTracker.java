@@ -45,6 +45,7 @@ public final class AdoptionTracker {
         long steps = -1;
         long steppedAtMs;
         long adoptedAt;
+        long withoutStoreMs;
 
         @Nullable
         Adoption adoption;
@@ -80,7 +81,10 @@ public final class AdoptionTracker {
     }
 
     public void passed(long ms) {
-        waits.values().forEach(wait -> wait.waitedMs += ms);
+        for (Wait wait : waits.values()) {
+            wait.waitedMs += ms;
+            wait.withoutStoreMs = failureDetector.lacksStore(wait.partition.owner()) ? wait.withoutStoreMs + ms : 0;
+        }
     }
 
     public void heard(Heartbeat heartbeat, TableIndex index) {
@@ -131,7 +135,8 @@ public final class AdoptionTracker {
     /** Doesn't wait for a split's deadline if the two ends can't talk, and covers hand-overs that have no deadline. */
     public void unstick(CommitDraft draft, TableIndex index) {
         List<Partition> stuck = waits.values().stream()
-                .filter(wait -> wait.adoption == null && (isCutOff(wait) || isOverdue(wait, index)))
+                .filter(wait -> wait.adoption == null
+                        && (isCutOff(wait) || cannotFindLog(wait, index) || isOverdue(wait, index)))
                 .map(wait -> wait.partition)
                 .limit(1)
                 .toList();
@@ -169,6 +174,13 @@ public final class AdoptionTracker {
     /** Both ends answer the coordinator, yet the destination gets nothing from the source. Appends are waiting meanwhile. */
     private boolean isCutOff(Wait wait) {
         return wait.steps >= 0 && wait.waitedMs - wait.steppedAtMs > cutOffMs && areBothFit(wait.partition);
+    }
+
+    /** The heir needs the store to find the dead source's log, and another node has the store. */
+    private boolean cannotFindLog(Wait wait, TableIndex index) {
+        return wait.withoutStoreMs > cutOffMs
+                && !index.table().isLive(wait.partition.lineage().get(0).holder())
+                && failureDetector.anyFitWithStore();
     }
 
     /** Each new heir of a dead source is given longer than the last. */

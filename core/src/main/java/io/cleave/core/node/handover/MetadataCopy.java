@@ -26,6 +26,8 @@ final class MetadataCopy {
     private static final long RESEND_NANOS = Duration.ofMillis(250).toNanos();
     /** Between passes, while the cutover is awaited. */
     private static final long REST_NANOS = Duration.ofMillis(100).toNanos();
+    /** A copy that has heard nothing for this long isn't caught up, so no cutover is made across a dead link. */
+    private static final long OUT_OF_TOUCH_NANOS = Duration.ofSeconds(1).toNanos();
     /** Pulls are spread by the clock, so that appends get their turn on both nodes' threads and disks. */
     private static final long PULL_GAP_NANOS = Duration.ofMillis(2).toNanos();
     /** How far the pulls may catch up with the clock at once, after this thread has been held up. */
@@ -223,8 +225,9 @@ final class MetadataCopy {
     }
 
     Control.CopyProgress progress() {
+        boolean inTouch = environment.clock().nanos() < answeredAtNanos + OUT_OF_TOUCH_NANOS;
         return new Control.CopyProgress(
-                stage.partition, durablyCopied, steps, caughtUp && durablyCopied == cursor.copied());
+                stage.partition, durablyCopied, steps, caughtUp && inTouch && durablyCopied == cursor.copied());
     }
 
     private boolean isBetweenPasses() {

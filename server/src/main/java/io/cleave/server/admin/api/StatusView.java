@@ -7,7 +7,7 @@ import java.util.stream.Stream;
  * The cluster as the lease holder sees it.
  *
  * @param serving whether every partition is settled with a live owner, or is being handed over between live nodes,
- *     and none refuses appends for lack of disk space
+ *     and every owner can write its log and has disk space
  * @param healthy whether it is serving, and there are no problems
  * @param problems in plain words, what is wrong and what is being waited for
  * @param mayBeOld whether the store has failed to confirm that this is still the lease holder

@@ -17,6 +17,7 @@ public final class RingUpdates {
 
     private final Supplier<Table> tables;
     private final Map<Long, RawTaggedField> bySince = new HashMap<>();
+    private final NewsDelay delay = new NewsDelay();
     private long cachedVersion;
 
     public RingUpdates(Supplier<Table> tables) {
@@ -31,7 +32,7 @@ public final class RingUpdates {
     /** For a client that only asks, and hasn't been refused. */
     public boolean attachIfNews(KafkaRequest request, ApiMessage response) {
         Table table = tables.get();
-        return table.hasNewsSince(request.ring()) && attach(table, request, response);
+        return delay.isDue(table, request.ring(), System.nanoTime()) && attach(table, request, response);
     }
 
     private boolean attach(Table table, KafkaRequest request, ApiMessage response) {

@@ -6,6 +6,7 @@ import io.cleave.core.ring.Address;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Role;
 import io.cleave.server.config.Setting;
+import io.cleave.server.process.FailStop;
 import io.cleave.server.store.StoreSession;
 import io.cleave.server.store.member.EmbeddedStore;
 import java.io.IOException;
@@ -14,14 +15,18 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.common.ClientX509Util;
 import org.apache.zookeeper.common.X509Exception;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,7 +49,7 @@ public final class MemberMonitor implements AutoCloseable {
 
     private final List<Probe> probes;
 
-    /** A thread for each member, so that a frozen one doesn't delay the news of the others. */
+    /** Two threads for each member, its poll and a status's question, so that a frozen one doesn't delay the news of the others. */
     private final ScheduledExecutorService threads;
 
     public MemberMonitor(Config config) {
@@ -55,17 +60,25 @@ public final class MemberMonitor implements AutoCloseable {
         probes = IntStream.range(0, members.size())
                 .mapToObj(index -> new Probe(index + 1, members.get(index)))
                 .toList();
-        threads = Executors.newScheduledThreadPool(members.size(), task -> {
+        threads = Executors.newScheduledThreadPool(2 * members.size(), task -> {
             Thread thread = new Thread(task, "store-monitor");
             thread.setDaemon(true);
             return thread;
         });
-        probes.forEach(probe -> threads.scheduleWithFixedDelay(probe, 0, INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
+        probes.forEach(probe ->
+                threads.scheduleWithFixedDelay(FailStop.guarded(probe), 0, INTERVAL.toMillis(), TimeUnit.MILLISECONDS));
     }
 
     /** The latest answers. Just after the start it waits for the first ones, for a second at most. */
     public List<MemberHealth> members() {
         return probes.stream().map(probe -> probe.latest.join()).toList();
+    }
+
+    /** The answers to questions that are sent after this call. A member that takes too long counts as unreachable. */
+    public List<MemberHealth> membersAfresh() {
+        List<CompletableFuture<MemberHealth>> answers =
+                probes.stream().map(Probe::next).toList();
+        return answers.stream().map(CompletableFuture::join).toList();
     }
 
     @Override
@@ -81,6 +94,8 @@ public final class MemberMonitor implements AutoCloseable {
         /** The kernel answers a connection, so this times the network, and not the member's load. */
         private final long[] connectMs = new long[ROUND_TRIPS_KEPT];
 
+        private final AtomicReference<@Nullable CompletableFuture<MemberHealth>> wanted = new AtomicReference<>();
+
         private long connections;
 
         Probe(int id, Address address) {
@@ -92,8 +107,28 @@ public final class MemberMonitor implements AutoCloseable {
                     TimeUnit.MILLISECONDS);
         }
 
+        /** All who ask before the next question is sent share its answer. */
+        CompletableFuture<MemberHealth> next() {
+            CompletableFuture<MemberHealth> fresh = new CompletableFuture<>();
+            CompletableFuture<MemberHealth> shared = wanted.compareAndExchange(null, fresh);
+            if (shared == null) {
+                try {
+                    threads.execute(this);
+                } catch (RejectedExecutionException closed) {
+                    LOG.debug("store member {} isn't asked, since the term has ended", id);
+                }
+            }
+            return Objects.requireNonNullElse(shared, fresh)
+                    .copy()
+                    .completeOnTimeout(
+                            new MemberHealth(id, address, MemberHealth.State.UNREACHABLE),
+                            TIMEOUT_MS,
+                            TimeUnit.MILLISECONDS);
+        }
+
         @Override
-        public void run() {
+        public synchronized void run() {
+            CompletableFuture<MemberHealth> awaited = wanted.getAndSet(null);
             MemberHealth.State state = ask();
             String refusal =
                     embedded && state != MemberHealth.State.SERVING ? EmbeddedStore.refusalOf(address, config) : "";
@@ -103,6 +138,9 @@ public final class MemberMonitor implements AutoCloseable {
                 LOG.info("store member {} at {} is now {}", id, address, now.state());
             }
             latest.obtrudeValue(now);
+            if (awaited != null) {
+                awaited.complete(now);
+            }
         }
 
         private MemberHealth.State ask() {

@@ -3,6 +3,7 @@ package io.cleave.server.store.health;
 import static io.cleave.server.store.health.MemberHealth.State.OUTSIDE_QUORUM;
 import static io.cleave.server.store.health.MemberHealth.State.SERVING;
 import static io.cleave.server.store.health.MemberHealth.State.UNREACHABLE;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.server.config.Config;
 import io.cleave.server.store.LocalEnsemble;
@@ -23,6 +24,18 @@ class MemberMonitorTest {
             ensemble.start(2);
 
             awaitStates(monitor, OUTSIDE_QUORUM, OUTSIDE_QUORUM, UNREACHABLE);
+        }
+    }
+
+    @Test
+    void aMemberThatHasJustStoppedIsMissedByWhoeverAsksAfresh(@TempDir Path folder) {
+        try (LocalEnsemble ensemble = LocalEnsemble.found(folder, 1);
+                MemberMonitor monitor = new MemberMonitor(new Config(Map.of("store.members", ensemble.members())))) {
+            LocalEnsemble.await().until(() -> monitor.membersAfresh().get(0).state() == SERVING);
+
+            ensemble.stopAll();
+
+            assertThat(monitor.membersAfresh().get(0).state()).isEqualTo(UNREACHABLE);
         }
     }
 
