@@ -1,6 +1,7 @@
 package io.cleave.server.admin.api;
 
 import io.cleave.common.Credentials;
+import io.cleave.core.coordinator.request.Basis;
 import io.cleave.core.metrics.LatencyHistory;
 import io.cleave.core.metrics.SplitLatency;
 import io.cleave.core.ring.Address;
@@ -32,6 +33,7 @@ public final class AdminClient {
 
     private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(50);
 
+    private static final int FORBIDDEN = 403;
     private static final byte[] NO_BODY = new byte[0];
 
     private final List<Address> endpoints;
@@ -215,10 +217,7 @@ public final class AdminClient {
     private <T> T post(String path, Object body, Class<T> type) {
         long deadline = deadline();
         byte[] json = Json.write(body).getBytes(StandardCharsets.UTF_8);
-        String target = BasisView.targetFor(path);
-        BasisView first = call(
-                deadline,
-                (endpoint, wait) -> attempt(endpoint, "GET", target, headers, NO_BODY, wait, BasisView.class));
+        BasisView first = basisFor(path, deadline);
         AtomicReference<BasisView> basis = new AtomicReference<>(first);
         return call(deadline, (endpoint, wait) -> {
             Map<String, String> based = new HashMap<>(headers);
@@ -227,6 +226,21 @@ public final class AdminClient {
                     basis.getAndSet(BasisView.of(first.toBasis().again())).basis());
             return attempt(endpoint, "POST", path, based, json, wait, type);
         });
+    }
+
+    /** A caller that may not even read sends its change all the same, so that the audit log shows what it tried. */
+    private BasisView basisFor(String path, long deadline) {
+        String target = BasisView.targetFor(path);
+        try {
+            return call(
+                    deadline,
+                    (endpoint, wait) -> attempt(endpoint, "GET", target, headers, NO_BODY, wait, BasisView.class));
+        } catch (AdminException e) {
+            if (e.status() == AdminException.UNAUTHENTICATED || e.status() == FORBIDDEN) {
+                return BasisView.of(Basis.of(0));
+            }
+            throw e;
+        }
     }
 
     private long deadline() {
