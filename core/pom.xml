@@ -54,6 +54,7 @@
                 <include>**/KnownBug$*.class</include>
                 <include>**/sim/*.class</include>
                 <include>**/testlogs/*.class</include>
+                <include>**/knownbugs/*.class</include>
                 <include>META-INF/services/*</include>
                 <include>junit-platform.properties</include>
               </includes>
