@@ -88,12 +88,7 @@ public final class NodeCommands {
 
     /** Each node takes an order of its own, which can't be undone, so all are checked before the first is given. */
     private static List<NodeView> acceptLossOfAll(AdminClient admin, List<Integer> ids) {
-        List<Integer> known = admin.status().nodes().stream().map(NodeView::id).toList();
-        for (int id : ids) {
-            if (!known.contains(id)) {
-                throw AdminException.unknown("there is no node " + id + "; 'cleave node list' shows them");
-            }
-        }
+        ids.forEach(admin::checkLossCanBeAccepted);
         List<NodeView> done = new ArrayList<>();
         for (int id : ids) {
             try {

@@ -110,6 +110,7 @@ public final class EpochChange {
                 retention,
                 table.tokens(),
                 epoch,
-                table.commitId());
+                table.commitId(),
+                table.pastOrders().forgettingUpTo(table.version() + skipped));
     }
 }

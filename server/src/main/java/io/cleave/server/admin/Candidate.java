@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** What the admin API needs from the process that it runs in. Called on any thread. */
@@ -29,11 +30,31 @@ public interface Candidate {
      */
     boolean whileLeading(Consumer<Coordinator> task);
 
+    /** What the store says of a term, when asked. */
+    enum Standing {
+        HOLDS_THE_LEASE,
+        REPLACED,
+        UNKNOWN
+    }
+
+    /**
+     * Has the store check this term's fence, and then queues a task for the coordinator's thread, with the verdict. If it
+     * holds the lease, its table has every commit that was made before this call.
+     *
+     * @return as {@link #whileLeading} does. The task may also never be run if the term ends first
+     */
+    boolean afterCheckingFence(BiConsumer<Coordinator, Standing> task);
+
     /** Counts the logs' copies. It fails if this process doesn't hold the lease, or the store is away. */
     CompletableFuture<CopyReport> copies(Map<Integer, List<Integer>> laggingByWriter);
 
     /** Empty if this process doesn't hold the lease. It may block for a second. */
     List<MemberHealth> storeMembers();
+
+    /** The same, from answers to questions that are sent after this call. It may block for two seconds. */
+    default List<MemberHealth> storeMembersAfresh() {
+        return storeMembers();
+    }
 
     /** None if this process doesn't hold the lease. */
     default ClusterSymptoms symptoms() {
