@@ -18,6 +18,8 @@ import picocli.CommandLine.Mixin;
                 "%nExits with 0 if it is healthy, 10 if it serves but has problems, 11 if some partitions aren't served,"
                         + " and 4 if no lease holder answers.%n%nExample:%n  until cleave status >/dev/null; do sleep 1; done")
 public final class StatusCommand implements Callable<Integer> {
+    private static final int MACHINES_FOR_COPIES = 3;
+
     @Mixin
     private Terminal terminal;
 
@@ -39,6 +41,16 @@ public final class StatusCommand implements Callable<Integer> {
                 + status.problems().stream().map(problem -> "\n  - " + problem).collect(Collectors.joining());
     }
 
+    /** It is no problem, since a trial cluster would otherwise never be healthy. */
+    private static String fewMachines(StatusView status) {
+        long machines = status.nodes().stream()
+                .filter(node -> node.live() || !node.draining())
+                .map(NodeView::machine)
+                .distinct()
+                .count();
+        return machines < MACHINES_FOR_COPIES ? ". With fewer than three machines, losing one can lose records" : "";
+    }
+
     private static String describe(StatusView status) {
         List<NodeView> live = status.nodes().stream().filter(NodeView::live).toList();
         return """
@@ -46,7 +58,7 @@ public final class StatusCommand implements Callable<Integer> {
 
                 cluster       %s
                 lease holder  %s, fence %d, admin API at %s
-                nodes         %d of %d live, on %d machines
+                nodes         %d of %d live, on %d machines%s
                 ring          version %d, known to %d nodes; table version %d
                 format        %s
                 partitions    %s, with %d splits open
@@ -59,6 +71,7 @@ public final class StatusCommand implements Callable<Integer> {
                         live.size(),
                         status.nodes().size(),
                         live.stream().map(NodeView::machine).distinct().count(),
+                        fewMachines(status),
                         status.ringVersion(),
                         live.stream()
                                 .filter(node -> node.ringVersion() >= status.ringVersion())

@@ -24,6 +24,7 @@ public record Retention(long ageMs, long maxBytes) {
     private static final Duration MAX_GRAIN = Duration.ofHours(1);
     private static final int SHARES_OF_AGE = 8;
     private static final int SHARES_OF_SIZE = 16;
+    private static final double TARGET_SHARE = 0.95;
 
     public static Retention of(Duration age) {
         return new Retention(age.toMillis(), UNLIMITED);
@@ -45,6 +46,11 @@ public record Retention(long ageMs, long maxBytes) {
 
     public boolean isExceededBy(long bytes) {
         return limitsSize() && bytes > maxBytes;
+    }
+
+    /** What a disk that exceeds the size limit is cut down to. It is a little less, so that the next cut isn't due at once. */
+    public long targetBytes() {
+        return (long) (TARGET_SHARE * maxBytes);
     }
 
     /** How much time a ledger, a bookie's file or a checkpoint usually spans. Each is deleted only as a whole. */

@@ -70,7 +70,7 @@ public final class NodeHost extends FollowingHost {
         return info.id();
     }
 
-    String machine() {
+    public String machine() {
         return info.machine();
     }
 

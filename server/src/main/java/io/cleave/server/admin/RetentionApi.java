@@ -80,11 +80,13 @@ final class RetentionApi {
             sentences.add(
                     "Whenever a node holds more than %s, the oldest records would be deleted, however young they are."
                             .formatted(Units.bytes(wanted.maxBytes())));
-            long over = recordBytes(overview)
-                    .map(bytes -> Math.max(0, bytes - wanted.maxBytes()))
-                    .sum();
+            SizeForecast forecast =
+                    SizeForecast.of(recordBytes(overview).boxed().toList(), wanted);
             sentences.add("The fullest node holds %s, and about %s would go from all disks now."
-                    .formatted(Units.bytes(recordBytes(overview).max().orElse(0)), Units.bytes(over)));
+                    .formatted(Units.bytes(forecast.fullestBytes()), Units.bytes(forecast.goneBytes())));
+            if (forecast.goneBytes() > 0) {
+                sentences.add("Each disk may lose up to 256 MiB more, so that a whole file is freed.");
+            }
         }
         return sentences;
     }

@@ -116,9 +116,13 @@ public final class LogCluster implements AutoCloseable {
         return new ChainStore(session);
     }
 
-    public BookieLogs repairing(int node) {
-        BookieLogs logs = closedAtEnd(
+    public BookieLogs logsOf(int node) {
+        return closedAtEnd(
                 new BookieLogs(config(Map.of("node.id", "" + node, "repair.delay", "300ms")), session, members::table));
+    }
+
+    public BookieLogs repairing(int node) {
+        BookieLogs logs = logsOf(node);
         logs.startRepair();
         return logs;
     }

@@ -96,6 +96,10 @@ public final class Members {
         return put(new Member(member(node).info(), 0, member(node).incarnation(), false, false));
     }
 
+    public Members retire(int node) {
+        return put(new Member(member(node).info(), 0, member(node).incarnation(), false, true));
+    }
+
     public Members drain(int node) {
         return put(new Member(member(node).info(), 0, member(node).incarnation(), true, true));
     }

@@ -16,6 +16,7 @@ public final class WrittenLog implements Logs.Listener {
     public final long id;
     public volatile long durable;
     public volatile boolean fenced;
+    public volatile boolean checkpointWanted;
     public volatile long checked;
     public long appended;
 
@@ -86,6 +87,11 @@ public final class WrittenLog implements Logs.Listener {
     @Override
     public void durable(long entries) {
         durable = entries;
+    }
+
+    @Override
+    public void checkpointWanted(long maxBytes) {
+        checkpointWanted = true;
     }
 
     @Override

@@ -2,8 +2,8 @@ package io.cleave.server.log.bookkeeper;
 
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
+import io.cleave.server.log.chain.ChainLookup;
 import io.cleave.server.log.chain.ChainStore;
-import io.cleave.server.log.retention.ChainLookup;
 import io.cleave.server.log.retention.Sweeper;
 import io.cleave.server.log.time.Scheduler;
 import java.io.IOException;

@@ -18,8 +18,11 @@ import java.util.stream.Stream;
  * @param lastLedgerId of the last ledger that ever joined, so that one that has left can't join again
  * @param replayFrom no heir will replay anything before this entry. It outlives the writer, so that a dead log's older
  *     ledgers can expire even if no heir can write
+ * @param releaseWanted the size limit waits to drop the entries below this, so the writer should end the ledgers that
+ *     hold them, and checkpoint past them
  */
-public record Chain(State state, List<Ledger> ledgers, long end, long lastLedgerId, long replayFrom) {
+public record Chain(
+        State state, List<Ledger> ledgers, long end, long lastLedgerId, long replayFrom, long releaseWanted) {
     public static final Chain UNWRITTEN = new Chain(State.WRITING, List.of(), Ledger.UNKNOWN, 0, 0);
 
     /** Stands for a chain that has been removed from the store. It must never pass for an empty or an unwritten log. */
@@ -36,6 +39,10 @@ public record Chain(State state, List<Ledger> ledgers, long end, long lastLedger
         CLOSED
     }
 
+    public Chain(State state, List<Ledger> ledgers, long end, long lastLedgerId, long replayFrom) {
+        this(state, ledgers, end, lastLedgerId, replayFrom, 0);
+    }
+
     /** A full chain begins to close instead. Its node then joins the cluster again with a new log, as after a crash. */
     public Chain join(Ledger next) {
         if (state != State.WRITING || next.id() <= lastLedgerId) {
@@ -46,7 +53,12 @@ public record Chain(State state, List<Ledger> ledgers, long end, long lastLedger
         }
         Ledger joined = ledgers.isEmpty() ? next.startingAt(0) : next;
         return new Chain(
-                state, Stream.concat(ledgers.stream(), Stream.of(joined)).toList(), end, next.id(), replayFrom);
+                state,
+                Stream.concat(ledgers.stream(), Stream.of(joined)).toList(),
+                end,
+                next.id(),
+                replayFrom,
+                releaseWanted);
     }
 
     public boolean hasRoomForLedger() {
@@ -54,7 +66,13 @@ public record Chain(State state, List<Ledger> ledgers, long end, long lastLedger
     }
 
     public Chain checkpointed(long entry) {
-        return entry > replayFrom ? new Chain(state, ledgers, end, lastLedgerId, entry) : this;
+        return entry > replayFrom ? new Chain(state, ledgers, end, lastLedgerId, entry, releaseWanted) : this;
+    }
+
+    public Chain wantingRelease(long entry) {
+        return state == State.WRITING && entry > releaseWanted
+                ? new Chain(state, ledgers, end, lastLedgerId, replayFrom, entry)
+                : this;
     }
 
     /** Records that the writer has left {@code ended} for the last ledger. */
@@ -64,11 +82,18 @@ public record Chain(State state, List<Ledger> ledgers, long end, long lastLedger
             return this;
         }
         return new Chain(
-                state, replaceOpen(List.of(ended, open.get(1).startingAt(ended.end()))), end, lastLedgerId, replayFrom);
+                state,
+                replaceOpen(List.of(ended, open.get(1).startingAt(ended.end()))),
+                end,
+                lastLedgerId,
+                replayFrom,
+                releaseWanted);
     }
 
     public Chain closing() {
-        return state == State.WRITING ? new Chain(State.CLOSING, ledgers, end, lastLedgerId, replayFrom) : this;
+        return state == State.WRITING
+                ? new Chain(State.CLOSING, ledgers, end, lastLedgerId, replayFrom, releaseWanted)
+                : this;
     }
 
     /** Takes the open ledgers with their ends found. The first closer to get here decides. */
@@ -78,7 +103,7 @@ public record Chain(State state, List<Ledger> ledgers, long end, long lastLedger
         }
         long entries =
                 recovered.isEmpty() ? 0 : recovered.get(recovered.size() - 1).end();
-        return new Chain(State.CLOSED, replaceOpen(recovered), entries, lastLedgerId, replayFrom);
+        return new Chain(State.CLOSED, replaceOpen(recovered), entries, lastLedgerId, replayFrom, releaseWanted);
     }
 
     /** Changes which copies an ended ledger has. */
@@ -88,7 +113,7 @@ public record Chain(State state, List<Ledger> ledgers, long end, long lastLedger
     }
 
     public Chain withEach(UnaryOperator<Ledger> change) {
-        return new Chain(state, ledgers.stream().map(change).toList(), end, lastLedgerId, replayFrom);
+        return new Chain(state, ledgers.stream().map(change).toList(), end, lastLedgerId, replayFrom, releaseWanted);
     }
 
     /**
@@ -101,7 +126,15 @@ public record Chain(State state, List<Ledger> ledgers, long end, long lastLedger
         List<Ledger> kept = ledgers.stream()
                 .dropWhile(ledger -> !ledger.isOpen() && unwanted.test(ledger) && ledger.end() <= neededFrom)
                 .toList();
-        return new Chain(state, kept, end, lastLedgerId, replayFrom);
+        return new Chain(state, kept, end, lastLedgerId, replayFrom, releaseWanted);
+    }
+
+    /** As {@link #expire}, but it also drops the front of an ended ledger that goes on beyond the entry. */
+    public Chain dropBelow(long entry, boolean mayBeReplayed) {
+        long keptFrom = mayBeReplayed ? Math.min(entry, replayFrom) : entry;
+        return expire(ledger -> ledger.end() <= keptFrom, mayBeReplayed)
+                .withEach(ledger ->
+                        !ledger.isOpen() && ledger.first() < keptFrom ? ledger.keepingFrom(keptFrom) : ledger);
     }
 
     public long firstKept() {
@@ -151,7 +184,18 @@ public record Chain(State state, List<Ledger> ledgers, long end, long lastLedger
     private List<Ledger> replaceOpen(List<Ledger> replacements) {
         return Stream.concat(
                         ledgers.stream().filter(ledger -> !ledger.isOpen()),
-                        replacements.stream().filter(ledger -> ledger.first() != ledger.end()))
+                        replacements.stream()
+                                .filter(ledger -> ledger.first() != ledger.end())
+                                .map(this::withReportedDamage))
                 .toList();
+    }
+
+    /** Writers and closers know what each bookie was given, and not what it has lost since. */
+    private Ledger withReportedDamage(Ledger replacement) {
+        Ledger doubted = replacement;
+        for (int node : ledger(replacement.id()).map(Ledger::damagedOn).orElse(List.of())) {
+            doubted = doubted.doubting(node);
+        }
+        return doubted;
     }
 }

@@ -25,6 +25,7 @@ final class ChainFormats {
                 .setEnd(chain.end())
                 .setLastLedgerId(chain.lastLedgerId())
                 .setReplayFrom(chain.replayFrom())
+                .setReleaseWanted(chain.releaseWanted())
                 .build();
     }
 
@@ -34,7 +35,8 @@ final class ChainFormats {
                 map(proto.getLedgersList(), ChainFormats::fromProto),
                 proto.getEnd(),
                 proto.getLastLedgerId(),
-                proto.getReplayFrom());
+                proto.getReplayFrom(),
+                proto.getReleaseWanted());
     }
 
     private static ChainProto.ChainState toProto(Chain.State state) {
@@ -62,6 +64,7 @@ final class ChainFormats {
                 .addAllCopies(map(ledger.copies(), ChainFormats::toProto))
                 .setAgeMs(ledger.ageMs())
                 .setExternalId(ledger.externalId())
+                .setEndOrder(ledger.endOrder())
                 .build();
     }
 
@@ -72,7 +75,8 @@ final class ChainFormats {
                 proto.getEnd(),
                 map(proto.getCopiesList(), ChainFormats::fromProto),
                 proto.getAgeMs(),
-                proto.getExternalId());
+                proto.getExternalId(),
+                proto.getEndOrder());
     }
 
     private static ChainProto.Copy toProto(Copy copy) {

@@ -85,6 +85,12 @@ public final class ChainStore {
         return update(logId, change, ATTEMPTS);
     }
 
+    /** The store's number for the last write of a chain. A later write of any chain has a higher one. */
+    public CompletableFuture<Long> writeOrder(long logId) {
+        return timed(store.get(path(logId)))
+                .thenApply(found -> found.map(Znodes.Data::writeOrder).orElse(0L));
+    }
+
     public CompletableFuture<List<Chain>> readAll() {
         return logIds().thenCompose(ids -> {
             List<CompletableFuture<Chain>> reads = ids.stream().map(this::read).toList();

@@ -6,12 +6,23 @@ import io.cleave.core.table.Table;
 /**
  * What one node's bookie is known to hold of a ledger.
  *
- * @param whole it held every entry of the ledger below this one
+ * @param whole it held every entry of the ledger below this one. In an open ledger it is 0, or {@link #DAMAGED}
  * @param asOf a table version. A bookie that has restarted since may have lost any of them
  * @param scrubbedAtAgeMs how old the ledger was when this copy was last made or read through
  * @param disk the id of the disk that the writer used, or that repair last made it whole on
  */
 public record Copy(int node, long whole, long asOf, long scrubbedAtAgeMs, long disk) {
+    /** Marks a copy of an open ledger whose bookie has lost entries that the writer believes it to have. */
+    static final long DAMAGED = -1;
+
+    public boolean isDamagedWhileOpen() {
+        return whole == DAMAGED;
+    }
+
+    Copy wholeBelow(long entry) {
+        return new Copy(node, entry, asOf, scrubbedAtAgeMs, disk);
+    }
+
     Copy scrubbedAt(long ageMs) {
         return new Copy(node, whole, asOf, ageMs, disk);
     }

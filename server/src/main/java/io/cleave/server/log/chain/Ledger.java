@@ -18,8 +18,10 @@ import java.util.stream.Stream;
  *
  * @param ageMs it ended at least this long ago, as counted by {@code LedgerAges}
  * @param externalId with the BookKeeper engine, BookKeeper's id for it. BookKeeper then tracks the copies, so it lists none
+ * @param endOrder the store's number for a write at about the time when the writer left it, or 0 if that isn't known. It
+ *     puts the ends of different logs' ledgers in order without a clock
  */
-public record Ledger(long id, long first, long end, List<Copy> copies, long ageMs, long externalId) {
+public record Ledger(long id, long first, long end, List<Copy> copies, long ageMs, long externalId, long endOrder) {
     public static final long UNKNOWN = -1;
     public static final int COPIES = 3;
     public static final int SERIALS = 1 << 15;
@@ -30,6 +32,10 @@ public record Ledger(long id, long first, long end, List<Copy> copies, long ageM
     /** One of the built-in engine's. */
     public Ledger(long id, long first, long end, List<Copy> copies, long ageMs) {
         this(id, first, end, copies, ageMs, 0);
+    }
+
+    public Ledger(long id, long first, long end, List<Copy> copies, long ageMs, long externalId) {
+        this(id, first, end, copies, ageMs, externalId, 0);
     }
 
     /**
@@ -61,7 +67,7 @@ public record Ledger(long id, long first, long end, List<Copy> copies, long ageM
                 .map(copy -> copy.onDisk(
                         Objects.requireNonNull(table.member(copy.node())).info().disk()))
                 .toList();
-        return new Ledger(id, first, end, bound, ageMs, externalId);
+        return new Ledger(id, first, end, bound, ageMs, externalId, endOrder);
     }
 
     /** Two, except in a cluster of one node. */
@@ -82,7 +88,7 @@ public record Ledger(long id, long first, long end, List<Copy> copies, long ageM
     }
 
     public Ledger startingAt(long entry) {
-        return new Ledger(id, entry, end, copies, ageMs, externalId);
+        return new Ledger(id, entry, end, copies, ageMs, externalId, endOrder);
     }
 
     /** Takes, for each place in the ensemble, the entry below which that bookie is known to have everything. */
@@ -92,11 +98,23 @@ public record Ledger(long id, long first, long end, List<Copy> copies, long ageM
             long whole = Math.max(first, Math.min(entry, wholeAt.applyAsLong(known.size())));
             known.add(new Copy(copy.node(), whole, copy.asOf(), 0, copy.disk()));
         }
-        return new Ledger(id, first, entry, List.copyOf(known), 0, externalId);
+        return new Ledger(id, first, entry, List.copyOf(known), 0, externalId, endOrder);
+    }
+
+    public Ledger endedInOrder(long order) {
+        return new Ledger(id, first, end, copies, ageMs, externalId, order);
+    }
+
+    /** Of an ended ledger, without the entries before this one. */
+    Ledger keepingFrom(long entry) {
+        List<Copy> shorter = copies.stream()
+                .map(copy -> copy.wholeBelow(Math.max(entry, copy.whole())))
+                .toList();
+        return new Ledger(id, entry, end, shorter, ageMs, externalId, endOrder);
     }
 
     public Ledger agedAtLeast(long millis) {
-        return isOpen() || millis <= ageMs ? this : new Ledger(id, first, end, copies, millis, externalId);
+        return isOpen() || millis <= ageMs ? this : new Ledger(id, first, end, copies, millis, externalId, endOrder);
     }
 
     /** The first, second or third choice. Neighbouring entries go to the same bookie, whose disk has read ahead. */
@@ -108,10 +126,12 @@ public record Ledger(long id, long first, long end, List<Copy> copies, long ageM
         return copies.stream().filter(copy -> copy.node() == node).findFirst();
     }
 
+    /** Whoever describes the copy may not know yet that the size limit has taken the ledger's first entries. */
     public Ledger with(Copy copy) {
-        List<Copy> all = Stream.concat(without(copy.node()).copies.stream(), Stream.of(copy))
+        Copy fitted = isOpen() ? copy : copy.wholeBelow(Math.max(first, copy.whole()));
+        List<Copy> all = Stream.concat(without(copy.node()).copies.stream(), Stream.of(fitted))
                 .toList();
-        return new Ledger(id, first, end, all, ageMs, externalId);
+        return new Ledger(id, first, end, all, ageMs, externalId, endOrder);
     }
 
     /** A copy goes on naming a replaced disk until it is whole again, which is how others know that repair is due. */
@@ -136,12 +156,16 @@ public record Ledger(long id, long first, long end, List<Copy> copies, long ageM
         return doubting(node, first);
     }
 
-    /** Takes back what was known of a copy from one entry on. */
+    /** Takes back what was known of a copy from one entry on, or all of it while the ledger is open. */
     public Ledger doubting(int node, long from) {
         return copyOn(node)
-                .map(copy -> with(
-                        new Copy(node, Math.min(from, copy.whole()), copy.asOf(), copy.scrubbedAtAgeMs(), copy.disk())))
+                .map(copy -> with(copy.wholeBelow(isOpen() ? Copy.DAMAGED : Math.min(from, copy.whole()))))
                 .orElse(this);
+    }
+
+    /** The nodes that have reported damage to this open ledger. */
+    public List<Integer> damagedOn() {
+        return copies.stream().filter(Copy::isDamagedWhileOpen).map(Copy::node).toList();
     }
 
     public Ledger scrubbedOn(int node) {
@@ -159,6 +183,7 @@ public record Ledger(long id, long first, long end, List<Copy> copies, long ageM
                 end,
                 copies.stream().filter(copy -> copy.node() != node).toList(),
                 ageMs,
-                externalId);
+                externalId,
+                endOrder);
     }
 }

@@ -34,6 +34,10 @@ public final class Placement {
 
     private static final int DRAINING = 3;
     private static final int DOWN = 16;
+
+    /** Closing a ledger can need all three of its bookies, and one that was drained and switched off never answers. */
+    private static final int RETIRED = 50;
+
     private static final int BESIDE_WRITER = 1;
     private static final int SHARING_BY_NEED = 1;
     private static final int SHARING_BY_CHOICE = 100;
@@ -55,6 +59,7 @@ public final class Placement {
 
     private static boolean hasMachines(Table table, int count) {
         return table.members().stream()
+                        .filter(member -> !isRetired(member))
                         .map(member -> member.info().machine())
                         .distinct()
                         .limit(count)
@@ -104,11 +109,17 @@ public final class Placement {
     }
 
     private int costOfAdding(Member member, List<Member> chosen) {
-        int cost = member.live() ? health.apply(member.id()).cost + (member.draining() ? DRAINING : 0) : DOWN;
+        int cost = member.live()
+                ? health.apply(member.id()).cost + (member.draining() ? DRAINING : 0)
+                : isRetired(member) ? RETIRED : DOWN;
         for (Member other : chosen) {
             cost += sameMachine(member, other) ? sharing : 0;
         }
         return cost;
+    }
+
+    private static boolean isRetired(Member member) {
+        return member.draining() && !member.live();
     }
 
     public static boolean sameMachine(Member one, Member other) {

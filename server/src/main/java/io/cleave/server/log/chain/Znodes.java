@@ -11,7 +11,7 @@ import org.apache.zookeeper.Op;
  * seen. A future may never complete, and a write that fails or is never answered may still take effect.
  */
 public interface Znodes {
-    record Data(byte[] bytes, int version) {}
+    record Data(byte[] bytes, int version, long writeOrder) {}
 
     /** The path under which this cluster keeps everything. */
     String root();

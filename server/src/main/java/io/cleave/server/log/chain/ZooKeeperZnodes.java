@@ -53,7 +53,8 @@ final class ZooKeeperZnodes implements Znodes {
                         false,
                         (code, path, context, bytes, stat) -> {
                             switch (Code.get(code)) {
-                                case OK -> found.complete(Optional.of(new Data(bytes, stat.getVersion())));
+                                case OK ->
+                                    found.complete(Optional.of(new Data(bytes, stat.getVersion(), stat.getMzxid())));
                                 case NONODE -> found.complete(Optional.empty());
                                 default -> found.completeExceptionally(KeeperException.create(Code.get(code), path));
                             }

@@ -13,8 +13,8 @@ import java.util.TreeMap;
 /**
  * How well the logs are replicated, for an operator.
  *
- * @param shortLedgers how many ledgers have fewer copies than they should that are whole, up, and checked since their
- *     node last joined
+ * @param shortLedgers how many ledgers have fewer copies than they should that are whole, up, on different machines, and
+ *     checked since their node last joined
  * @param shortEntries how many entries those hold, not counting ledgers that are still being written
  * @param fewestCopies the fewest such copies that any ledger has
  * @param longestUnscrubbedMs the longest that any such copy has gone without being read through

@@ -18,7 +18,8 @@ class ChainTest {
                 Collections.nCopies(Chain.MAX_COPIES / Chain.MAX_LEDGERS, new Copy(0xffff, big, big, big, -1));
         Chain largest = new Chain(
                 Chain.State.WRITING,
-                Collections.nCopies(Chain.MAX_LEDGERS, new Ledger(big, big, big, copies, big)),
+                Collections.nCopies(Chain.MAX_LEDGERS, new Ledger(big, big, big, copies, big, 0, big)),
+                big,
                 big,
                 big,
                 big);
@@ -63,6 +64,25 @@ class ChainTest {
     @Test
     void aLedgerThatSavedNothingLeavesTheChain() {
         assertThat(rolling.switchFrom(oneEndingAt(0)).ledgers()).containsExactly(two.startingAt(0));
+    }
+
+    @Test
+    void damageThatWasReportedOfAnOpenLedgerOutlastsItsEnd() {
+        Chain damaged = rolling.repair(1, ledger -> ledger.doubting(2));
+
+        for (Chain ended :
+                List.of(damaged.switchFrom(oneEndingAt(10)), damaged.closing().closed(List.of(oneEndingAt(10))))) {
+            assertThat(ended.ledgers().get(0).copies()).extracting(Copy::whole).containsExactly(10L, 10L, 0L);
+        }
+    }
+
+    @Test
+    void theFrontOfALedgerGoesOnlyAsFarAsNoReplayNeedsIt() {
+        Chain rolled = rolling.switchFrom(oneEndingAt(10)).checkpointed(4);
+
+        assertThat(rolled.dropBelow(7, true).firstKept()).isEqualTo(4);
+        assertThat(rolled.dropBelow(7, false).firstKept()).isEqualTo(7);
+        assertThat(rolled.dropBelow(12, false).firstKept()).isEqualTo(10);
     }
 
     private Ledger oneEndingAt(long end) {

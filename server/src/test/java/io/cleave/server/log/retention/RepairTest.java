@@ -137,6 +137,23 @@ class RepairTest {
     }
 
     @Test
+    void aFileThatGoesWhileItsLedgerIsOpenIsReportedAtOnceAndRestored() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            BookieLogs logs = cluster.logsOf(0);
+            WrittenLog log = cluster.write(0, logs).save(50);
+            logs.startScrub(cluster.bookie(0));
+
+            Files.delete(finishFile(cluster, log, 0));
+
+            eventually().until(() -> logs.copies().join().fewestCopies() == 2);
+            eventually().until(() -> !cluster.chain(log).ledgers().get(0).isOpen());
+            assertThat(logs.copies().join().problems()).isNotEmpty();
+            cluster.repairing(0);
+            awaitThreeCopies(cluster, log);
+        }
+    }
+
+    @Test
     void whatADiskLostIsMadeAgainInALargeClusterToo() throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
             WrittenLog log = cluster.write(0).save(100);

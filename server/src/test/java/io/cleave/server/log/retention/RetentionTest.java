@@ -16,10 +16,7 @@ import io.cleave.server.log.LogCluster;
 import io.cleave.server.log.Members;
 import io.cleave.server.log.WrittenLog;
 import io.cleave.server.log.builtin.BookieLogs;
-import io.cleave.server.log.builtin.disk.FileId;
 import io.cleave.server.log.builtin.space.DiskSweeper;
-import io.cleave.server.log.builtin.space.SizeLimiter;
-import io.cleave.server.log.builtin.space.SizePlan;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
@@ -29,11 +26,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,27 +65,6 @@ class RetentionTest {
         expire(cluster.members.inheritingFrom(writer));
 
         assertThat(cluster.chain(log).firstKept()).isEqualTo(checkpoint).isPositive();
-    }
-
-    @Test
-    void theSizeLimitDropsNothingThatFollowsAKeptLedgerOrSharesAFileWithANeededOne() throws Exception {
-        cluster.members.retain(Retention.of(Duration.ofSeconds(1)));
-        WrittenLog log = cluster.write(0, logs);
-        saveLedgers(log, 4);
-        List<Ledger> ledgers = cluster.chain(log).ledgers();
-        cluster.chains
-                .update(log.id, chain -> chain.checkpointed(ledgers.get(3).first()))
-                .join();
-        long first = ledgers.get(0).id();
-        long second = ledgers.get(1).id();
-
-        // A rebuilt disk: its oldest file has a young ledger, and repair has put an older one into its newest.
-        limitSize(Set.of(second), Set.of(first));
-        limitSize(Set.of(first, ledgers.get(3).id()), Set.of());
-        assertThat(cluster.chain(log).firstKept()).isZero();
-
-        limitSize(Set.of(second), Set.of(ledgers.get(2).id()));
-        assertThat(cluster.chain(log).firstKept()).isEqualTo(ledgers.get(2).first());
     }
 
     @Test
@@ -310,20 +282,6 @@ class RetentionTest {
                     .expire(() -> Members.withRetention(table, AT_ONCE));
             Thread.sleep(300);
         }
-    }
-
-    /** As a disk with three files would, of which the limit has room for two. */
-    private void limitSize(Set<Long> inOldestFile, Set<Long> inNewestFile) throws Exception {
-        Map<FileId, Long> sizes = new LinkedHashMap<>();
-        Map<FileId, Set<Long>> ledgers = new HashMap<>();
-        for (Set<Long> inFile : List.of(inOldestFile, Set.<Long>of(), inNewestFile)) {
-            FileId file = new FileId(sizes.size(), 0);
-            sizes.put(file, 100L);
-            ledgers.put(file, inFile);
-        }
-        ChainLookup lookup = new ChainLookup(cluster.chains.logIds().join(), cluster.chains, Scheduler.SYSTEM);
-        new SizeLimiter(cluster.members.table(), cluster.chains, lookup, Scheduler.SYSTEM)
-                .dropLedgers(SizePlan.of(250, sizes, ledgers));
     }
 
     private void sweep(int... nodes) throws Exception {

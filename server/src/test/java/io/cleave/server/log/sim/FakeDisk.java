@@ -4,6 +4,8 @@ import io.cleave.server.log.builtin.bookie.DiskSpace;
 import io.cleave.server.log.builtin.disk.FileId;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,6 +27,9 @@ final class FakeDisk {
         final FileId id;
         final List<Frame> frames = new ArrayList<>();
         long writtenAt;
+
+        /** How much longer it is than its entries, as a reused spare file is if a crash left it unfinished. */
+        long unusedBytes;
 
         File(long number) {
             id = new FileId(number, 0);
@@ -49,7 +54,9 @@ final class FakeDisk {
     private final long roomBytes;
     private final List<File> files = new ArrayList<>();
     private final Map<Long, NavigableMap<Long, Frame>> index = new TreeMap<>();
+    private final Set<Frame> damaged = Collections.newSetFromMap(new IdentityHashMap<>());
     private @Nullable File current;
+    private long mostUsedBytes;
     private long filesBegun;
     private long usedBytes;
 
@@ -71,7 +78,33 @@ final class FakeDisk {
         current.frames.add(frame);
         current.writtenAt = frame.writtenAt();
         usedBytes += frame.bytesOnDisk();
+        mostUsedBytes = Math.max(mostUsedBytes, usedBytes);
         enter(frame);
+    }
+
+    long mostUsedBytes() {
+        return mostUsedBytes;
+    }
+
+    /** Whether a read of that entry would get this frame, and not a later copy or nothing. */
+    boolean isIndexed(Frame frame) {
+        return frame.equals(entriesOf(frame.ledgerId()).get(frame.id()));
+    }
+
+    /** The entries stay in the index, and can't be read until they are written again. */
+    void damage(Predicate<Frame> which) {
+        files.forEach(file -> file.frames.stream().filter(which).forEach(damaged::add));
+    }
+
+    boolean isDamaged(Frame frame) {
+        return damaged.contains(frame);
+    }
+
+    List<Frame> damagedFrames() {
+        damaged.removeIf(frame -> !isIndexed(frame));
+        return damaged.stream()
+                .sorted(Comparator.comparingLong(Frame::ledgerId).thenComparingLong(Frame::id))
+                .toList();
     }
 
     NavigableMap<Long, Frame> entriesOf(long ledgerId) {
@@ -84,6 +117,13 @@ final class FakeDisk {
 
     void forget(long ledgerId) {
         index.remove(ledgerId);
+    }
+
+    void forgetBelow(long ledgerId, long id) {
+        index.computeIfPresent(ledgerId, (same, entries) -> {
+            entries.headMap(id).clear();
+            return entries.isEmpty() ? null : entries;
+        });
     }
 
     void finishFile() {
@@ -111,7 +151,7 @@ final class FakeDisk {
 
     /** Takes entries away while no bookie runs. Making the index again brings back forgotten ledgers, as it really does. */
     void lose(Predicate<Frame> which) {
-        files.forEach(file -> file.frames.removeIf(which));
+        files.forEach(file -> file.frames.removeIf(which.or(damaged::contains)));
         usedBytes = files.stream().mapToLong(File::bytes).sum();
         index.clear();
         files.forEach(file -> file.frames.forEach(this::enter));

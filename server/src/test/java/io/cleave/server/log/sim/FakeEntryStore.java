@@ -3,20 +3,26 @@ package io.cleave.server.log.sim;
 import static io.cleave.core.sim.World.MS;
 
 import io.cleave.core.sim.World;
+import io.cleave.server.log.builtin.disk.DamageException;
 import io.cleave.server.log.builtin.disk.Entries;
 import io.cleave.server.log.builtin.disk.FileId;
+import io.cleave.server.log.builtin.disk.Stretch;
 import io.cleave.server.log.builtin.wire.Envelope;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** One process's use of a {@link FakeDisk}. Entries wait for a sync, and a crash keeps any of those that were waiting. */
@@ -31,6 +37,7 @@ final class FakeEntryStore implements Entries {
     private final Deque<Unsynced> unsynced = new ArrayDeque<>();
     private long accepted;
     private long stalledUntil;
+    private Consumer<List<FakeDisk.Frame>> onDamageSeen = frames -> {};
 
     FakeEntryStore(World world, SimulatedProcess process, FakeDisk disk, LogAudit audit) {
         this.world = world;
@@ -43,6 +50,11 @@ final class FakeEntryStore implements Entries {
     /** No sync ends for this long. */
     void stall(long duration) {
         stalledUntil = world.now() + duration;
+    }
+
+    /** The observer hears of the damage that the bookie's process is told of, each time that it asks. */
+    void onDamageSeen(Consumer<List<FakeDisk.Frame>> observer) {
+        onDamageSeen = observer;
     }
 
     void afterCrash() {
@@ -79,29 +91,36 @@ final class FakeEntryStore implements Entries {
     }
 
     @Override
-    public Optional<ByteBuf> read(long ledgerId, long id) {
-        return Optional.ofNullable(disk.entriesOf(ledgerId).get(id))
-                .map(frame -> Unpooled.wrappedBuffer(frame.bytes()));
+    public Optional<ByteBuf> read(long ledgerId, long id) throws DamageException {
+        Optional<FakeDisk.Frame> found =
+                Optional.ofNullable(disk.entriesOf(ledgerId).get(id));
+        if (found.filter(disk::isDamaged).isPresent()) {
+            throw new DamageException(disk + " is damaged", null);
+        }
+        return found.map(frame -> Unpooled.wrappedBuffer(frame.bytes()));
     }
 
     @Override
-    public Optional<ByteBuf> readLast(long ledgerId, long highestId) {
-        return Optional.ofNullable(disk.entriesOf(ledgerId).floorKey(highestId)).flatMap(id -> read(ledgerId, id));
+    public Optional<ByteBuf> readLast(long ledgerId, long highestId) throws DamageException {
+        Long id = disk.entriesOf(ledgerId).floorKey(highestId);
+        return id == null ? Optional.empty() : read(ledgerId, id);
     }
 
     @Override
     public long firstMissing(long ledgerId, long from) {
         long id = from;
-        while (disk.entriesOf(ledgerId).containsKey(id)) {
+        NavigableMap<Long, FakeDisk.Frame> entries = disk.entriesOf(ledgerId);
+        while (entries.containsKey(id) && !disk.isDamaged(entries.get(id))) {
             id++;
         }
         return id;
     }
 
-    /** Nothing happens to a disk while its bookie runs. */
     @Override
     public Set<Long> damagedLedgers() {
-        return Set.of();
+        List<FakeDisk.Frame> damaged = disk.damagedFrames();
+        onDamageSeen.accept(damaged);
+        return damaged.stream().map(FakeDisk.Frame::ledgerId).collect(Collectors.toSet());
     }
 
     @Override
@@ -112,7 +131,28 @@ final class FakeEntryStore implements Entries {
     @Override
     public void forget(long ledgerId) {
         disk.forget(ledgerId);
-        audit.deleted(disk, ledgerId);
+        audit.deleted(disk, ledgerId, Long.MAX_VALUE);
+    }
+
+    @Override
+    public void forgetBelow(long ledgerId, long id) {
+        disk.forgetBelow(ledgerId, id);
+        audit.deleted(disk, ledgerId, id - 1);
+    }
+
+    @Override
+    public List<Stretch> stretchesIn(FileId id, long partBytes) {
+        List<Stretch> entries = new ArrayList<>();
+        for (FakeDisk.File file : disk.files()) {
+            long end = 0;
+            for (FakeDisk.Frame frame : file.id.equals(id) ? file.frames : List.<FakeDisk.Frame>of()) {
+                end += frame.bytesOnDisk();
+                if (disk.isIndexed(frame)) {
+                    entries.add(new Stretch(id, frame.ledgerId(), frame.id(), frame.id(), end, frame.bytesOnDisk()));
+                }
+            }
+        }
+        return Stretch.join(entries, partBytes);
     }
 
     @Override
@@ -123,7 +163,7 @@ final class FakeEntryStore implements Entries {
     @Override
     public Map<FileId, Long> fileSizes() {
         Map<FileId, Long> sizes = new LinkedHashMap<>();
-        disk.files().forEach(file -> sizes.put(file.id, file.bytes()));
+        disk.files().forEach(file -> sizes.put(file.id, file.bytes() + file.unusedBytes));
         return sizes;
     }
 
@@ -147,8 +187,10 @@ final class FakeEntryStore implements Entries {
     public void delete(FileId id) {
         for (FakeDisk.File file : disk.finishedFiles()) {
             if (file.id.equals(id)) {
+                file.frames.stream()
+                        .filter(disk::isIndexed)
+                        .forEach(frame -> audit.deleted(disk, frame.ledgerId(), frame.id()));
                 disk.delete(file);
-                ledgersIn(file).forEach(ledgerId -> audit.deleted(disk, ledgerId));
             }
         }
     }

@@ -44,7 +44,7 @@ final class FakeZooKeeper {
     FakeZooKeeper(World world, SimulatedNetwork wire) {
         this.world = world;
         this.wire = wire;
-        put(ROOT, new Znodes.Data(new byte[0], 0));
+        put(ROOT, new Znodes.Data(new byte[0], 0, zxid));
     }
 
     /** Tells the observer each path that a transaction has changed, once all of it is done. */
@@ -55,7 +55,7 @@ final class FakeZooKeeper {
     /** The table itself is in the core's stand-in. The log looks only at its version. */
     void tableCommitted(long version) {
         zxid++;
-        put(ROOT + "/table", new Znodes.Data(new byte[0], (int) version));
+        put(ROOT + "/table", new Znodes.Data(new byte[0], (int) version, zxid));
     }
 
     Znodes sessionOf(SimulatedProcess process) {
@@ -107,7 +107,7 @@ final class FakeZooKeeper {
             if (dataAt(parent, zxid) == null && changed.get(parent) == null) {
                 return Code.NONODE;
             }
-            changed.put(path, new Znodes.Data(create.getData(), 0));
+            changed.put(path, new Znodes.Data(create.getData(), 0, zxid + 1));
             return old == null ? Code.OK : Code.NODEEXISTS;
         }
         if (old == null) {
@@ -116,7 +116,7 @@ final class FakeZooKeeper {
         int expected;
         if (request instanceof SetDataRequest set) {
             expected = set.getVersion();
-            changed.put(path, new Znodes.Data(set.getData(), old.version() + 1));
+            changed.put(path, new Znodes.Data(set.getData(), old.version() + 1, zxid + 1));
         } else if (request instanceof DeleteRequest delete) {
             expected = delete.getVersion();
             changed.put(path, null);

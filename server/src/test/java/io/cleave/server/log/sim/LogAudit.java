@@ -36,12 +36,17 @@ final class LogAudit {
     private static final String CHAINS = "/logs/";
 
     private static final class Log {
+        final long id;
         final List<byte[]> entries = new ArrayList<>();
         final List<Long> appendedAt = new ArrayList<>();
         Chain chain = Chain.UNWRITTEN;
         long acknowledged;
         long replayFrom;
         long checksWhileOpen;
+
+        Log(long id) {
+            this.id = id;
+        }
     }
 
     /** By entry, every disk that has ever synced it as part of this ledger. */
@@ -53,12 +58,14 @@ final class LogAudit {
     private final ChainStore store;
     private final Map<Long, Log> logs = new TreeMap<>();
     private final Map<Long, Syncs> ledgers = new HashMap<>();
+    private final SizeRule sizeRule;
     private long acknowledgedEntries;
 
     LogAudit(RealLogs layer, FakeZooKeeper zooKeeper) {
         this.layer = layer;
 
         world = layer.cluster.world;
+        sizeRule = new SizeRule(world);
         store = new ChainStore(
                 zooKeeper.instant(), Scheduler.SYSTEM); // Its answers are there before any timeout is set.
         zooKeeper.onWrite(path -> {
@@ -133,12 +140,19 @@ final class LogAudit {
                 .disks()
                 .computeIfAbsent(frame.id(), id -> new BitSet())
                 .set(disk.number);
+        sizeRule.stored(disk, syncs.log().id, frame);
     }
 
-    void deleted(FakeDisk disk, long ledgerId) {
+    /** The disk has given up that entry of the ledger, and perhaps earlier ones. */
+    void deleted(FakeDisk disk, long ledgerId, long entry) {
         Syncs syncs = ledgers.get(ledgerId);
         world.require(
-                syncs == null || syncs.log().chain.ledger(ledgerId).isEmpty(),
+                syncs == null
+                        || syncs.log()
+                                .chain
+                                .ledger(ledgerId)
+                                .filter(kept -> kept.isOpen() || entry >= kept.first())
+                                .isEmpty(),
                 () -> "deleted too soon: ledger " + ledgerId + " from " + disk + ", while its chain has it");
     }
 
@@ -147,6 +161,7 @@ final class LogAudit {
         for (; log.acknowledged < entries; log.acknowledged++) {
             long entry = log.acknowledged;
             acknowledgedEntries++;
+            sizeRule.acknowledged(logId, entry);
             requireCovered(logId, entry + 1);
             world.require(
                     entry < log.chain.firstKept()
@@ -236,6 +251,7 @@ final class LogAudit {
                 }
             }
         }
+        layer.health.chainChanged(before, chain);
     }
 
     private void requireCovered(long logId, long acknowledged) {
@@ -251,9 +267,11 @@ final class LogAudit {
             long newest = after.firstKept() - 1;
             Table table = layer.cluster.store.table();
             long ageMs = (world.now() - log(logId).appendedAt.get((int) newest)) / World.MS;
-            world.require(
-                    ageMs >= table.retention().ageMs() || table.retention().limitsSize(),
-                    () -> "expired too soon: " + name(logId, newest));
+            if (ageMs < table.retention().ageMs()) {
+                world.require(table.retention().limitsSize(), () -> "expired too soon: " + name(logId, newest));
+                sizeRule.dropped(logId, newest, table.retention().maxBytes());
+                layer.moments.announce(LogMoment.DROPPED_FOR_SIZE, List.of(writerOf(logId)));
+            }
             world.require(
                     newest < log(logId).replayFrom || !table.mayReplay(Incarnation.ofLog(logId)),
                     () -> "expired, though an heir may need it: " + name(logId, newest));
@@ -311,7 +329,7 @@ final class LogAudit {
     }
 
     private Log log(long logId) {
-        return logs.computeIfAbsent(logId, id -> new Log());
+        return logs.computeIfAbsent(logId, Log::new);
     }
 
     private static String name(long logId, long entry) {

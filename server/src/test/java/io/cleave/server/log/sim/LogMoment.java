@@ -13,5 +13,6 @@ enum LogMoment {
     LOSS_ACCEPTED,
     DISKS_FULL,
     EXPIRED,
+    DROPPED_FOR_SIZE,
     CHAIN_REMOVED
 }

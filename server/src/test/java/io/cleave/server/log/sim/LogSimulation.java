@@ -146,7 +146,8 @@ final class LogSimulation {
     }
 
     private boolean isFullyReplicated() {
-        return CopyReport.of(logs.audit.allLedgers(), cluster.store.table()).shortLedgers() == 0;
+        return CopyReport.of(logs.audit.allLedgers(), cluster.store.table()).shortLedgers() == 0
+                && !logs.health.isDamageLeft();
     }
 
     /** The audit checks the bytes of each, and any claim that one has expired. */

@@ -14,6 +14,10 @@ final class Machine {
     @Nullable
     SimulatedBookie bookie;
 
+    /** The name of another node's machine, if this node's volume has been moved there. */
+    @Nullable
+    String movedTo;
+
     private final List<Runnable> beforeStart = new ArrayList<>();
 
     Machine(NodeHost host, FakeDisk disk) {

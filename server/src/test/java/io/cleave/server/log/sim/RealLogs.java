@@ -39,6 +39,7 @@ final class RealLogs implements LogLayer {
     final Cluster cluster;
     final LogMoments moments;
     final LogAudit audit;
+    final HealthRule health;
 
     private final World world;
     private final Setup setup;
@@ -56,6 +57,7 @@ final class RealLogs implements LogLayer {
         this.setup = setup;
         world = cluster.world;
         moments = new LogMoments(world);
+        health = new HealthRule(this);
         blocked = new BlockedRounds(world);
         zooKeeper = new FakeZooKeeper(world, cluster.wire);
         cluster.store.observe((before, commit) -> {
@@ -64,6 +66,7 @@ final class RealLogs implements LogLayer {
                     .table()
                     .members()
                     .forEach(member -> admittedDisks.add(member.info().disk()));
+            health.committed(cluster.store.table());
         });
         audit = new LogAudit(this, zooKeeper);
     }
@@ -125,10 +128,12 @@ final class RealLogs implements LogLayer {
         Address address = addressFor(host.id()).onDisk(machine.disk.number);
         machine.bookie = new SimulatedBookie(
                 process, address, machine.disk, new FakeEntryStore(world, process, machine.disk, audit));
+        health.started(host.id());
+        machine.bookie.store.onDamageSeen(frames -> health.sawDamage(host.id(), frames));
         world.trace(() -> host + " has its bookie at " + address + ", on " + machine.disk);
         return new NodeInfo(
                 configured.id(),
-                configured.machine(),
+                Objects.requireNonNullElse(machine.movedTo, configured.machine()),
                 configured.kafka(),
                 configured.peer().onDisk(address.disk()),
                 address);
@@ -168,6 +173,7 @@ final class RealLogs implements LogLayer {
         SimulatedBookie bookie = bookieOf(host);
         BookieLogs logs = newLogs(bookie.process, host.id(), host::table);
         logs.startRepair();
+        logs.startScrub(bookie);
         logs.startRetention(bookie);
         return logs;
     }

@@ -25,7 +25,7 @@ record Setup(Retention retention, Duration repairDelay, long roomBytes, boolean 
         Duration age = world.chance(0.25) ? drawShortAge(world) : LONG_AGE;
         boolean filling = world.chance(age.equals(LONG_AGE) ? 0.08 : 0.4);
         long maxBytes =
-                !filling && world.chance(0.06) ? world.between(60, 200) * FakeDisk.BLOCK_BYTES : Retention.UNLIMITED;
+                !filling && world.chance(0.15) ? world.between(60, 200) * FakeDisk.BLOCK_BYTES : Retention.UNLIMITED;
         return new Setup(
                 new Retention(age.toMillis(), maxBytes),
                 Duration.ofMillis(world.between(300, 10_000)),

@@ -109,7 +109,7 @@ final class SimulatedBookie implements LocalBookie {
         return copy;
     }
 
-    private Optional<ByteBuf> cutRecord(long ledgerId, long recordId) {
+    private Optional<ByteBuf> cutRecord(long ledgerId, long recordId) throws IOException {
         Envelope envelope = Envelope.stored(ledgerId);
         long entry = EntryIds.entryOf(recordId);
         return store.read(ledgerId, entry)

@@ -3,9 +3,12 @@ package io.cleave.server.log.sim;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
+import com.google.common.collect.Streams;
+import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.sim.Cluster;
 import io.cleave.core.sim.Host;
 import io.cleave.core.sim.Nemesis;
+import io.cleave.core.sim.NodeHost;
 import io.cleave.core.sim.SimulatedNetwork;
 import io.cleave.core.sim.World;
 import java.util.ArrayList;
@@ -27,6 +30,14 @@ final class StorageNemesis {
         ROLLED_BACK,
         /** The node comes back without some entries from the middle of its disk. */
         HOLES,
+        /** Some entries become unreadable while the node runs. */
+        DAMAGE,
+        /** The node comes back with a last file that is far longer than its entries, as a reused spare is. */
+        UNFILLED_SPARE,
+        /** The node comes back on another node's machine. */
+        MOVED,
+        /** A node is drained and switched off, and then another fails. */
+        RETIRED,
         /** Some or all nodes restart without their volumes, and later with them again. */
         UNMOUNTED,
         STALLED_DISK,
@@ -38,7 +49,11 @@ final class StorageNemesis {
         ORDINARY
     }
 
-    private static final List<Fault> LOSING_DATA = List.of(Fault.NEW_DISK, Fault.ROLLED_BACK, Fault.HOLES);
+    private static final List<Fault> LOSING_DATA =
+            List.of(Fault.NEW_DISK, Fault.ROLLED_BACK, Fault.HOLES, Fault.DAMAGE);
+
+    /** More than any size limit in a run. */
+    private static final long SPARE_BYTES = 256L * FakeDisk.BLOCK_BYTES;
 
     private final Cluster cluster;
     private final World world;
@@ -63,6 +78,9 @@ final class StorageNemesis {
     void start(long gap) {
         Stream.of(Fault.STALLED_DISK, Fault.CUT_FROM_ONE_BOOKIE, Fault.DEPOSED_WRITER)
                 .filter(fault -> world.chance(0.5))
+                .forEach(faults::add);
+        Stream.of(Fault.UNFILLED_SPARE, Fault.MOVED, Fault.RETIRED)
+                .filter(fault -> world.chance(0.15))
                 .forEach(faults::add);
         // What a node writes without its volume is gone when that returns, which uses up the one bad disk.
         if (world.chance(0.15)) {
@@ -126,12 +144,45 @@ final class StorageNemesis {
                 double share = world.random.nextDouble(0.5);
                 restart(unlucky, duration, () -> unlucky.disk.lose(frame -> world.chance(share)));
             }
+            case DAMAGE -> {
+                double share = world.random.nextDouble(0.5);
+                unlucky.disk.damage(frame -> world.chance(share));
+            }
+            case UNFILLED_SPARE -> leaveSpareUnfilled(world.any(logs.machines()), duration);
+            case MOVED -> moveBeside(world.any(logs.machines()), world.any(cluster.nodes), duration);
+            case RETIRED -> retire(world.any(cluster.nodes), duration);
             case UNMOUNTED -> unmount(duration);
             case STALLED_DISK -> stallAnyDisk(duration);
             case DEPOSED_WRITER -> depose(world.any(cluster.nodes), 2 * SECOND + duration / 2);
             case CUT_FROM_ONE_BOOKIE -> cutFromAnyBookie(victim, duration);
             case ORDINARY -> cluster.nemesis.strike(world.any(List.of(Nemesis.Fault.values())), victim, duration);
         }
+    }
+
+    private void leaveSpareUnfilled(Machine machine, long downFor) {
+        restart(
+                machine,
+                downFor,
+                () -> Streams.findLast(machine.disk.files().stream())
+                        .ifPresent(file -> file.unusedBytes = SPARE_BYTES));
+    }
+
+    /** Only a node that shares its machine moves, so that the cluster keeps all of its machines. */
+    private void moveBeside(Machine machine, NodeHost neighbour, long downFor) {
+        if (machine.host.id() >= cluster.shape.machines()) {
+            restart(machine, downFor, () -> machine.movedTo = neighbour.machine());
+        }
+    }
+
+    /** The operator undoes every drain when the faults end. */
+    private void retire(NodeHost node, long duration) {
+        cluster.leader().request(new OperatorRequest.Drain(node.id(), true, "operator"), answer -> {});
+        cluster.nemesis.strike(Nemesis.Fault.KILL, node, SECOND + duration);
+        world.after(world.random.nextLong(SECOND), () -> {
+            if (striking) {
+                cluster.nemesis.strike(Nemesis.Fault.KILL, world.any(cluster.nodes), duration);
+            }
+        });
     }
 
     private void stallAnyDisk(long duration) {

@@ -3,6 +3,7 @@ package io.cleave.server.log.builtin.disk;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -37,6 +38,10 @@ public interface Entries {
     Set<Long> ledgers() throws IOException;
 
     void forget(long ledgerId) throws IOException;
+
+    void forgetBelow(long ledgerId, long id) throws IOException;
+
+    List<Stretch> stretchesIn(FileId file, long partBytes) throws IOException;
 
     void beginAnotherFile() throws IOException;
 

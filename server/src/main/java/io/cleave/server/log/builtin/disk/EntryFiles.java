@@ -2,6 +2,7 @@ package io.cleave.server.log.builtin.disk;
 
 import io.cleave.server.log.builtin.disk.io.Access;
 import io.cleave.server.log.builtin.disk.io.BlockWriter;
+import io.cleave.server.log.builtin.disk.io.Fingerprint;
 import io.cleave.server.log.builtin.disk.io.GradualFreeing;
 import io.cleave.server.log.builtin.disk.io.SpareFiles;
 import io.netty.buffer.ByteBuf;
@@ -14,7 +15,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
@@ -32,6 +35,9 @@ final class EntryFiles implements AutoCloseable {
         void stored(List<FileLocation> places) throws IOException;
 
         void finished(FileId file, long writtenBytes) throws IOException;
+
+        /** Takes the place of {@link #finished} for a file that another program has changed. */
+        void changed(FileId file);
     }
 
     private record Unfilled(FileId file, long writtenBytes) {}
@@ -51,6 +57,9 @@ final class EntryFiles implements AutoCloseable {
 
     /** Keeps a file from being reused while its end is being cut off. */
     private final Object trimming = new Object();
+
+    /** For the files that this process has begun. */
+    private final Map<FileId, Long> writtenBytes = new ConcurrentHashMap<>();
 
     private @Nullable FileAppender current;
 
@@ -79,15 +88,17 @@ final class EntryFiles implements AutoCloseable {
     void writeAndSync(List<ByteBuf> entries, Listener listener) throws IOException {
         lock.lock();
         try {
-            if (current != null && current.bytes() >= fullFileBytes) {
+            if (current != null && (current.bytes() >= fullFileBytes || current.wasChangedByOthers())) {
                 finish(listener);
             }
             if (current == null) {
                 FileId file = new FileId(newest, salts.nextLong());
+                writtenBytes.put(file, 0L);
                 spares.reuseOrCreate(file.in(folder));
                 current = new FileAppender(folder, file, access, buffer);
             }
             listener.stored(current.writeAndSync(entries));
+            writtenBytes.put(current.file(), current.bytes());
         } finally {
             lock.unlock();
         }
@@ -101,6 +112,10 @@ final class EntryFiles implements AutoCloseable {
             if (last != null) {
                 current = null;
                 try (last) {
+                    if (last.wasChangedByOthers()) {
+                        listener.changed(last.file());
+                        return;
+                    }
                     listener.finished(last.file(), last.bytes());
                     if (last.bytes() < fullFileBytes && last.allocatedBytes() >= fullFileBytes) {
                         unfilled.add(new Unfilled(last.file(), last.bytes()));
@@ -112,6 +127,24 @@ final class EntryFiles implements AutoCloseable {
         } finally {
             lock.unlock();
         }
+    }
+
+    /** Writes to a file that was deleted succeed, and are lost. A quiet bookie mustn't wait for one to find that out. */
+    void finishIfChanged(Listener listener) throws IOException {
+        lock.lock();
+        try {
+            if (current != null && current.wasChangedByOthers()) {
+                finish(listener);
+            }
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    /** Without what follows the entries, which is zeros or a reused file's expired ones, where this process knows that. */
+    long bytesOf(FileId file) throws IOException {
+        long length = Math.max(0, Fingerprint.of(file.in(folder)).bytes());
+        return Math.min(length, writtenBytes.getOrDefault(file, length));
     }
 
     boolean isFinished(FileId file) {
@@ -133,11 +166,13 @@ final class EntryFiles implements AutoCloseable {
         Path path = file.in(folder);
         LOG.info("deleting {}, whose {} MiB have expired", path.getFileName(), Files.size(path) >> 20);
         GradualFreeing.delete(path);
+        writtenBytes.remove(file);
     }
 
     /** Says whether the file has become a spare. */
     boolean keepAsSpare(FileId file) throws IOException {
         synchronized (trimming) {
+            writtenBytes.remove(file);
             return Files.size(file.in(folder)) >= fullFileBytes && spares.offer(file.in(folder));
         }
     }

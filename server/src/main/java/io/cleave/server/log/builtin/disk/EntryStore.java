@@ -2,7 +2,6 @@ package io.cleave.server.log.builtin.disk;
 
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.server.log.builtin.disk.io.Access;
-import io.cleave.server.log.builtin.disk.io.Fingerprint;
 import io.cleave.server.log.builtin.disk.io.SpareFiles;
 import io.cleave.server.util.Disk;
 import io.cleave.server.util.IntervalLimiter;
@@ -13,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -39,6 +39,7 @@ public final class EntryStore implements Entries, AutoCloseable {
     private final Syncer syncer;
     private final FrameReader reader;
     private final FileChecker checker;
+    private final FileContents contents;
     private final IntervalLimiter damageReports = new IntervalLimiter(Duration.ofMinutes(1));
 
     private EntryStore(Path folder, Index index, ByteBufAllocator allocator, Limits limits) throws IOException {
@@ -50,6 +51,7 @@ public final class EntryStore implements Entries, AutoCloseable {
         files = new EntryFiles(folder, access, limits.fullFileBytes(), spares, index.highestFileNumber());
         reader = new FrameReader(folder, access, allocator);
         checker = new FileChecker(folder, index, files, reader);
+        contents = new FileContents(folder, index, checker);
         syncer = new Syncer(entries -> files.writeAndSync(entries, checker), limits.queueBytes());
     }
 
@@ -159,6 +161,20 @@ public final class EntryStore implements Entries, AutoCloseable {
     @Override
     public void forget(long ledgerId) throws IOException {
         index.forgetLedger(ledgerId);
+        contents.forgotten(ledgerId, Long.MAX_VALUE);
+    }
+
+    /** As {@link #forget}, for the front of a ledger. */
+    @Override
+    public void forgetBelow(long ledgerId, long id) throws IOException {
+        index.forgetBelow(ledgerId, id);
+        contents.forgotten(ledgerId, id);
+    }
+
+    /** The entries that would be read from a file, so not those that are forgotten or have a later copy. */
+    @Override
+    public List<Stretch> stretchesIn(FileId file, long partBytes) throws IOException {
+        return contents.of(file, partBytes);
     }
 
     /** Finishes the current file at once, so that it can expire even if no further entry comes. */
@@ -167,12 +183,12 @@ public final class EntryStore implements Entries, AutoCloseable {
         files.finish(checker);
     }
 
-    /** Of every file of entries, oldest first. */
+    /** Of every file of entries, oldest first. One from an earlier run may seem larger than its entries. */
     @Override
     public Map<FileId, Long> fileSizes() throws IOException {
         Map<FileId, Long> sizes = new LinkedHashMap<>();
         for (FileId file : EntryFiles.list(folder)) {
-            sizes.put(file, Math.max(0, Fingerprint.of(file.in(folder)).bytes()));
+            sizes.put(file, files.bytesOf(file));
         }
         return sizes;
     }
@@ -195,6 +211,7 @@ public final class EntryStore implements Entries, AutoCloseable {
     public void delete(FileId file) throws IOException, InterruptedException {
         files.delete(file);
         index.forgetFile(file);
+        contents.removed(file);
     }
 
     /** As {@link #delete}, but the file's space may be kept for new entries instead of being freed. */
@@ -202,6 +219,7 @@ public final class EntryStore implements Entries, AutoCloseable {
     public void recycle(FileId file) throws IOException, InterruptedException {
         if (files.keepAsSpare(file)) {
             index.forgetFile(file);
+            contents.removed(file);
         } else {
             delete(file);
         }

@@ -2,6 +2,7 @@ package io.cleave.server.log.builtin.disk;
 
 import io.cleave.server.log.builtin.disk.io.Access;
 import io.cleave.server.log.builtin.disk.io.BlockWriter;
+import io.cleave.server.log.builtin.disk.io.Fingerprint;
 import io.cleave.server.log.builtin.disk.io.Preallocation;
 import io.cleave.server.util.Disk;
 import io.netty.buffer.ByteBuf;
@@ -19,6 +20,7 @@ import java.util.List;
  */
 final class FileAppender implements AutoCloseable {
     private final FileId file;
+    private final Path path;
     private final FileChannel channel;
     private final BlockWriter blocks;
     private final ByteBuffer header = ByteBuffer.allocate(Frames.HEADER_BYTES);
@@ -27,13 +29,20 @@ final class FileAppender implements AutoCloseable {
     /** Writes up to here don't lengthen the file. */
     private long allocatedUpTo;
 
+    /** What the file looked like after the last write here. */
+    private Fingerprint left;
+
+    private boolean changedByOthers;
+
     FileAppender(Path folder, FileId file, Access access, ByteBuffer buffer) throws IOException {
         this.file = file;
-        channel = access.open(file.in(folder), StandardOpenOption.WRITE);
+        path = file.in(folder);
+        channel = access.open(path, StandardOpenOption.WRITE);
         blocks = new BlockWriter(channel, buffer);
         try {
             allocatedUpTo = channel.size();
             Disk.sync(folder);
+            left = Fingerprint.of(path);
         } catch (IOException e) {
             channel.close();
             throw e;
@@ -50,6 +59,16 @@ final class FileAppender implements AutoCloseable {
 
     long allocatedBytes() {
         return allocatedUpTo;
+    }
+
+    /**
+     * Whether another program has cut, written, moved or deleted the file. Our own next write would hide that, so this
+     * must be asked before each.
+     */
+    boolean wasChangedByOthers() throws IOException {
+        changedByOthers =
+                changedByOthers || blocks.wasCutShort() || !Fingerprint.of(path).equals(left);
+        return changedByOthers;
     }
 
     /** Returns once they would survive a power loss. */
@@ -92,6 +111,8 @@ final class FileAppender implements AutoCloseable {
         } else if (allocatedUpTo == blocks.end()) {
             preallocation.lengthenedIn(System.nanoTime() - began);
         }
+        left = Fingerprint.of(path);
+        changedByOthers |= left.bytes() != allocatedUpTo;
         return places;
     }
 

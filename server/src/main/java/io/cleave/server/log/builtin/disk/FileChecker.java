@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,8 @@ final class FileChecker implements EntryFiles.Listener {
 
     /** The runs of the files up to this number have been counted. */
     private long countedThrough;
+
+    private volatile @Nullable FileLocation firstInNewestFile;
 
     FileChecker(Path folder, Index index, EntryFiles files, FrameReader reader) {
         this.folder = folder;
@@ -72,30 +75,51 @@ final class FileChecker implements EntryFiles.Listener {
     @Override
     public void stored(List<FileLocation> places) throws IOException {
         index.add(places);
+        if (firstInNewestFile == null
+                || !firstInNewestFile.file().equals(places.get(0).file())) {
+            firstInNewestFile = places.get(0);
+        }
     }
 
     /** The writer knows what is in a file that it has just finished, unless something has happened to it meanwhile. */
     @Override
     public void finished(FileId file, long writtenBytes) throws IOException {
         Fingerprint seen = Fingerprint.of(file.in(folder));
-        if (seen.bytes() >= writtenBytes && !unchecked.contains(file)) {
+        if (hasLostItsStart(file)) {
+            unchecked.add(file);
+        } else if (seen.bytes() >= writtenBytes && !unchecked.contains(file)) {
             inventory.noteChecked(file, seen);
         }
     }
 
+    /** A file that is emptied in the very moment before a write is as long afterwards as the writer expects. */
+    private boolean hasLostItsStart(FileId file) throws IOException {
+        FileLocation first = firstInNewestFile;
+        try (ReadAheadBuffer readAhead = reader.beginVisit()) {
+            return first != null && first.file().equals(file) && !reader.isReadable(readAhead, first);
+        }
+    }
+
+    @Override
+    public void changed(FileId file) {
+        unchecked.add(file);
+    }
+
     /** Asks the file system about every file, and reads none. */
     void findChangedFiles() throws IOException {
+        files.finishIfChanged(this);
         for (FileId file : index.files()) {
-            if (files.isFinished(file)) {
-                if (!inventory.checkedAs(file).equals(Optional.of(Fingerprint.of(file.in(folder))))) {
-                    unchecked.add(file);
-                }
-            } else if (Fingerprint.of(file.in(folder)).equals(Fingerprint.MISSING)) {
-                // Writes to a deleted file succeed, and are lost.
-                files.finish(this);
+            if (files.isFinished(file) && !isAsChecked(file)) {
                 unchecked.add(file);
+            } else if (!files.isFinished(file) && hasLostItsStart(file)) {
+                files.finish(this);
             }
         }
+    }
+
+    /** Whether the file is finished, and every entry in it is either readable or noted as damaged. */
+    boolean isAsChecked(FileId file) throws IOException {
+        return inventory.checkedAs(file).equals(Optional.of(Fingerprint.of(file.in(folder))));
     }
 
     /** Newest first, since those hold what a failover needs. */

@@ -180,6 +180,14 @@ final class Index implements AutoCloseable {
         });
     }
 
+    void forgetBelow(long ledgerId, long id) throws IOException {
+        inventory.remove(batch -> {
+            batch.deleteRange(ENTRY.key(ledgerId, 0), ENTRY.key(ledgerId, id));
+            batch.deleteRange(DAMAGED_ENTRY.key(ledgerId, 0), DAMAGED_ENTRY.key(ledgerId, id));
+            RUN.deleteAll(ledgerId, batch);
+        });
+    }
+
     void forgetFile(FileId file) throws IOException {
         inventory.remove(batch -> {
             LEDGER_IN_FILE.deleteAll(file.number(), batch);

@@ -232,7 +232,9 @@ public final class EntryReader {
         if (unexpected && reporting.add(source)) {
             chains.update(
                             key.logId(),
-                            chain -> chain.repair(source.ledgerId(), ledger -> ledger.doubting(source.node())))
+                            chain -> EntryIds.entryOf(key.id()) < chain.firstKept()
+                                    ? chain
+                                    : chain.repair(source.ledgerId(), ledger -> ledger.doubting(source.node())))
                     .whenCompleteAsync((chain, failure) -> reporting.remove(source), bookies.loop());
         }
     }

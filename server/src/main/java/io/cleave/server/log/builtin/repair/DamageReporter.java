@@ -1,14 +1,13 @@
 package io.cleave.server.log.builtin.repair;
 
-import io.cleave.core.table.Incarnation;
 import io.cleave.server.log.builtin.bookie.LocalBookie;
 import io.cleave.server.log.builtin.disk.Entries;
+import io.cleave.server.log.chain.ChainLookup;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.time.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -21,17 +20,11 @@ import org.slf4j.LoggerFactory;
 public final class DamageReporter {
     private static final Logger LOG = LoggerFactory.getLogger(DamageReporter.class);
     private static final Duration PAUSE = Duration.ofSeconds(1);
-    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(5);
-
-    /** Old damage is looked at again, since its ledger may have been open, or a repair may have overwritten the report. */
-    private static final Duration REPEAT_AFTER = Duration.ofSeconds(30);
 
     private final int self;
     private final ChainStore chains;
     private final Entries store;
     private final Scheduler scheduler;
-    private Set<Long> reported = Set.of();
-    private long reportedAt;
 
     private DamageReporter(int self, ChainStore chains, Entries store, Scheduler scheduler) {
         this.self = self;
@@ -45,37 +38,38 @@ public final class DamageReporter {
         return scheduler.repeat("log-damage", PAUSE, reporter::round);
     }
 
+    /** Old damage is looked at in every round, since a repair that was under way may have overwritten the report. */
     private Duration round() throws InterruptedException {
         try {
             Set<Long> damaged = new TreeSet<>(store.damagedLedgers());
-            boolean due = !reported.containsAll(damaged) || scheduler.nanos() - reportedAt >= REPEAT_AFTER.toNanos();
-            if (due && !damaged.isEmpty()) {
-                List<Long> logIds = scheduler.await(chains.logIds());
+            if (!damaged.isEmpty()) {
+                ChainLookup lookup = new ChainLookup(scheduler.await(chains.logIds()), chains, scheduler);
                 for (long ledgerId : damaged) {
-                    Optional<Long> logId = logOf(ledgerId, logIds);
-                    if (logId.isPresent()) {
-                        report(logId.get(), ledgerId);
+                    Optional<Ledger> ledger = lookup.ledger(ledgerId);
+                    if (ledger.isPresent()) {
+                        report(lookup.logOf(ledgerId).orElseThrow(), ledger.get());
                     }
                 }
-                reportedAt = scheduler.nanos();
             }
-            reported = damaged;
-            return PAUSE;
         } catch (IOException | ExecutionException | TimeoutException e) {
             LOG.debug("damage can't be reported for now: {}", e.toString());
-            return PAUSE_AFTER_FAILURE;
         }
+        return PAUSE;
     }
 
-    private void report(long logId, long ledgerId) throws InterruptedException, ExecutionException, TimeoutException {
-        Ledger ledger = scheduler.await(chains.read(logId)).ledger(ledgerId).orElse(null);
-        if (ledger == null || ledger.isOpen()) {
-            return;
-        }
-        long missing = firstMissing(ledger);
-        if (ledger.vouchesFor(self, missing)) {
-            LOG.warn("this node's copy of ledger {} is damaged, and will be repaired from entry {}", ledgerId, missing);
-            scheduler.await(chains.update(logId, chain -> chain.repair(ledgerId, now -> now.doubting(self, missing))));
+    /** The writer of an open ledger ends it when it sees the report. */
+    private void report(long logId, Ledger ledger) throws InterruptedException, ExecutionException, TimeoutException {
+        long missing = ledger.isOpen() ? Math.max(0, ledger.first()) : firstMissing(ledger);
+        boolean news = ledger.isOpen()
+                ? ledger.copyOn(self).isPresent() && !ledger.damagedOn().contains(self)
+                : ledger.vouchesFor(self, missing);
+        if (news) {
+            LOG.warn(
+                    "this node's copy of ledger {} is damaged, and will be repaired from entry {}",
+                    ledger.id(),
+                    missing);
+            scheduler.await(chains.update(
+                    logId, chain -> chain.repair(ledger.id(), now -> now.doubting(self, missing))));
         }
     }
 
@@ -86,13 +80,5 @@ public final class DamageReporter {
         } catch (IOException unknown) {
             return ledger.first();
         }
-    }
-
-    /** The last log that the ledger's writer began before the ledger. */
-    private static Optional<Long> logOf(long ledgerId, List<Long> logIds) {
-        Incarnation latest = new Incarnation(Ledger.writer(ledgerId), Ledger.tableVersion(ledgerId));
-        return logIds.stream()
-                .filter(logId -> Incarnation.ofLog(logId).node() == latest.node() && logId <= latest.logId())
-                .max(Long::compare);
     }
 }

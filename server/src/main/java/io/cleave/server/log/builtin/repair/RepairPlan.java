@@ -9,6 +9,7 @@ import io.cleave.server.log.chain.Placement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
@@ -61,13 +62,18 @@ public final class RepairPlan {
                 && member.live()
                 && !copy.predates(member)
                 && !copy.isReplaced(table)
-                && (ledger.isOpen() || copy.whole() == ledger.end());
+                && (ledger.isOpen() ? !copy.isDamagedWhileOpen() : copy.whole() == ledger.end());
     }
 
+    /** Copies on one machine are lost together, so they count as one unless the cluster has too few machines. */
     public static int soundCopies(Ledger ledger, Table table) {
-        return (int) ledger.copies().stream()
+        List<String> machines = ledger.copies().stream()
                 .filter(copy -> isSound(copy, ledger, table))
-                .count();
+                .map(copy ->
+                        Objects.requireNonNull(table.member(copy.node())).info().machine())
+                .toList();
+        int distinct = Set.copyOf(machines).size();
+        return distinct < machines.size() && Placement.hasMachineForEachCopy(table) ? distinct : machines.size();
     }
 
     /** What a step is expected to copy. The chain still calls a copy whole when its disk has just been replaced. */

@@ -117,9 +117,12 @@ public final class Scrubber implements AutoCloseable {
             entry++;
         }
         boolean whole = entry == ledger.end();
+        if (!whole && entry < scheduler.await(chains.read(logId)).firstKept()) {
+            // It has expired meanwhile. What is left of the ledger is still due in the next round.
+            return;
+        }
         Chain after = scheduler.await(chains.update(
                 logId, chain -> chain.repair(ledger.id(), now -> (whole ? now : now.doubting(self)).scrubbedOn(self))));
-        // One that has expired meanwhile is missing with good reason.
         if (!whole && after.ledger(ledger.id()).isPresent()) {
             LOG.warn("the scrub can't read entry {} of ledger {}, so this copy will be repaired", entry, ledger.id());
         }

@@ -6,17 +6,20 @@ import io.cleave.server.log.builtin.bookie.DistrustingBookie;
 import io.cleave.server.log.builtin.bookie.LocalBookie;
 import io.cleave.server.log.builtin.disk.Entries;
 import io.cleave.server.log.builtin.disk.FileId;
+import io.cleave.server.log.builtin.disk.Stretch;
+import io.cleave.server.log.chain.ChainLookup;
 import io.cleave.server.log.chain.ChainStore;
-import io.cleave.server.log.retention.ChainLookup;
+import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.retention.Sweeper;
 import io.cleave.server.log.time.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 
@@ -25,6 +28,8 @@ import java.util.concurrent.TimeoutException;
  * that was away, or came back with an old disk, needs nobody to tell it. What the store doesn't mention stays.
  */
 public final class DiskSweeper implements Sweeper {
+    /** How finely the size limit cuts. */
+    private static final int STRETCHES_PER_LIMIT = 128;
 
     private final ChainStore chains;
     private final DistrustingBookie bookie;
@@ -50,29 +55,38 @@ public final class DiskSweeper implements Sweeper {
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
         Retention retention = table.retention();
         finishFileIfOlderThan(retention.grain());
-        Set<Long> indexed = store.ledgers();
         ChainLookup lookup = new ChainLookup(logIds, chains, scheduler);
-        Map<FileId, Set<Long>> oldFiles = new LinkedHashMap<>(store.filesUntouchedFor(retention.age()));
-        oldFiles.putAll(applySizeLimit(table, lookup));
-        Set<Long> held = new HashSet<>(indexed);
-        oldFiles.values().forEach(held::addAll);
-
-        Set<Long> expired = new HashSet<>();
-        for (long ledgerId : held) {
-            if (lookup.hasExpired(ledgerId)) {
-                expired.add(ledgerId);
-            }
+        forgetExpiredLedgers(lookup);
+        if (retention.limitsSize()) {
+            new SizeLimiter(table, chains, lookup, bookie, scheduler).dropOldest(keptStretches(retention, lookup));
+            forgetExpiredLedgers(lookup);
+            deleteEmptiedFiles(retention, lookup);
         }
-        for (long ledgerId : indexed) {
-            if (expired.contains(ledgerId)) {
-                bookie.delete(ledgerId);
-            }
-        }
-        for (Map.Entry<FileId, Set<Long>> file : oldFiles.entrySet()) {
-            if (expired.containsAll(file.getValue())) {
+        for (Map.Entry<FileId, Set<Long>> file :
+                store.filesUntouchedFor(retention.age()).entrySet()) {
+            if (haveAllExpired(file.getValue(), lookup)) {
                 remove(file.getKey(), retention);
             }
         }
+    }
+
+    private void forgetExpiredLedgers(ChainLookup lookup)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        for (long ledgerId : store.ledgers()) {
+            if (lookup.hasExpired(ledgerId)) {
+                bookie.delete(ledgerId);
+            }
+        }
+    }
+
+    private static boolean haveAllExpired(Set<Long> ledgerIds, ChainLookup lookup)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        for (long ledgerId : ledgerIds) {
+            if (!lookup.hasExpired(ledgerId)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** A busy bookie fills its files sooner than that, and only full ones can be reused. */
@@ -92,18 +106,38 @@ public final class DiskSweeper implements Sweeper {
         }
     }
 
-    /** Returns the files that the limit wants gone, however young they are. */
-    private Map<FileId, Set<Long>> applySizeLimit(Table table, ChainLookup lookup)
+    /** All that the disk holds, once it has forgotten the fronts of ledgers that the size limit has dropped. */
+    private List<Stretch> keptStretches(Retention retention, ChainLookup lookup)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
-        Retention retention = table.retention();
-        Map<FileId, Long> sizes = store.fileSizes();
-        if (!retention.isExceededBy(
-                sizes.values().stream().mapToLong(Long::longValue).sum())) {
-            return Map.of();
+        Map<Long, Long> lowestByLedger = new TreeMap<>();
+        stretches(retention).forEach(stretch -> lowestByLedger.merge(stretch.ledgerId(), stretch.lowest(), Math::min));
+        for (Map.Entry<Long, Long> lowest : lowestByLedger.entrySet()) {
+            Ledger ledger = lookup.ledger(lowest.getKey()).orElse(null);
+            if (ledger != null && !ledger.isOpen() && lowest.getValue() < ledger.first()) {
+                store.forgetBelow(ledger.id(), ledger.first());
+            }
         }
-        SizePlan plan = SizePlan.of(retention.maxBytes(), sizes, store.filesUntouchedFor(Duration.ZERO));
-        new SizeLimiter(table, chains, lookup, scheduler).dropLedgers(plan);
-        return plan.excess();
+        return stretches(retention);
+    }
+
+    private List<Stretch> stretches(Retention retention) throws IOException {
+        List<Stretch> all = new ArrayList<>();
+        for (FileId file : store.fileSizes().keySet()) {
+            all.addAll(store.stretchesIn(file, Math.max(1, retention.maxBytes() / STRETCHES_PER_LIMIT)));
+        }
+        return all;
+    }
+
+    /** However young they are. A file of which the index knows nothing is left to its age. */
+    private void deleteEmptiedFiles(Retention retention, ChainLookup lookup)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        Map<FileId, Set<Long>> finished = new LinkedHashMap<>(store.filesUntouchedFor(Duration.ZERO));
+        keptStretches(retention, lookup).forEach(stretch -> finished.remove(stretch.file()));
+        for (Map.Entry<FileId, Set<Long>> file : finished.entrySet()) {
+            if (!file.getValue().isEmpty()) {
+                store.delete(file.getKey());
+            }
+        }
     }
 
     /** A limit on size is about the disk, so under one no expired file is kept for reuse. */

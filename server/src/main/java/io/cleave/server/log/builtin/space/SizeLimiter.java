@@ -2,72 +2,119 @@ package io.cleave.server.log.builtin.space;
 
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Table;
+import io.cleave.server.log.builtin.bookie.DistrustingBookie;
+import io.cleave.server.log.builtin.disk.Stretch;
+import io.cleave.server.log.builtin.wire.Envelope;
 import io.cleave.server.log.chain.Chain;
+import io.cleave.server.log.chain.ChainLookup;
 import io.cleave.server.log.chain.ChainStore;
-import io.cleave.server.log.retention.ChainLookup;
+import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.time.Scheduler;
+import io.netty.buffer.ByteBuf;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 
 /**
- * Takes the ledgers in this disk's oldest files out of their chains, whoever wrote them, when the disk holds more than the
- * size limit. It drops a ledger only if that lets a file go, so a file that some replay needs costs no other records.
+ * Takes this disk's oldest entries out of their chains, whoever wrote them, when it holds more than the size limit. If
+ * the oldest are in an open ledger, or a replay needs them, it asks their writer to release them, and drops nothing
+ * younger meanwhile. It serves for one pass, and blocks.
  */
-public final class SizeLimiter {
+final class SizeLimiter {
     private final Table table;
     private final ChainStore chains;
     private final ChainLookup lookup;
+    private final DistrustingBookie bookie;
     private final Scheduler scheduler;
+    private final Map<Long, Ledger> ledgers = new HashMap<>();
+    private final Map<Long, Chain> chainsByLog = new HashMap<>();
 
-    public SizeLimiter(Table table, ChainStore chains, ChainLookup lookup, Scheduler scheduler) {
+    SizeLimiter(Table table, ChainStore chains, ChainLookup lookup, DistrustingBookie bookie, Scheduler scheduler) {
         this.table = table;
         this.chains = chains;
         this.lookup = lookup;
+        this.bookie = bookie;
         this.scheduler = scheduler;
     }
 
-    /** Blocks. */
-    public void dropLedgers(SizePlan plan) throws InterruptedException, ExecutionException, TimeoutException {
-        Map<Long, Long> firstKeptByLog = new HashMap<>();
-        for (long ledgerId : plan.keptLedgers()) {
-            if (!lookup.hasExpired(ledgerId)) {
-                lookup.logOf(ledgerId).ifPresent(logId -> firstKeptByLog.merge(logId, ledgerId, Math::min));
-            }
-        }
-        Map<Long, Long> lastDroppedByLog = new TreeMap<>();
-        for (Set<Long> inFile : plan.excess().values()) {
-            drops(inFile, firstKeptByLog)
-                    .forEach((logId, ledgerId) -> lastDroppedByLog.merge(logId, ledgerId, Math::max));
-        }
-        for (Map.Entry<Long, Long> last : lastDroppedByLog.entrySet()) {
-            scheduler.await(chains.update(last.getKey(), chain -> dropThrough(last.getValue(), last.getKey(), chain)));
+    /** @param onDisk none of which has left its chain */
+    void dropOldest(List<Stretch> onDisk) throws InterruptedException, ExecutionException, TimeoutException {
+        List<Stretch> stretches = inChains(onDisk);
+        SizePlan plan = new SizePlan(table.retention(), stretches);
+        if (plan.isOverLimit()) {
+            LedgerTimeline timeline = new LedgerTimeline(chainsByLog.values());
+            drop(plan.excess(
+                    new OldestFirst(stretches, ledgers, timeline, this::cameByRepair),
+                    bookie.space().isFull()));
         }
     }
 
-    /** By log, the last ledger to drop so that a file can go. Empty if it can't. */
-    private Map<Long, Long> drops(Set<Long> inFile, Map<Long, Long> firstKeptByLog)
+    /** What the store doesn't mention can't be dropped, and nothing else must go in its place. */
+    private List<Stretch> inChains(List<Stretch> onDisk)
             throws InterruptedException, ExecutionException, TimeoutException {
-        Map<Long, Long> drops = new HashMap<>();
-        for (long ledgerId : inFile) {
-            if (lookup.hasExpired(ledgerId)) {
-                continue;
+        List<Stretch> known = new ArrayList<>();
+        for (Stretch stretch : onDisk) {
+            Long logId = lookup.logOf(stretch.ledgerId()).orElse(null);
+            if (logId != null && !chainsByLog.containsKey(logId)) {
+                Chain chain = lookup.chain(logId);
+                chainsByLog.put(logId, chain);
+                chain.ledgers().forEach(ledger -> ledgers.put(ledger.id(), ledger));
             }
-            Long logId = lookup.logOf(ledgerId).orElse(null);
-            if (logId == null
-                    || ledgerId >= firstKeptByLog.getOrDefault(logId, Long.MAX_VALUE)
-                    || !dropThrough(ledgerId, logId, lookup.chain(logId)).hasDropped(ledgerId)) {
-                return Map.of();
+            if (ledgers.containsKey(stretch.ledgerId())) {
+                known.add(stretch);
             }
-            drops.merge(logId, ledgerId, Math::max);
         }
-        return drops;
+        return known;
     }
 
-    private Chain dropThrough(long ledgerId, long logId, Chain chain) {
-        return chain.expire(ledger -> ledger.id() <= ledgerId, table.mayReplay(Incarnation.ofLog(logId)));
+    private void drop(List<Stretch> excess) throws InterruptedException, ExecutionException, TimeoutException {
+        Map<Long, Long> droppedBelow = new TreeMap<>();
+        Map<Long, Long> wantedBelow = new TreeMap<>();
+        for (Stretch stretch : excess) {
+            long logId = lookup.logOf(stretch.ledgerId()).orElseThrow();
+            Ledger ledger = Objects.requireNonNull(ledgers.get(stretch.ledgerId()));
+            long end = ledger.isOpen() ? stretch.highest() + 1 : Math.min(stretch.highest() + 1, ledger.end());
+            long replayFrom = Objects.requireNonNull(chainsByLog.get(logId)).replayFrom();
+            if (ledger.isOpen() || (mayReplay(logId) && end > replayFrom)) {
+                wantedBelow.merge(logId, end, Math::max);
+            } else if (wantedBelow.isEmpty()) {
+                droppedBelow.merge(logId, end, Math::max);
+            }
+        }
+        for (Map.Entry<Long, Long> wanted : wantedBelow.entrySet()) {
+            scheduler.await(chains.update(wanted.getKey(), chain -> chain.wantingRelease(wanted.getValue())));
+        }
+        // Going through a large disk's index takes minutes, in which an operator may have raised the limit.
+        if (droppedBelow.isEmpty() || scheduler.await(chains.survey()).tableVersion() > table.version()) {
+            return;
+        }
+        for (Map.Entry<Long, Long> dropped : droppedBelow.entrySet()) {
+            long logId = dropped.getKey();
+            scheduler.await(chains.update(logId, chain -> chain.dropBelow(dropped.getValue(), mayReplay(logId))));
+        }
+    }
+
+    private boolean mayReplay(long logId) {
+        return table.mayReplay(Incarnation.ofLog(logId));
+    }
+
+    /** A writer sends its watermarks with each entry, and repair sends none. The chain dates an unreadable one too. */
+    private boolean cameByRepair(Stretch stretch) {
+        try {
+            Optional<ByteBuf> entry = bookie.store().read(stretch.ledgerId(), stretch.highest());
+            boolean fromWriter = entry.filter(found -> !Envelope.stampOf(found).equals(Envelope.Watermarks.NONE))
+                    .isPresent();
+            entry.ifPresent(ByteBuf::release);
+            return !fromWriter;
+        } catch (IOException unreadable) {
+            return true;
+        }
     }
 }

@@ -1,43 +1,66 @@
 package io.cleave.server.log.builtin.space;
 
+import io.cleave.core.table.Retention;
 import io.cleave.server.log.builtin.disk.FileId;
-import java.util.LinkedHashMap;
+import io.cleave.server.log.builtin.disk.Stretch;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 
 /**
- * Which of a disk's files the size limit would delete, and which ledgers it must leave alone.
- *
- * <p>A file's place says little about its records' age once repair has mixed old ledgers into new files. Going by the
- * oldest file alone, a rebuilt disk would drop everything from before its first day. So whatever lies in the newest
- * files, up to half the limit, is kept, and so is everything that follows it in its log.
- *
- * @param excess the oldest files, without which the disk would be within the limit
- * @param keptLedgers those with a part in the newest files
+ * Decides how much of a disk must go for the size limit. It counts the entries that are still kept, and not the files'
+ * lengths: deleting more records is no remedy for a file that is mostly unused.
  */
-public record SizePlan(Map<FileId, Set<Long>> excess, Set<Long> keptLedgers) {
-    /** Below the limit by a little, so that the next pass isn't due at once. */
-    private static final double TARGET_SHARE = 0.95;
+final class SizePlan {
+    /** A file that is a larger part of the limit than this isn't worth emptying for its own sake. */
+    private static final int LEAST_FILES_PER_LIMIT = 4;
+
+    private final long maxBytes;
+    private final long targetBytes;
+    private final Map<FileId, Long> spanned = new HashMap<>();
+    private final Map<FileId, Long> kept = new HashMap<>();
+
+    /** @param stretches all that the disk has of the ledgers in the chains */
+    SizePlan(Retention retention, List<Stretch> stretches) {
+        maxBytes = retention.maxBytes();
+        targetBytes = retention.targetBytes();
+        for (Stretch stretch : stretches) {
+            spanned.merge(stretch.file(), stretch.endOffset(), Math::max);
+            kept.merge(stretch.file(), stretch.bytes(), Long::sum);
+        }
+    }
+
+    boolean isOverLimit() {
+        return sum(spanned) > maxBytes;
+    }
 
     /**
-     * @param sizes of all files, oldest first
-     * @param ledgers in each finished file
+     * The stretches that must go, oldest first. Only a whole file gives room back, so it goes on to the end of one.
+     *
+     * @param full whether the disk needs that room, however large the file is
      */
-    public static SizePlan of(long maxBytes, Map<FileId, Long> sizes, Map<FileId, Set<Long>> ledgers) {
-        Map<FileId, Set<Long>> excess = new LinkedHashMap<>();
-        Set<Long> kept = new TreeSet<>();
-        long remaining = sizes.values().stream().mapToLong(Long::longValue).sum();
-        for (Map.Entry<FileId, Long> file : sizes.entrySet()) {
-            boolean over = remaining > TARGET_SHARE * maxBytes;
-            remaining -= file.getValue();
-            Set<Long> inFile = ledgers.get(file.getKey());
-            if (inFile != null && remaining < maxBytes / 2) {
-                kept.addAll(inFile);
-            } else if (inFile != null && over) {
-                excess.put(file.getKey(), inFile);
+    List<Stretch> excess(OldestFirst order, boolean full) {
+        List<Stretch> excess = new ArrayList<>();
+        Map<FileId, Long> left = new HashMap<>(kept);
+        long total = sum(kept);
+        for (Stretch next = order.next().orElse(null);
+                next != null;
+                next = order.next().orElse(null)) {
+            long fileBytes = spanned.getOrDefault(next.file(), 0L);
+            boolean toItsEnd = full || fileBytes <= maxBytes / LEAST_FILES_PER_LIMIT;
+            long unused = toItsEnd ? fileBytes - left.getOrDefault(next.file(), 0L) : 0;
+            if (total + unused <= targetBytes) {
+                break;
             }
+            excess.add(next);
+            left.merge(next.file(), -next.bytes(), Long::sum);
+            total -= next.bytes();
         }
-        return new SizePlan(excess, kept);
+        return excess;
+    }
+
+    private static long sum(Map<FileId, Long> bytes) {
+        return bytes.values().stream().mapToLong(Long::longValue).sum();
     }
 }

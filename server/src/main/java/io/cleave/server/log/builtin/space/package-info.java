@@ -1,5 +1,6 @@
 /**
- * Frees a bookie's disk. {@code DiskSweeper} deletes what has expired. If {@code DiskMonitor} finds the disk over the size
- * limit, {@code SizeLimiter} shortens chains further, by a {@code SizePlan}.
+ * Frees a bookie's disk. {@code DiskSweeper} deletes what has expired. If the disk is over the size limit,
+ * {@code SizeLimiter} shortens chains further: {@code SizePlan} says how much must go, and {@code OldestFirst} in what order.
+ * {@code DiskMonitor} measures the disk.
  */
 package io.cleave.server.log.builtin.space;

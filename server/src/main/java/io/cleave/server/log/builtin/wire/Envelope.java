@@ -28,6 +28,9 @@ public final class Envelope {
     public record Watermarks(long durable, long everywhere) {
         public static final Watermarks NONE = new Watermarks(0, 0);
 
+        /** For a log's first entries. It says no more than {@link #NONE}, but tells them from those that repair brings. */
+        public static final Watermarks NOTHING_YET = new Watermarks(0, -1);
+
         public Watermarks max(Watermarks other) {
             return new Watermarks(Math.max(durable, other.durable), Math.max(everywhere, other.everywhere));
         }

@@ -14,9 +14,9 @@ import io.cleave.server.log.chain.Ledger;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +45,7 @@ public final class LogWriter implements Logs.Writer {
     private final Bookies bookies;
     private final LogResources budget;
     private final Tail tail;
+    private final ChainRequests requests;
     private final LatencySampler sampler;
     private @Nullable LedgerWriter current;
     private boolean rolling;
@@ -75,6 +76,7 @@ public final class LogWriter implements Logs.Writer {
         this.bookies = bookies;
         this.budget = budget;
         this.tail = new Tail(budget.tailBytes());
+        requests = new ChainRequests(logId, chains, policy, listener, bookies.loop());
     }
 
     public void start() {
@@ -198,6 +200,9 @@ public final class LogWriter implements Logs.Writer {
         if (rolling) {
             return;
         }
+        if (current != null) {
+            requests.follow(current.quorum().ledger(), replayFrom, tables.get().retention());
+        }
         policy.setLedgersInChain(chains.remembered(logId).ledgers().size());
         Optional<RollPolicy.Roll> roll = current == null
                 ? policy.first(tables.get())
@@ -213,7 +218,7 @@ public final class LogWriter implements Logs.Writer {
                 roll.next().id(),
                 roll.next().nodes(),
                 roll.reason());
-        record(chain -> chain.join(roll.next()), () -> switchTo(roll.next()));
+        record(() -> chains.update(logId, chain -> chain.join(roll.next())), () -> switchTo(roll.next()));
     }
 
     private void switchTo(Ledger next) {
@@ -242,13 +247,21 @@ public final class LogWriter implements Logs.Writer {
         if (ended == null) {
             rolling = false;
         } else {
-            record(chain -> chain.switchFrom(ended).checkpointed(replayFrom), () -> rolling = false);
+            record(() -> recordSwitch(ended), () -> rolling = false);
         }
     }
 
+    /** The chain's last write is the next ledger's joining, which came just before the switch. */
+    private CompletableFuture<Chain> recordSwitch(Ledger ended) {
+        return chains.writeOrder(logId)
+                .thenCompose(order -> chains.update(
+                        logId,
+                        chain -> chain.switchFrom(ended.endedInOrder(order)).checkpointed(replayFrom)));
+    }
+
     /** Insists on one change until the store has it, since an attempt that seemed to fail may have landed. */
-    private void record(UnaryOperator<Chain> change, Runnable then) {
-        chains.update(logId, change)
+    private void record(Supplier<CompletableFuture<Chain>> change, Runnable then) {
+        change.get()
                 .whenCompleteAsync(
                         (chain, failure) -> {
                             if (stopped) {

@@ -40,6 +40,7 @@ public final class RollPolicy {
     private final FullDisks fullDisks;
     private int ledgersInChain;
     private boolean endWanted;
+    private long damagedLedgerId = Ledger.UNKNOWN;
     private long lastVersion;
     private int serial;
     private long timeoutNanos = ReplicaWriter.STUCK_NANOS;
@@ -65,6 +66,11 @@ public final class RollPolicy {
     /** Has the present ledger ended, so that the size limit can remove it without taking younger records along. */
     void endLedger() {
         endWanted = true;
+    }
+
+    /** Has that ledger ended, because a bookie has lost some of its entries. */
+    void endDamagedLedger(long ledgerId) {
+        damagedLedgerId = ledgerId;
     }
 
     Optional<Roll> first(Table table) {
@@ -145,6 +151,9 @@ public final class RollPolicy {
             if (member != null && copy.predates(member)) {
                 return Optional.of("node " + copy.node() + " has rejoined");
             }
+        }
+        if (current.ledger().id() == damagedLedgerId) {
+            return Optional.of("a bookie has lost entries, and only an ended ledger is repaired");
         }
         LedgerLimits limits = LedgerLimits.of(table.retention(), ledgersInChain);
         if (ageNanos >= limits.maxNanosWithHole() && hasRepairableHole(current, now)) {

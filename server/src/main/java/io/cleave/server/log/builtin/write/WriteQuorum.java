@@ -70,7 +70,8 @@ final class WriteQuorum {
         for (ReplicaWriter replica : replicas) {
             everywhere = Math.min(everywhere, replica.whole());
         }
-        return new Envelope.Watermarks(durable(), everywhere);
+        long durable = durable();
+        return durable == 0 ? Envelope.Watermarks.NOTHING_YET : new Envelope.Watermarks(durable, everywhere);
     }
 
     /** Leaves behind any bookie that still needs entries below this one, which the writer no longer has. */

@@ -138,6 +138,27 @@ class FileCheckerTest {
         assertThat(firstMissingOnceChecked()).isEqualTo(15);
     }
 
+    @Test
+    void aFileThatWasCutShortIsNotTrustedThoughTheNextWriteWouldMakeItLongAgain() throws Exception {
+        try (FileChannel file = FileChannel.open(fileOf(10), StandardOpenOption.WRITE)) {
+            file.truncate(offsetOf(15));
+        }
+        save(20, 21);
+        close();
+        open();
+
+        assertThat(firstMissingOnceChecked()).isEqualTo(15);
+        assertThat(store.firstMissing(LEDGER, 20)).isEqualTo(21);
+    }
+
+    @Test
+    void aQuietStoreNoticesThatTheFileBeingWrittenWasOverwritten() throws Exception {
+        damage(13);
+        Files.setLastModifiedTime(fileOf(13), FileTime.fromMillis(0));
+
+        assertThat(firstMissingOnceChecked()).isEqualTo(13);
+    }
+
     private void open() throws IOException {
         store = EntryStore.open(root, UnpooledByteBufAllocator.DEFAULT, 1 << 20);
     }

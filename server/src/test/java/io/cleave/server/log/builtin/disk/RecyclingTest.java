@@ -70,6 +70,13 @@ class RecyclingTest {
         assertThat(store.read(NEW, 0).orElseThrow().release()).isTrue();
     }
 
+    @Test
+    void aReusedFileCountsOnlyAsFarAsItHasBeenWritten() throws Exception {
+        assertThat(store.fileSizes().values())
+                .singleElement()
+                .satisfies(bytes -> assertThat(bytes).isLessThan(2 * ENTRY_BYTES));
+    }
+
     private void open() throws IOException {
         store = EntryStore.open(
                 root, UnpooledByteBufAllocator.DEFAULT, new EntryStore.Limits(1 << 20, FULL_FILE_BYTES, path -> true));

@@ -87,6 +87,15 @@ class RepairPlanTest {
                 .isEqualTo(2);
     }
 
+    @Test
+    void copiesOnOneMachineCountAsOneUnlessTheClusterHasTooFewMachines() {
+        Ledger ledger = whole.without(1).with(new Copy(3, 10, members.table().version(), 0, 0));
+
+        assertThat(RepairPlan.soundCopies(ledger, members.table())).isEqualTo(2);
+        assertThat(RepairPlan.soundCopies(ledger, Members.on("a", "a", "c", "c").table()))
+                .isEqualTo(3);
+    }
+
     private Optional<Step> next(Ledger ledger, Integer... lost) {
         return new RepairPlan(members.table(), Set.of(lost), Set.of()).next(ledger, new Random(1));
     }

@@ -117,6 +117,16 @@ class RollPolicyTest {
                 .isGreaterThan(ledger.id());
     }
 
+    @Test
+    void aMachineThatIsDownIsChosenRatherThanANodeThatWasDrainedAndSwitchedOff() {
+        Members members = Members.on("a", "b", "c", "d", "e", "f", "g", "h").evict(2);
+        for (int node = 3; node < 8; node++) {
+            members.retire(node);
+        }
+
+        assertThat(firstEnsemble(members, 3)).containsExactlyInAnyOrder(0, 1, 2);
+    }
+
     private static List<Integer> firstEnsemble(Members members, int foundingNodes) {
         return policy(members, foundingNodes)
                 .first(members.table())

@@ -18,6 +18,7 @@ public final class BlockWriter {
     private final ByteBuffer tail;
 
     private long tailAt;
+    private boolean cutShort;
 
     /** @param buffer from {@link #newBuffer}. Only a collection frees one, so it is passed on from file to file */
     public BlockWriter(FileChannel channel, ByteBuffer buffer) {
@@ -31,6 +32,11 @@ public final class BlockWriter {
 
     public long end() {
         return tailAt + tail.position();
+    }
+
+    /** Whether a write has found the file shorter than what was written before, and so has left a hole. */
+    public boolean wasCutShort() {
+        return cutShort;
     }
 
     public void add(ByteBuffer bytes) throws IOException {
@@ -64,6 +70,7 @@ public final class BlockWriter {
     }
 
     private void writeFully(ByteBuffer blocks, long at) throws IOException {
+        cutShort |= channel.size() < at;
         while (blocks.hasRemaining()) {
             channel.write(blocks, at + blocks.position());
         }

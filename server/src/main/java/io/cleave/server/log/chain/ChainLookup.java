@@ -1,9 +1,6 @@
-package io.cleave.server.log.retention;
+package io.cleave.server.log.chain;
 
 import io.cleave.core.table.Incarnation;
-import io.cleave.server.log.chain.Chain;
-import io.cleave.server.log.chain.ChainStore;
-import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.time.Scheduler;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +12,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Collectors;
 
-/** Finds the chain that a ledger belongs to, for one pass of retention. It reads each chain once, and blocks to do so. */
+/** Finds the chain that a ledger belongs to, for one pass over a disk. It reads each chain once, and blocks to do so. */
 public final class ChainLookup {
     private final ChainStore chains;
     private final Scheduler scheduler;
@@ -43,6 +40,12 @@ public final class ChainLookup {
             scheduler.await(chains.read(logId));
         }
         return chains.remembered(logId);
+    }
+
+    /** Empty unless a chain has it. */
+    public Optional<Ledger> ledger(long ledgerId) throws InterruptedException, ExecutionException, TimeoutException {
+        Optional<Long> logId = logOf(ledgerId);
+        return logId.isEmpty() ? Optional.empty() : chain(logId.get()).ledger(ledgerId);
     }
 
     public boolean hasExpired(long ledgerId) throws InterruptedException, ExecutionException, TimeoutException {

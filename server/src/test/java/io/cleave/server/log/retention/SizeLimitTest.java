@@ -1,0 +1,168 @@
+package io.cleave.server.log.retention;
+
+import static io.cleave.server.log.LogCluster.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.table.Retention;
+import io.cleave.core.table.Table;
+import io.cleave.server.log.BadDiskTest;
+import io.cleave.server.log.LogCluster;
+import io.cleave.server.log.Members;
+import io.cleave.server.log.WrittenLog;
+import io.cleave.server.log.builtin.disk.Entries;
+import io.cleave.server.log.builtin.space.DiskSweeper;
+import io.cleave.server.log.builtin.wire.Bookies;
+import io.cleave.server.log.builtin.wire.Envelope;
+import io.cleave.server.log.chain.ChainStore;
+import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.log.time.Scheduler;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real bookies and a real store. Each test has one disk apply the limit, in passes that are made by hand. */
+class SizeLimitTest {
+    private static final int ENTRY_BYTES = 100_000;
+    private static final int ENTRIES_PER_FILE = 5;
+    private static final int DISK = 2;
+
+    private final LogCluster cluster;
+
+    SizeLimitTest(@TempDir Path folder) throws Exception {
+        cluster = new LogCluster(folder, 3);
+    }
+
+    @AfterEach
+    void stop() throws Exception {
+        cluster.close();
+    }
+
+    @Test
+    void aFileThatIsLongerThanItsEntriesCostsNoRecords() throws Exception {
+        WrittenLog log = close(0, fillFiles(cluster.write(0), 4));
+        cluster.stop(DISK);
+        for (Path file : BadDiskTest.files(cluster.disk(DISK).resolve("bookie/entries"), ".log")) {
+            try (RandomAccessFile reusedSpare = new RandomAccessFile(file.toFile(), "rw")) {
+                reusedSpare.setLength(8 << 20);
+            }
+        }
+        cluster.start(DISK);
+
+        limitTo(100);
+
+        assertThat(cluster.chain(log).firstKept()).isZero();
+    }
+
+    @Test
+    void aRebuiltDiskDropsTheOldestOfAllLogsInWhateverOrderRepairBroughtThem() throws Exception {
+        WrittenLog old = close(1, fillFiles(cluster.write(1), 4));
+        WrittenLog young = close(0, fillFiles(cluster.write(0), 4));
+        cluster.restartEmpty(DISK);
+        repair(young);
+        repair(old);
+
+        limitTo(32);
+
+        assertThat(cluster.chain(young).firstKept()).isZero();
+        assertThat(cluster.chain(old).firstKept()).isBetween(10L, 15L);
+    }
+
+    @Test
+    void aLedgerThatIsLargerThanTheLimitLosesOnlyItsFront() throws Exception {
+        WrittenLog log = close(0, fillFiles(cluster.write(0), 8));
+
+        limitTo(24);
+
+        long first = cluster.chain(log).firstKept();
+        assertThat(first).isBetween(18L, 22L);
+        assertThat(bytesOnDisk()).isLessThan(24L * ENTRY_BYTES);
+        assertThat(cluster.newLogs().readEntry(log.id, first).join()).isEqualTo(log.entry(first));
+        assertThat(store().firstMissing(cluster.lastLedger(log).id(), first)).isEqualTo(log.appended);
+        assertThat(store().damagedLedgers()).isEmpty();
+    }
+
+    @Test
+    void nothingYoungerGoesUntilTheWriterOfTheOldestEntriesHasReleasedThem() throws Exception {
+        cluster.members.retain(new Retention(Retention.DEFAULT.ageMs(), 1L << 40));
+        WrittenLog quiet = fillFiles(cluster.write(1), 1);
+        WrittenLog hot = close(0, fillFiles(cluster.write(0), 8));
+
+        limitTo(24);
+        eventually().until(() -> !cluster.chain(quiet).ledgers().get(0).isOpen() && quiet.checkpointWanted);
+        limitTo(24);
+        assertThat(cluster.chain(quiet).firstKept()).isZero();
+        assertThat(cluster.chain(hot).firstKept()).isZero();
+
+        quiet.checkpointed(quiet.appended);
+        eventually().until(() -> cluster.chain(quiet).replayFrom() == quiet.appended);
+        limitTo(24);
+        assertThat(cluster.chain(quiet).firstKept()).isEqualTo(quiet.appended);
+        assertThat(bytesOnDisk()).isLessThan(24L * ENTRY_BYTES);
+    }
+
+    @Test
+    void aNodeThatHasMissedACommitDropsNothingByTheLimitThatItKnows() throws Exception {
+        WrittenLog log = close(0, fillFiles(cluster.write(0), 8));
+        cluster.storeTableVersion(cluster.members.table().version() + 1);
+
+        limitTo(24);
+
+        assertThat(cluster.chain(log).firstKept()).isZero();
+    }
+
+    private WrittenLog fillFiles(WrittenLog log, int files) throws Exception {
+        Bookies bookies = cluster.newBookies();
+        for (int file = 0; file < files; file++) {
+            log.save(ENTRIES_PER_FILE, ENTRY_BYTES);
+            eventually()
+                    .until(() -> bookies.read(DISK, cluster.lastLedger(log).id(), log.appended - 1)
+                            .join()
+                            .has());
+            store().beginAnotherFile();
+        }
+        return log;
+    }
+
+    private WrittenLog close(int writer, WrittenLog log) {
+        log.abandon();
+        cluster.members.rejoin(writer);
+        cluster.newLogs().close(log.id).join();
+        return log;
+    }
+
+    /** As repair does, but at a time of the test's choosing. */
+    private void repair(WrittenLog log) throws Exception {
+        Bookies bookies = cluster.newBookies();
+        for (Ledger ledger : cluster.chain(log).ledgers()) {
+            for (long each = ledger.first(); each < ledger.end(); each++) {
+                long entry = each;
+                eventually()
+                        .until(() -> bookies.restore(
+                                        DISK, ledger.id(), entry, Envelope.Watermarks.NONE, log.entry(entry), false)
+                                .join());
+                if ((entry + 1) % ENTRIES_PER_FILE == 0) {
+                    store().beginAnotherFile();
+                }
+            }
+        }
+    }
+
+    private void limitTo(long entries) throws Exception {
+        Table table = Members.withRetention(
+                cluster.members.table(), new Retention(Retention.DEFAULT.ageMs(), entries * ENTRY_BYTES));
+        ChainStore chains = cluster.newChains();
+        List<Long> logIds = chains.survey().join().logIds();
+        new DiskSweeper(chains, cluster.bookie(DISK), Scheduler.SYSTEM).sweep(table, logIds);
+    }
+
+    private long bytesOnDisk() throws Exception {
+        return store().fileSizes().values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private Entries store() {
+        return cluster.bookie(DISK).bookie().store();
+    }
+}
