@@ -75,6 +75,11 @@ public record Chain(
                 : this;
     }
 
+    /** Records the store's number for the write that joined the last ledger. */
+    public Chain joinedBy(long write) {
+        return withEach(ledger -> ledger.id() == lastLedgerId ? ledger.joinedBy(write) : ledger);
+    }
+
     /** Records that the writer has left {@code ended} for the last ledger. */
     public Chain switchFrom(Ledger ended) {
         List<Ledger> open = openLedgers();
@@ -186,16 +191,17 @@ public record Chain(
                         ledgers.stream().filter(ledger -> !ledger.isOpen()),
                         replacements.stream()
                                 .filter(ledger -> ledger.first() != ledger.end())
-                                .map(this::withReportedDamage))
+                                .map(this::withWhatIsStored))
                 .toList();
     }
 
-    /** Writers and closers know what each bookie was given, and not what it has lost since. */
-    private Ledger withReportedDamage(Ledger replacement) {
-        Ledger doubted = replacement;
-        for (int node : ledger(replacement.id()).map(Ledger::damagedOn).orElse(List.of())) {
-            doubted = doubted.doubting(node);
+    /** A writer knows neither which write joined its ledger, nor what a bookie has lost of what it was given. */
+    private Ledger withWhatIsStored(Ledger replacement) {
+        Ledger stored = ledger(replacement.id()).orElse(replacement);
+        Ledger merged = replacement.joinedBy(stored.joinOrder());
+        for (int node : stored.damagedOn()) {
+            merged = merged.doubting(node);
         }
-        return doubted;
+        return merged;
     }
 }

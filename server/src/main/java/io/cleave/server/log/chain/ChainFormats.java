@@ -64,7 +64,9 @@ final class ChainFormats {
                 .addAllCopies(map(ledger.copies(), ChainFormats::toProto))
                 .setAgeMs(ledger.ageMs())
                 .setExternalId(ledger.externalId())
-                .setEndOrder(ledger.endOrder())
+                .setJoinOrder(ledger.joinOrder())
+                .setEndedAtTableVersion(ledger.endedAt().tableVersion())
+                .setEndedAtWriteOrder(ledger.endedAt().writeOrder())
                 .build();
     }
 
@@ -76,7 +78,8 @@ final class ChainFormats {
                 map(proto.getCopiesList(), ChainFormats::fromProto),
                 proto.getAgeMs(),
                 proto.getExternalId(),
-                proto.getEndOrder());
+                proto.getJoinOrder(),
+                new StoreMoment(proto.getEndedAtTableVersion(), proto.getEndedAtWriteOrder()));
     }
 
     private static ChainProto.Copy toProto(Copy copy) {

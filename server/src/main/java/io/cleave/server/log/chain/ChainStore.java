@@ -85,10 +85,11 @@ public final class ChainStore {
         return update(logId, change, ATTEMPTS);
     }
 
-    /** The store's number for the last write of a chain. A later write of any chain has a higher one. */
-    public CompletableFuture<Long> writeOrder(long logId) {
+    /** A moment from the chain's last write on. */
+    public CompletableFuture<StoreMoment> lastWriteOf(long logId) {
         return timed(store.get(path(logId)))
-                .thenApply(found -> found.map(Znodes.Data::writeOrder).orElse(0L));
+                .thenApply(found -> found.map(Znodes.Data::writeOrder).orElse(0L))
+                .thenCombine(tableVersion(store), (order, version) -> new StoreMoment(version, order));
     }
 
     public CompletableFuture<List<Chain>> readAll() {

@@ -18,10 +18,18 @@ import java.util.stream.Stream;
  *
  * @param ageMs it ended at least this long ago, as counted by {@code LedgerAges}
  * @param externalId with the BookKeeper engine, BookKeeper's id for it. BookKeeper then tracks the copies, so it lists none
- * @param endOrder the store's number for a write at about the time when the writer left it, or 0 if that isn't known. It
- *     puts the ends of different logs' ledgers in order without a clock
+ * @param joinOrder the store's number for the write that joined it to its chain, or 0 if that isn't known
+ * @param endedAt about when the writer left it, or its log began to be closed
  */
-public record Ledger(long id, long first, long end, List<Copy> copies, long ageMs, long externalId, long endOrder) {
+public record Ledger(
+        long id,
+        long first,
+        long end,
+        List<Copy> copies,
+        long ageMs,
+        long externalId,
+        long joinOrder,
+        StoreMoment endedAt) {
     public static final long UNKNOWN = -1;
     public static final int COPIES = 3;
     public static final int SERIALS = 1 << 15;
@@ -35,7 +43,7 @@ public record Ledger(long id, long first, long end, List<Copy> copies, long ageM
     }
 
     public Ledger(long id, long first, long end, List<Copy> copies, long ageMs, long externalId) {
-        this(id, first, end, copies, ageMs, externalId, 0);
+        this(id, first, end, copies, ageMs, externalId, 0, StoreMoment.UNKNOWN);
     }
 
     /**
@@ -67,7 +75,7 @@ public record Ledger(long id, long first, long end, List<Copy> copies, long ageM
                 .map(copy -> copy.onDisk(
                         Objects.requireNonNull(table.member(copy.node())).info().disk()))
                 .toList();
-        return new Ledger(id, first, end, bound, ageMs, externalId, endOrder);
+        return new Ledger(id, first, end, bound, ageMs, externalId, joinOrder, endedAt);
     }
 
     /** Two, except in a cluster of one node. */
@@ -88,7 +96,7 @@ public record Ledger(long id, long first, long end, List<Copy> copies, long ageM
     }
 
     public Ledger startingAt(long entry) {
-        return new Ledger(id, entry, end, copies, ageMs, externalId, endOrder);
+        return new Ledger(id, entry, end, copies, ageMs, externalId, joinOrder, endedAt);
     }
 
     /** Takes, for each place in the ensemble, the entry below which that bookie is known to have everything. */
@@ -98,11 +106,15 @@ public record Ledger(long id, long first, long end, List<Copy> copies, long ageM
             long whole = Math.max(first, Math.min(entry, wholeAt.applyAsLong(known.size())));
             known.add(new Copy(copy.node(), whole, copy.asOf(), 0, copy.disk()));
         }
-        return new Ledger(id, first, entry, List.copyOf(known), 0, externalId, endOrder);
+        return new Ledger(id, first, entry, List.copyOf(known), 0, externalId, joinOrder, endedAt);
     }
 
-    public Ledger endedInOrder(long order) {
-        return new Ledger(id, first, end, copies, ageMs, externalId, order);
+    public Ledger withEnding(StoreMoment moment) {
+        return new Ledger(id, first, end, copies, ageMs, externalId, joinOrder, moment);
+    }
+
+    Ledger joinedBy(long write) {
+        return new Ledger(id, first, end, copies, ageMs, externalId, write, endedAt);
     }
 
     /** Of an ended ledger, without the entries before this one. */
@@ -110,11 +122,13 @@ public record Ledger(long id, long first, long end, List<Copy> copies, long ageM
         List<Copy> shorter = copies.stream()
                 .map(copy -> copy.wholeBelow(Math.max(entry, copy.whole())))
                 .toList();
-        return new Ledger(id, entry, end, shorter, ageMs, externalId, endOrder);
+        return new Ledger(id, entry, end, shorter, ageMs, externalId, joinOrder, endedAt);
     }
 
     public Ledger agedAtLeast(long millis) {
-        return isOpen() || millis <= ageMs ? this : new Ledger(id, first, end, copies, millis, externalId, endOrder);
+        return isOpen() || millis <= ageMs
+                ? this
+                : new Ledger(id, first, end, copies, millis, externalId, joinOrder, endedAt);
     }
 
     /** The first, second or third choice. Neighbouring entries go to the same bookie, whose disk has read ahead. */
@@ -131,7 +145,7 @@ public record Ledger(long id, long first, long end, List<Copy> copies, long ageM
         Copy fitted = isOpen() ? copy : copy.wholeBelow(Math.max(first, copy.whole()));
         List<Copy> all = Stream.concat(without(copy.node()).copies.stream(), Stream.of(fitted))
                 .toList();
-        return new Ledger(id, first, end, all, ageMs, externalId, endOrder);
+        return new Ledger(id, first, end, all, ageMs, externalId, joinOrder, endedAt);
     }
 
     /** A copy goes on naming a replaced disk until it is whole again, which is how others know that repair is due. */
@@ -184,6 +198,7 @@ public record Ledger(long id, long first, long end, List<Copy> copies, long ageM
                 copies.stream().filter(copy -> copy.node() != node).toList(),
                 ageMs,
                 externalId,
-                endOrder);
+                joinOrder,
+                endedAt);
     }
 }

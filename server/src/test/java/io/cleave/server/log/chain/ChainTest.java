@@ -18,7 +18,8 @@ class ChainTest {
                 Collections.nCopies(Chain.MAX_COPIES / Chain.MAX_LEDGERS, new Copy(0xffff, big, big, big, -1));
         Chain largest = new Chain(
                 Chain.State.WRITING,
-                Collections.nCopies(Chain.MAX_LEDGERS, new Ledger(big, big, big, copies, big, 0, big)),
+                Collections.nCopies(
+                        Chain.MAX_LEDGERS, new Ledger(big, big, big, copies, big, 0, big, new StoreMoment(big, big))),
                 big,
                 big,
                 big,

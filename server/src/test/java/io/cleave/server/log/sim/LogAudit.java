@@ -1,5 +1,6 @@
 package io.cleave.server.log.sim;
 
+import com.google.common.collect.Iterables;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.sim.Host;
@@ -229,6 +230,7 @@ final class LogAudit {
         log.chain = chain;
         world.trace(() -> "CHAIN " + Incarnation.ofLog(logId) + " " + chain);
         announce(logId, before, chain);
+        sizeRule.chainChanged(before, chain);
         if (chain.equals(Chain.REMOVED)) {
             world.require(before.isSpent(), () -> "removed too soon: " + before);
             return;
@@ -269,7 +271,11 @@ final class LogAudit {
             long ageMs = (world.now() - log(logId).appendedAt.get((int) newest)) / World.MS;
             if (ageMs < table.retention().ageMs()) {
                 world.require(table.retention().limitsSize(), () -> "expired too soon: " + name(logId, newest));
-                sizeRule.dropped(logId, newest, table.retention().maxBytes());
+                sizeRule.dropped(
+                        logId,
+                        Iterables.getLast(before.holding(newest)).id(),
+                        newest,
+                        table.retention().maxBytes());
                 layer.moments.announce(LogMoment.DROPPED_FOR_SIZE, List.of(writerOf(logId)));
             }
             world.require(

@@ -53,6 +53,7 @@ final class LogSimulation {
 
     static Reach run(long seed, @Nullable Consumer<String> trace) {
         LogSimulation simulation = new LogSimulation(new World(seed, trace));
+
         simulation.await("the ring is dealt out", simulation.cluster::isAtRest);
         // Once repair is done the next disk may fail, which shows whether the copies were really made.
         do {

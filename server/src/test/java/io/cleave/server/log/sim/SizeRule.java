@@ -2,26 +2,39 @@ package io.cleave.server.log.sim;
 
 import io.cleave.core.sim.World;
 import io.cleave.core.table.Incarnation;
+import io.cleave.server.log.chain.Chain;
+import io.cleave.server.log.chain.Ledger;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * An entry goes for size only if the entries on some disk have really exceeded the limit, and nothing older is kept
  * there in its place. So the entries on that disk that are no older must fill most of the limit by themselves.
+ *
+ * <p>An entry's age is that of its acknowledgement. A disk that got it only later, by repair or by catching up, knows
+ * its age only to within its ledger.
  */
 final class SizeRule {
     /**
-     * A disk is cut to 95% of the limit, and on to the end of a file, which may be a quarter of it. The rest allows for
-     * entries that reach a disk late, and for repaired ones, whose age is known only to within their ledger.
+     * A disk is cut to 95% of the limit, and on to the end of a file, which may be a quarter of it. The other tenth allows
+     * for entries that a disk has twice, and for the guesses about large ledgers.
      */
-    private static final double LEAST_SHARE_KEPT = 0.5;
+    private static final double LEAST_SHARE_KEPT = 0.6;
+
+    private static final long PROMPTLY = 20 * World.MS;
 
     private record Entry(long logId, long number) {}
 
+    private record Place(Entry entry, long ledgerId) {}
+
+    private record Span(long from, long to) {}
+
     private final World world;
     private final Map<Entry, Long> acknowledgedAt = new HashMap<>();
-    private final Map<FakeDisk, Map<Entry, Map<Long, Long>>> bytesByLedger = new LinkedHashMap<>();
+    private final Map<Long, Span> ledgers = new HashMap<>();
+    private final Map<FakeDisk, Map<Place, FakeDisk.Frame>> everStored = new LinkedHashMap<>();
 
     SizeRule(World world) {
         this.world = world;
@@ -31,18 +44,26 @@ final class SizeRule {
         acknowledgedAt.put(new Entry(logId, entry), world.now());
     }
 
-    void stored(FakeDisk disk, long logId, FakeDisk.Frame frame) {
-        bytesByLedger
-                .computeIfAbsent(disk, same -> new HashMap<>())
-                .computeIfAbsent(new Entry(logId, frame.id()), same -> new HashMap<>())
-                .put(frame.ledgerId(), frame.bytesOnDisk());
+    void chainChanged(Chain before, Chain after) {
+        for (Ledger open : before.openLedgers()) {
+            if (after.ledger(open.id()).filter(Ledger::isOpen).isEmpty()) {
+                ledgers.computeIfPresent(open.id(), (id, span) -> new Span(span.from(), world.now()));
+            }
+        }
+        after.openLedgers().forEach(open -> ledgers.putIfAbsent(open.id(), new Span(world.now(), Long.MAX_VALUE)));
     }
 
-    void dropped(long logId, long entry, long maxBytes) {
-        Long time = acknowledgedAt.get(new Entry(logId, entry));
-        long younger = bytesByLedger.entrySet().stream()
+    void stored(FakeDisk disk, long logId, FakeDisk.Frame frame) {
+        everStored
+                .computeIfAbsent(disk, same -> new HashMap<>())
+                .put(new Place(new Entry(logId, frame.id()), frame.ledgerId()), frame);
+    }
+
+    void dropped(long logId, long ledgerId, long entry, long maxBytes) {
+        Place place = new Place(new Entry(logId, entry), ledgerId);
+        long younger = everStored.entrySet().stream()
                 .filter(disk -> disk.getKey().mostUsedBytes() > maxBytes)
-                .mapToLong(disk -> bytesSince(time == null ? 0 : time, disk.getValue()))
+                .mapToLong(disk -> bytesNoOlderThan(place, disk.getValue()))
                 .max()
                 .orElse(0);
         world.require(
@@ -52,11 +73,27 @@ final class SizeRule {
                                 .formatted(entry, Incarnation.ofLog(logId), maxBytes, younger));
     }
 
-    private long bytesSince(long time, Map<Entry, Map<Long, Long>> onDisk) {
-        return onDisk.entrySet().stream()
-                .filter(each -> acknowledgedAt.getOrDefault(each.getKey(), time) >= time)
-                .flatMap(each -> each.getValue().values().stream())
-                .mapToLong(Long::longValue)
+    private long bytesNoOlderThan(Place dropped, Map<Place, FakeDisk.Frame> disk) {
+        return disk.entrySet().stream()
+                .filter(stored -> isNoOlder(stored.getKey(), dropped, disk))
+                .mapToLong(stored -> stored.getValue().bytesOnDisk())
                 .sum();
+    }
+
+    private boolean isNoOlder(Place kept, Place dropped, Map<Place, FakeDisk.Frame> disk) {
+        return camePromptly(kept, disk) && camePromptly(dropped, disk)
+                ? acknowledgedAt.getOrDefault(kept.entry(), 0L)
+                        >= acknowledgedAt.getOrDefault(dropped.entry(), 0L) - 2 * PROMPTLY
+                : spanOf(kept).to() >= spanOf(dropped).from();
+    }
+
+    private boolean camePromptly(Place place, Map<Place, FakeDisk.Frame> disk) {
+        Long acknowledged = acknowledgedAt.get(place.entry());
+        FakeDisk.Frame frame = disk.get(place);
+        return acknowledged != null && frame != null && Math.abs(frame.writtenAt() - acknowledged) <= PROMPTLY;
+    }
+
+    private Span spanOf(Place place) {
+        return Objects.requireNonNull(ledgers.get(place.ledgerId()));
     }
 }

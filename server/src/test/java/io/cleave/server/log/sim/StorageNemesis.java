@@ -101,10 +101,15 @@ final class StorageNemesis {
     boolean tookSeveralDisksInUse() {
         return unmounted.entrySet().stream()
                         .filter(each -> logs.wasAdmitted(each.getValue()))
-                        .map(each -> each.getKey().host.id() % cluster.shape.machines())
+                        .map(each -> machineOf(each.getKey()))
                         .distinct()
                         .count()
                 > 1;
+    }
+
+    /** A node that has moved has been on two machines, so it shares neither. */
+    private int machineOf(Machine machine) {
+        return machine.movedTo == null ? machine.host.id() % cluster.shape.machines() : machine.host.id();
     }
 
     private void repeat(long gap) {

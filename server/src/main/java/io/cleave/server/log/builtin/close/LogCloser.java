@@ -6,6 +6,7 @@ import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.log.chain.StoreMoment;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -47,9 +48,14 @@ public final class LogCloser {
 
     private CompletableFuture<Long> begin(long logId) {
         return chains.update(logId, chain -> checkNotMissing(logId, chain).closing())
-                .thenCompose(chain -> recover(chain.openLedgers()))
+                .thenCompose(
+                        chain -> recover(chain.openLedgers()).thenCombine(chains.lastWriteOf(logId), LogCloser::dated))
                 .thenCompose(recovered -> chains.update(logId, chain -> chain.closed(recovered)))
                 .thenApply(Chain::end);
+    }
+
+    private static List<Ledger> dated(List<Ledger> ended, StoreMoment moment) {
+        return ended.stream().map(ledger -> ledger.withEnding(moment)).toList();
     }
 
     /** A log without a chain is closed as empty, which is right only if it never took a write. */

@@ -2,6 +2,7 @@ package io.cleave.server.log.builtin.space;
 
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.log.chain.StoreMoment;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -16,14 +18,12 @@ import java.util.stream.Stream;
  * and holds whatever has become of the disks.
  */
 final class LedgerTimeline {
-    /** The table's version comes first, since a restored store numbers its writes anew. Ages order older chains. */
-    private record Moment(long tableVersion, long writeOrder, long ageMs) {
-        static Moment ofCommit(long tableVersion) {
-            return new Moment(tableVersion, 0, Long.MAX_VALUE);
-        }
-    }
+    /** A {@link StoreMoment}, and an age for the ledgers that have none. */
+    private record Moment(long tableVersion, long writeOrder, long ageMs) {}
 
     private record Span(Moment began, Moment ended) {}
+
+    private static final long NO_AGE = Long.MAX_VALUE;
 
     private static final Comparator<Moment> ORDER = Comparator.comparingLong(Moment::tableVersion)
             .thenComparingLong(Moment::writeOrder)
@@ -31,8 +31,11 @@ final class LedgerTimeline {
 
     private final Map<Long, Span> spans = new HashMap<>();
     private final List<Moment> moments;
+    private final LongPredicate isLarge;
 
-    LedgerTimeline(Collection<Chain> chains) {
+    /** @param isLarge by id, the ledgers that are too large to date as a whole. Their entries are taken to have come evenly */
+    LedgerTimeline(Collection<Chain> chains, LongPredicate isLarge) {
+        this.isLarge = isLarge;
         chains.forEach(chain -> add(chain.ledgers()));
         moments = spans.values().stream()
                 .flatMap(span -> Stream.of(span.began(), span.ended()))
@@ -41,28 +44,51 @@ final class LedgerTimeline {
                 .toList();
     }
 
-    /** A number that is lower for an older entry. Within a ledger, it takes the entries to have come at an even pace. */
+    /** Times are numbers that mean only their order. */
+    double beginningOf(Ledger ledger) {
+        return Collections.binarySearch(moments, spanOf(ledger).began(), ORDER);
+    }
+
+    double endOf(Ledger ledger) {
+        return Collections.binarySearch(moments, spanOf(ledger).ended(), ORDER);
+    }
+
+    /** When in doubt an entry is young, so this is its ledger's end unless the ledger is large. */
     double timeOf(Ledger ledger, long entry) {
-        Span span = Objects.requireNonNull(spans.get(ledger.id()));
-        int began = Collections.binarySearch(moments, span.began(), ORDER);
-        int ended = Collections.binarySearch(moments, span.ended(), ORDER);
-        double share = ledger.isOpen() ? 0 : (entry + 1.0 - ledger.first()) / (ledger.end() - ledger.first());
+        double began = beginningOf(ledger);
+        double ended = endOf(ledger);
+        double share = isLarge(ledger) ? (entry + 1.0 - ledger.first()) / (ledger.end() - ledger.first()) : 1;
         return began + (ended - began) * Math.min(1, share);
     }
 
+    boolean isLarge(Ledger ledger) {
+        return !ledger.isOpen() && isLarge.test(ledger.id());
+    }
+
+    private Span spanOf(Ledger ledger) {
+        return Objects.requireNonNull(spans.get(ledger.id()));
+    }
+
     private void add(List<Ledger> ledgers) {
-        Moment began = null;
+        long ageBefore = NO_AGE;
         for (int i = 0; i < ledgers.size(); i++) {
             Ledger ledger = ledgers.get(i);
-            long version = Ledger.tableVersion(ledger.id());
-            began = began == null ? Moment.ofCommit(version) : began;
-            // A log's last ledger lasts until its writer is evicted, which takes a commit.
-            Moment recorded = i + 1 < ledgers.size()
-                    ? new Moment(Ledger.tableVersion(ledgers.get(i + 1).id()), ledger.endOrder(), ledger.ageMs())
-                    : Moment.ofCommit(version + 1);
-            Moment ended = Collections.max(List.of(began, recorded), ORDER);
-            spans.put(ledger.id(), new Span(began, ended));
-            began = ended;
+            Moment began = new Moment(Ledger.tableVersion(ledger.id()), ledger.joinOrder(), ageBefore);
+            Moment ended = endOf(ledger, ledgers.subList(i + 1, ledgers.size()));
+            spans.put(ledger.id(), new Span(began, Collections.max(List.of(began, ended), ORDER)));
+            ageBefore = ended.ageMs();
         }
+    }
+
+    /** Earlier versions recorded no moment. A log's last ledger lasts until its writer is evicted, which is a commit. */
+    private static Moment endOf(Ledger ledger, List<Ledger> later) {
+        StoreMoment recorded = ledger.endedAt();
+        long begunAt = Ledger.tableVersion(ledger.id());
+        if (recorded.tableVersion() >= begunAt) {
+            return new Moment(recorded.tableVersion(), recorded.writeOrder(), NO_AGE);
+        }
+        return later.isEmpty()
+                ? new Moment(begunAt + 1, 0, NO_AGE)
+                : new Moment(Ledger.tableVersion(later.get(0).id()), 0, ledger.ageMs());
     }
 }

@@ -3,14 +3,16 @@ package io.cleave.server.log.builtin.space;
 import io.cleave.server.log.builtin.disk.Stretch;
 import io.cleave.server.log.chain.Ledger;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -20,15 +22,22 @@ import java.util.function.Predicate;
  * comes from the {@link LedgerTimeline}.
  */
 final class OldestFirst {
-    private final Map<Long, Ledger> ledgers;
+    /** @param noLaterThan the first to reach this disk, of the stretch itself and its writer's later ones */
+    private record Placed(Stretch stretch, Ledger ledger, Stretch noLaterThan) {}
+
+    private static final Comparator<Placed> BY_PLACE = Comparator.comparing(Placed::noLaterThan, Stretch.BY_ARRIVAL);
+
     private final LedgerTimeline timeline;
     private final Predicate<Stretch> cameByRepair;
-    private final Map<Integer, Deque<Stretch>> byWriter = new TreeMap<>();
+    private final Map<Integer, Deque<Placed>> byWriter = new TreeMap<>();
 
-    // These two hold the oldest stretch of each writer between them.
-    private final Queue<Stretch> written = new PriorityQueue<>(Stretch.BY_ARRIVAL);
-    private final Queue<Stretch> repaired =
-            new PriorityQueue<>(Comparator.comparingDouble(this::timeOf).thenComparing(Stretch.BY_ARRIVAL));
+    /** The oldest stretch of each writer. */
+    private final List<Placed> heads = new ArrayList<>();
+
+    private final Set<Stretch> repaired = new HashSet<>();
+
+    /** What is left of the writers' stretches came no earlier than this. */
+    private double writtenSince;
 
     /** @param ledgers by id, for every stretch */
     OldestFirst(
@@ -36,44 +45,71 @@ final class OldestFirst {
             Map<Long, Ledger> ledgers,
             LedgerTimeline timeline,
             Predicate<Stretch> cameByRepair) {
-        this.ledgers = ledgers;
         this.timeline = timeline;
         this.cameByRepair = cameByRepair;
-        stretches.stream()
-                .sorted(Comparator.comparingLong(Stretch::ledgerId).thenComparingLong(Stretch::highest))
-                .forEach(stretch -> byWriter.computeIfAbsent(
-                                Ledger.writer(stretch.ledgerId()), node -> new ArrayDeque<>())
-                        .add(stretch));
+        List<Stretch> youngestFirst = new ArrayList<>(stretches);
+        youngestFirst.sort(Comparator.comparingLong(Stretch::ledgerId)
+                .thenComparingLong(Stretch::highest)
+                .reversed());
+        for (Stretch stretch : youngestFirst) {
+            Deque<Placed> later =
+                    byWriter.computeIfAbsent(Ledger.writer(stretch.ledgerId()), node -> new ArrayDeque<>());
+            Stretch first = later.isEmpty()
+                    ? stretch
+                    : Collections.min(List.of(stretch, later.element().noLaterThan()), Stretch.BY_ARRIVAL);
+            later.addFirst(new Placed(stretch, Objects.requireNonNull(ledgers.get(stretch.ledgerId())), first));
+        }
         byWriter.keySet().forEach(this::advance);
     }
 
     Optional<Stretch> next() {
-        Optional<Stretch> oldest = Optional.ofNullable((isRepairedOlder() ? repaired : written).poll());
-        oldest.ifPresent(stretch -> advance(Ledger.writer(stretch.ledgerId())));
-        return oldest;
+        Optional<Placed> written = heads.stream()
+                .filter(head -> !repaired.contains(head.stretch()))
+                .min(BY_PLACE);
+        Optional<Placed> oldest = heads.stream()
+                .filter(head -> written.isEmpty() || isOlder(head, written.get()))
+                .min(Comparator.comparingDouble(this::timeOf).thenComparing(BY_PLACE))
+                .or(() -> written);
+        if (written.isPresent() && oldest.equals(written)) {
+            writtenSince = earliestOf(written.get());
+        }
+        oldest.ifPresent(head -> {
+            heads.remove(head);
+            advance(Ledger.writer(head.ledger().id()));
+        });
+        return oldest.map(Placed::stretch);
     }
 
-    private boolean isRepairedOlder() {
-        Stretch byRepair = repaired.peek();
-        Stretch byWriters = written.peek();
-        return byRepair != null
-                && (byWriters == null
-                        || Stretch.BY_ARRIVAL.compare(byRepair, byWriters) < 0
-                        || timeOf(byRepair) < timeOf(byWriters));
+    /** Only two large ledgers are compared by guesses, since either would be too much to drop ahead of the other. */
+    private boolean isOlder(Placed head, Placed written) {
+        if (head.equals(written) || head.ledger().isOpen()) {
+            return false;
+        }
+        if (!repaired.contains(head.stretch())) {
+            // A bookie that lags is given entries after their ledger has ended.
+            return timeline.endOf(head.ledger()) <= earliestOf(written);
+        }
+        boolean bothLarge = timeline.isLarge(head.ledger()) && timeline.isLarge(written.ledger());
+        return BY_PLACE.compare(head, written) < 0
+                || timeOf(head) <= earliestOf(written)
+                || (bothLarge && timeOf(head) < timeOf(written));
+    }
+
+    private double earliestOf(Placed written) {
+        return Math.max(writtenSince, timeline.beginningOf(written.ledger()));
     }
 
     private void advance(int writer) {
-        Stretch next = Objects.requireNonNull(byWriter.get(writer)).poll();
+        Placed next = Objects.requireNonNull(byWriter.get(writer)).poll();
         if (next != null) {
-            (!ledgerOf(next).isOpen() && cameByRepair.test(next) ? repaired : written).add(next);
+            heads.add(next);
+            if (!next.ledger().isOpen() && cameByRepair.test(next.stretch())) {
+                repaired.add(next.stretch());
+            }
         }
     }
 
-    private double timeOf(Stretch stretch) {
-        return timeline.timeOf(ledgerOf(stretch), stretch.highest());
-    }
-
-    private Ledger ledgerOf(Stretch stretch) {
-        return Objects.requireNonNull(ledgers.get(stretch.ledgerId()));
+    private double timeOf(Placed placed) {
+        return timeline.timeOf(placed.ledger(), placed.stretch().highest());
     }
 }

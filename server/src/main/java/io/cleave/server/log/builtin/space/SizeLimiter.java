@@ -49,7 +49,7 @@ final class SizeLimiter {
         List<Stretch> stretches = inChains(onDisk);
         SizePlan plan = new SizePlan(table.retention(), stretches);
         if (plan.isOverLimit()) {
-            LedgerTimeline timeline = new LedgerTimeline(chainsByLog.values());
+            LedgerTimeline timeline = new LedgerTimeline(chainsByLog.values(), plan::isLarge);
             drop(plan.excess(
                     new OldestFirst(stretches, ledgers, timeline, this::cameByRepair),
                     bookie.space().isFull()));

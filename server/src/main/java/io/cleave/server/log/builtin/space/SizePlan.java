@@ -16,10 +16,13 @@ final class SizePlan {
     /** A file that is a larger part of the limit than this isn't worth emptying for its own sake. */
     private static final int LEAST_FILES_PER_LIMIT = 4;
 
+    private static final int LARGE_LEDGERS_PER_LIMIT = 8;
+
     private final long maxBytes;
     private final long targetBytes;
     private final Map<FileId, Long> spanned = new HashMap<>();
     private final Map<FileId, Long> kept = new HashMap<>();
+    private final Map<Long, Long> bytesByLedger = new HashMap<>();
 
     /** @param stretches all that the disk has of the ledgers in the chains */
     SizePlan(Retention retention, List<Stretch> stretches) {
@@ -28,7 +31,13 @@ final class SizePlan {
         for (Stretch stretch : stretches) {
             spanned.merge(stretch.file(), stretch.endOffset(), Math::max);
             kept.merge(stretch.file(), stretch.bytes(), Long::sum);
+            bytesByLedger.merge(stretch.ledgerId(), stretch.bytes(), Long::sum);
         }
+    }
+
+    /** As those can be that were written before the limit was set. */
+    boolean isLarge(long ledgerId) {
+        return bytesByLedger.getOrDefault(ledgerId, 0L) > maxBytes / LARGE_LEDGERS_PER_LIMIT;
     }
 
     boolean isOverLimit() {
@@ -38,7 +47,7 @@ final class SizePlan {
     /**
      * The stretches that must go, oldest first. Only a whole file gives room back, so it goes on to the end of one.
      *
-     * @param full whether the disk needs that room, however large the file is
+     * @param full whether the disk needs the oldest file emptied, however large it is
      */
     List<Stretch> excess(OldestFirst order, boolean full) {
         List<Stretch> excess = new ArrayList<>();
@@ -48,7 +57,9 @@ final class SizePlan {
                 next != null;
                 next = order.next().orElse(null)) {
             long fileBytes = spanned.getOrDefault(next.file(), 0L);
-            boolean toItsEnd = full || fileBytes <= maxBytes / LEAST_FILES_PER_LIMIT;
+            boolean roomNeeded =
+                    full && (excess.isEmpty() || excess.get(0).file().equals(next.file()));
+            boolean toItsEnd = roomNeeded || fileBytes <= maxBytes / LEAST_FILES_PER_LIMIT;
             long unused = toItsEnd ? fileBytes - left.getOrDefault(next.file(), 0L) : 0;
             if (total + unused <= targetBytes) {
                 break;

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -218,10 +219,10 @@ public final class LogWriter implements Logs.Writer {
                 roll.next().id(),
                 roll.next().nodes(),
                 roll.reason());
-        record(() -> chains.update(logId, chain -> chain.join(roll.next())), () -> switchTo(roll.next()));
+        record(() -> chains.update(logId, chain -> chain.join(roll.next())), joined -> switchTo(roll.next(), joined));
     }
 
-    private void switchTo(Ledger next) {
+    private void switchTo(Ledger next, Chain joined) {
         Ledger ended = current == null ? null : current.stop();
         WriteQuorum quorum = new WriteQuorum(next.startingAt(ended == null ? 0 : ended.end()), budget.windowBytes());
         current = new LedgerWriter(quorum, tail, bookies, policy.fullDisks(), new Logs.Listener() {
@@ -247,20 +248,22 @@ public final class LogWriter implements Logs.Writer {
         if (ended == null) {
             rolling = false;
         } else {
-            record(() -> recordSwitch(ended), () -> rolling = false);
+            record(() -> recordSwitch(ended, joined), recorded -> rolling = false);
         }
     }
 
-    /** The chain's last write is the next ledger's joining, which came just before the switch. */
-    private CompletableFuture<Chain> recordSwitch(Ledger ended) {
-        return chains.writeOrder(logId)
-                .thenCompose(order -> chains.update(
+    /** If nobody has changed the chain since the next ledger joined it, then its last write is that joining. */
+    private CompletableFuture<Chain> recordSwitch(Ledger ended, Chain joined) {
+        return chains.lastWriteOf(logId)
+                .thenCompose(moment -> chains.update(
                         logId,
-                        chain -> chain.switchFrom(ended.endedInOrder(order)).checkpointed(replayFrom)));
+                        chain -> (chain.equals(joined) ? chain.joinedBy(moment.writeOrder()) : chain)
+                                .switchFrom(ended.withEnding(moment))
+                                .checkpointed(replayFrom)));
     }
 
     /** Insists on one change until the store has it, since an attempt that seemed to fail may have landed. */
-    private void record(Supplier<CompletableFuture<Chain>> change, Runnable then) {
+    private void record(Supplier<CompletableFuture<Chain>> change, Consumer<Chain> then) {
         change.get()
                 .whenCompleteAsync(
                         (chain, failure) -> {
@@ -271,7 +274,7 @@ public final class LogWriter implements Logs.Writer {
                                 LOG.debug("can't update the chain of log {} yet", Incarnation.ofLog(logId), failure);
                                 bookies.loop().schedule(() -> record(change, then), TICK_MILLIS, TimeUnit.MILLISECONDS);
                             } else if (chain.state() == Chain.State.WRITING) {
-                                then.run();
+                                then.accept(chain);
                             } else {
                                 if (!chain.hasRoomForLedger()) {
                                     LOG.warn(
