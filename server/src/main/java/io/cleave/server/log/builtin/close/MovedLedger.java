@@ -58,7 +58,7 @@ final class MovedLedger {
                             .toList();
                     return LedgerRecovery.recover(
                             bookies,
-                            Ledger.on(open.id(), ensemble).onDisksOf(table).startingAt(open.first()));
+                            open.foundOn(ensemble).onDisksOf(table));
                 });
     }
 
