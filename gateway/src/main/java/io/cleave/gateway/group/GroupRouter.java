@@ -3,6 +3,7 @@ package io.cleave.gateway.group;
 import io.cleave.core.group.GroupIds;
 import io.cleave.core.ring.Address;
 import io.cleave.gateway.api.SingleBroker;
+import io.cleave.gateway.forward.Call;
 import io.cleave.gateway.forward.Forwarder;
 import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.forward.RetryPolicy;
@@ -11,11 +12,9 @@ import io.cleave.server.kafka.group.FindCoordinatorApi;
 import io.cleave.server.kafka.group.OffsetDeleteRequest;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -42,6 +41,8 @@ public final class GroupRouter {
     /** A repeat of these requests does no more than the client's own retry would. */
     static final RetryPolicy PROMPT = new RetryPolicy(Integer.MAX_VALUE, Duration.ofSeconds(5), RetryPolicy.TIMEOUT);
 
+    private static final RetryPolicy ONCE = RetryPolicy.atMostOnce(PROMPT.hold());
+
     /** A sync doesn't say how long the group may take. This is the clients' default. */
     private static final Duration USUAL_REBALANCE_TIMEOUT = Duration.ofMinutes(5);
 
@@ -61,8 +62,7 @@ public final class GroupRouter {
     private final Semaphore waitingBytes;
     private final Address gateway;
 
-    /** The first is under way. A commit that was refused and sent again could otherwise overwrite a later one. */
-    private final Queue<Runnable> offsetRequests = new ArrayDeque<>();
+    private final RequestLine line = new RequestLine();
 
     /** @param waitingBytes for the joins and syncs of all the gateway's clients */
     public GroupRouter(Forwarder forwarder, Semaphore waitingBytes, Address gateway) {
@@ -94,30 +94,34 @@ public final class GroupRouter {
                         raw -> raw.parse(new SyncGroupResponseData()).errorCode(),
                         new SyncGroupResponseData().setErrorCode(NO_ROOM));
             case HEARTBEAT ->
-                forward(
+                forwarder.forward(
                         request,
-                        request.parse(new HeartbeatRequestData()).groupId(),
-                        raw -> raw.parse(new HeartbeatResponseData()).errorCode());
+                        promptCall(
+                                request,
+                                request.parse(new HeartbeatRequestData()).groupId(),
+                                raw -> raw.parse(new HeartbeatResponseData()).errorCode()));
             case LEAVE_GROUP ->
-                forward(
+                forwardAfterOffsets(
                         request,
-                        request.parse(new LeaveGroupRequestData()).groupId(),
-                        raw -> raw.parse(new LeaveGroupResponseData()).errorCode());
+                        promptCall(
+                                request,
+                                request.parse(new LeaveGroupRequestData()).groupId(),
+                                raw -> raw.parse(new LeaveGroupResponseData()).errorCode()));
             case OFFSET_COMMIT ->
-                forwardInTurn(
-                        request, request.parse(new OffsetCommitRequestData()).groupId(), GroupRouter::isRefusedCommit);
+                commit(request, request.parse(new OffsetCommitRequestData()).groupId());
             case OFFSET_FETCH ->
-                forwardInTurn(
-                        request, request.parse(new OffsetFetchRequestData()).groupId(), GroupRouter::isRefusedFetch);
+                line.add(persistently(
+                        request, request.parse(new OffsetFetchRequestData()).groupId(), GroupRouter::isRefusedFetch));
             case OFFSET_DELETE ->
-                forwardInTurn(request, OffsetDeleteRequest.parse(request).groupId(), GroupRouter::isRefusedDeletion);
+                line.add(persistently(
+                        request, OffsetDeleteRequest.parse(request).groupId(), GroupRouter::isRefusedDeletion));
             case LIST_GROUPS ->
                 forwarder.forward(
                         request,
                         new RingRefresh(
                                 () -> forwarder.forward(request, new ListGroupsCall(request, forwarder.ring()))));
             case DESCRIBE_GROUPS -> forwarder.forward(request, ManyGroupsCall.describe(request));
-            case DELETE_GROUPS -> forwarder.forward(request, ManyGroupsCall.delete(request));
+            case DELETE_GROUPS -> forwardAfterOffsets(request, ManyGroupsCall.delete(request));
             default -> throw new IllegalArgumentException(request.api() + " isn't about groups");
         }
     }
@@ -147,38 +151,48 @@ public final class GroupRouter {
                     waitingBytes.release(bytes);
                     request.hangUp("no node answered for the group");
                 });
-        forwarder.forward(request, call);
+        forwardAfterOffsets(request, call);
     }
 
-    private void forward(KafkaRequest request, String group, Function<RawMessage, Short> errorOf) {
-        forwarder.forward(
+    private static VerbatimCall promptCall(KafkaRequest request, String group, Function<RawMessage, Short> errorOf) {
+        return VerbatimCall.toOwnerOf(GroupIds.hash(group), request, PROMPT)
+                .refusedIf(raw -> errorOf.apply(raw) == NOT_COORDINATOR);
+    }
+
+    /** What follows doesn't wait for its answer, which for a join may take minutes. */
+    private void forwardAfterOffsets(KafkaRequest request, Call<?> call) {
+        line.add(done -> {
+            forwarder.forward(request, call);
+            done.run();
+        });
+    }
+
+    private void commit(KafkaRequest request, String group) {
+        line.addCommit(
+                outcome -> forwarder.forward(
+                        request,
+                        VerbatimCall.toOwnerOf(GroupIds.hash(group), request, ONCE)
+                                .onAnswer(response -> outcome.accept(
+                                        isRefusedCommit(response)
+                                                ? Optional.empty()
+                                                : Optional.of(() -> request.answer(response))))
+                                .onFailure(() -> outcome.accept(Optional.empty()))),
+                persistently(request, group, GroupRouter::isRefusedCommit));
+    }
+
+    private RequestLine.Persistent persistently(KafkaRequest request, String group, Predicate<RawMessage> isRefusal) {
+        return done -> forwarder.forward(
                 request,
                 VerbatimCall.toOwnerOf(GroupIds.hash(group), request, PROMPT)
-                        .refusedIf(raw -> errorOf.apply(raw) == NOT_COORDINATOR));
-    }
-
-    private void forwardInTurn(KafkaRequest request, String group, Predicate<RawMessage> isRefusal) {
-        VerbatimCall call = VerbatimCall.toOwnerOf(GroupIds.hash(group), request, PROMPT)
-                .refusedIf(isRefusal)
-                .onAnswer(response -> {
-                    request.answer(response);
-                    startNext();
-                })
-                .onFailure(() -> {
-                    request.hangUp("no node answered for the group's offsets");
-                    startNext();
-                });
-        offsetRequests.add(() -> forwarder.forward(request, call));
-        if (offsetRequests.size() == 1) {
-            offsetRequests.element().run();
-        }
-    }
-
-    private void startNext() {
-        offsetRequests.remove();
-        if (!offsetRequests.isEmpty()) {
-            offsetRequests.element().run();
-        }
+                        .refusedIf(isRefusal)
+                        .onAnswer(response -> {
+                            request.answer(response);
+                            done.run();
+                        })
+                        .onFailure(() -> {
+                            request.hangUp("no node answered for the group's offsets");
+                            done.run();
+                        }));
     }
 
     private static boolean isRefusedCommit(RawMessage raw) {

@@ -271,6 +271,28 @@ class LateChangeIT {
         assertThat(admin.listTopics().names().get()).doesNotContain(topic);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void commitsThatAreSentTogetherComeBeforeWhatFollowsThem(Way way) throws Exception {
+        String topic = created("pipelined-" + way);
+        try (RawClient client = connect(coordinator(way, topic))) {
+            for (int offset = 1; offset <= 5; offset++) {
+                client.send(RawClient.frame(Changes.commit(topic, offset), versionOf(Changes.commit(topic, offset))));
+            }
+            // Once the group has a member, nobody else may commit.
+            client.send(RawClient.frame(Changes.staticJoin(topic)));
+            for (int answer = 1; answer <= 5; answer++) {
+                client.receiveFrame();
+            }
+        }
+        assertThat(admin.listConsumerGroupOffsets(topic + "-readers")
+                        .partitionsToOffsetAndMetadata()
+                        .get())
+                .hasEntrySatisfying(
+                        Stock.partition(topic),
+                        stored -> assertThat(stored.offset()).isEqualTo(5));
+    }
+
     private static String created(String topic) throws Exception {
         admin.createTopics(List.of(new NewTopic(topic, 1, (short) 3))).all().get();
         return topic;

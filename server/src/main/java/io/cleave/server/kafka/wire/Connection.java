@@ -36,6 +36,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private static final int MAX_UNSENT_BYTES = 2 << 20;
     private static final int MAX_READS_TO_CATCH_UP = 16;
+
+    /** A connection with all the open requests that it may have isn't read, but a hang-up may lie behind a few more. */
+    private static final int MAX_BYTES_READ_AHEAD = 16 << 10;
+
     private static final Duration IDLE = Duration.ofMinutes(10);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final Duration TIMEOUT_WHILE_OTHERS_WAIT = Duration.ofSeconds(2);
@@ -164,7 +168,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         for (int i = 0; i < MAX_READS_TO_CATCH_UP && reads != before; i++) {
             before = reads;
             if (channel.isOpen()
-                    && channel.config().isAutoRead()
+                    && (channel.config().isAutoRead() || frames.unreadBytes() < MAX_BYTES_READ_AHEAD)
                     && channel.unsafe() instanceof AbstractNioChannel.NioUnsafe socket) {
                 socket.read();
             }

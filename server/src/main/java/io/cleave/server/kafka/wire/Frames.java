@@ -28,6 +28,10 @@ final class Frames {
         return filling == null && !unread.isReadable();
     }
 
+    int unreadBytes() {
+        return unread.readableBytes();
+    }
+
     /** The length of the frame that is ready to be admitted, or -1. */
     int waitingLength() {
         if (unread.readableBytes() < Integer.BYTES) {
