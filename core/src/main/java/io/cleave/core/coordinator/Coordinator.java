@@ -19,6 +19,7 @@ import io.cleave.core.coordinator.membership.InitialAssignment;
 import io.cleave.core.coordinator.membership.IsolationDetector;
 import io.cleave.core.coordinator.membership.Membership;
 import io.cleave.core.coordinator.membership.SurgeDetector;
+import io.cleave.core.coordinator.request.Basis;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.split.AdoptionTracker;
@@ -47,6 +48,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -146,7 +148,7 @@ public final class Coordinator {
         followTable();
     }
 
-    /** Takes Join, Heartbeat, Leaving, Surveyed and Standby, and ignores the rest. */
+    /** Takes Join, Heartbeat, Leaving, Surveyed, Standby and Symptoms, and ignores the rest. */
     public void receive(Address from, Control message) {
         Table table = index.table();
         if (message instanceof Control.Join join) {
@@ -175,6 +177,8 @@ public final class Coordinator {
             surveys.answered(surveyed);
         } else if (message instanceof Control.Standby standby) {
             formats.heard(from, standby);
+        } else if (message instanceof Control.Symptoms symptoms) {
+            failureDetector.heard(from, symptoms);
         }
     }
 
@@ -188,9 +192,19 @@ public final class Coordinator {
         heirPlanner.onFalseSuspicion(listener);
     }
 
+    /** What an order that is given now is based on. */
+    public Basis basis() {
+        return Basis.of(index.table().version());
+    }
+
+    /** The same, for accepting the loss of a node's earlier disks. It throws if the node isn't running. */
+    public Basis basisOfLoss(int node) {
+        return new Basis(index.table().version(), OptionalLong.of(membership.presentDisk(node, index.table())), false);
+    }
+
     /** The reply is called exactly once, on the driving thread. */
-    public void request(OperatorRequest request, Consumer<OperatorAnswer> reply) {
-        requests.add(request, reply);
+    public void request(OperatorRequest request, Basis basis, Consumer<OperatorAnswer> reply) {
+        requests.add(request, basis, reply);
     }
 
     public void tick() {

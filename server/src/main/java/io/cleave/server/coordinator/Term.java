@@ -10,6 +10,7 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
+import io.cleave.server.admin.Candidate.Standing;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.context.ProcessContext;
@@ -29,7 +30,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -56,10 +59,12 @@ final class Term implements AutoCloseable {
     private final long fence;
     private final Inbox inbox = new Inbox();
     private final CommitWriter writer;
+    private final FenceChecks fenceChecks;
     private final CoordinatorLogs logs;
     private final MemberMonitor storeMembers;
     private final SymptomCollector symptoms;
     private final Coordinator coordinator;
+    private final AtomicInteger checksWithoutTurn = new AtomicInteger();
     private volatile Table table;
     private volatile boolean inDoubt;
     private boolean writing;
@@ -75,6 +80,7 @@ final class Term implements AutoCloseable {
                 process.store(),
                 fence,
                 Math.max(SnapshotWriter.SNAPSHOT_EVERY, process.config().number(Setting.HISTORY)));
+        fenceChecks = new FenceChecks(writer::checkFence, inbox);
         logs = process.logEngine().forCoordinator(process.store(), this::table);
         coordinator = new Coordinator(
                 settings(process.config()), first, SystemClock.INSTANCE, new Random(), this::send, logs, inbox);
@@ -102,6 +108,28 @@ final class Term implements AutoCloseable {
     }
 
     /** Called on any thread. */
+    List<MemberHealth> storeMembersAfresh() {
+        return storeMembers.membersAfresh();
+    }
+
+    /** Called on any thread. */
+    void vanished(Address peer) {
+        symptoms.vanished(peer);
+        submit(unused -> coordinator.vanished(peer));
+    }
+
+    /** Counts the calls, on any thread, since the coordinator's thread last finished a turn. */
+    int checkProgress() {
+        return checksWithoutTurn.getAndIncrement();
+    }
+
+    /** Lets another candidate in, without the coordinator's thread. It blocks until the store answers or fails. */
+    void abandon() {
+        inDoubt = true;
+        lease.release(fence);
+    }
+
+    /** Called on any thread. */
     ClusterSymptoms symptoms() {
         return symptoms.summarize(table);
     }
@@ -109,6 +137,17 @@ final class Term implements AutoCloseable {
     /** Called on any thread. */
     boolean submit(Consumer<Coordinator> task) {
         return !inDoubt && inbox.offer(() -> task.accept(coordinator));
+    }
+
+    /** Called on any thread. */
+    boolean submitAfterCheck(BiConsumer<Coordinator, Standing> task) {
+        return submit(unused -> {
+            if (writer.canCheckFence()) {
+                fenceChecks.ask(standing -> task.accept(coordinator, standing));
+            } else {
+                task.accept(coordinator, Standing.UNKNOWN);
+            }
+        });
     }
 
     /** Called on any thread. */
@@ -132,11 +171,12 @@ final class Term implements AutoCloseable {
                 .forEach(member -> process.peers().checkListening(member.info().peer()));
         writer.committed(table);
         while (!rejected
+                && !inDoubt
                 && !refusedByNode
                 && !lease.hasLapsed()
                 && process.store().trust().refusal().isEmpty()
                 && process.tables().current().leader().fence() <= fence) {
-            inbox.runArrived(TICK);
+            takeTurn();
             // Time without a store doesn't count against nodes or splits.
             if (process.store().isConnected() && process.store().trust().isAtLeast(StoreTrust.Level.CONFIRMED)) {
                 coordinator.tick();
@@ -218,10 +258,15 @@ final class Term implements AutoCloseable {
         }
     }
 
+    private void takeTurn() throws InterruptedException {
+        inbox.runArrived(TICK);
+        checksWithoutTurn.set(0);
+    }
+
     private void runUntil(BooleanSupplier done, Duration limit) throws InterruptedException {
         long deadline = System.nanoTime() + limit.toNanos();
         while (!done.getAsBoolean() && System.nanoTime() - deadline < 0) {
-            inbox.runArrived(TICK);
+            takeTurn();
         }
     }
 
@@ -240,6 +285,7 @@ final class Term implements AutoCloseable {
         try (storeMembers;
                 logs;
                 writer) {
+            fenceChecks.close();
             inbox.close();
             coordinator.resign();
         }

@@ -85,6 +85,13 @@ public final class ChainStore {
         return update(logId, change, ATTEMPTS);
     }
 
+    /** A moment from the chain's last write on. */
+    public CompletableFuture<StoreMoment> lastWriteOf(long logId) {
+        return timed(store.get(path(logId)))
+                .thenApply(found -> found.map(Znodes.Data::writeOrder).orElse(0L))
+                .thenCombine(tableVersion(store), (order, version) -> new StoreMoment(version, order));
+    }
+
     public CompletableFuture<List<Chain>> readAll() {
         return logIds().thenCompose(ids -> {
             List<CompletableFuture<Chain>> reads = ids.stream().map(this::read).toList();
