@@ -57,8 +57,7 @@ final class MovedLedger {
                             .limit(Math.max(holders.size(), open.copies().size()))
                             .toList();
                     return LedgerRecovery.recover(
-                            bookies,
-                            open.foundOn(ensemble).onDisksOf(table));
+                            bookies, open.foundOn(ensemble).onDisksOf(table));
                 });
     }
 
