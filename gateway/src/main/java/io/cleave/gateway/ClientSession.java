@@ -1,5 +1,7 @@
 package io.cleave.gateway;
 
+import io.cleave.server.kafka.api.OwnerlessTopics;
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.cleave.client.internal.net.ClientLoop;
 import io.cleave.gateway.api.DeleteRecordsCall;
 import io.cleave.gateway.api.Deletions;
@@ -165,8 +167,14 @@ final class ClientSession implements ConnectionHandler {
                 - (long) METADATA_GROWTH * request.body().remaining();
         if (unpaidBytes > SMALL_RESPONSE_BYTES && upstream.isOutOfResponseMemory()) {
             request.hangUp("there is no memory for its metadata just now");
+            return;
+        }
+        AtomicBoolean ownerless = new AtomicBoolean();
+        RawMessage shown = broker.metadata(response, () -> ownerless.set(true));
+        if (ownerless.get() && !OwnerlessTopics.mayBeShownTo(request)) {
+            request.hangUp(OwnerlessTopics.REASON);
         } else {
-            request.answer(broker.metadata(response));
+            request.answer(shown);
         }
     }
 

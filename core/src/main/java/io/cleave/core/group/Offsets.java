@@ -71,8 +71,12 @@ final class Offsets {
 
     /** A member may commit while a rebalance is prepared, since that is how it hands over its partitions. */
     private GroupError mayCommit(Sender sender) {
+        // librdkafka names its instance id even if it assigns its own partitions.
+        if (group.state() == GroupState.EMPTY && sender.generation() < 0 && sender.memberId().isEmpty()) {
+            return GroupError.NONE;
+        }
         if (!sender.claimsMembership()) {
-            return group.state() == GroupState.EMPTY ? GroupError.NONE : GroupError.UNKNOWN_MEMBER_ID;
+            return GroupError.UNKNOWN_MEMBER_ID;
         }
         if (!editor.exists) {
             return GroupError.ILLEGAL_GENERATION;

@@ -11,6 +11,8 @@ import java.util.List;
  *
  * @param createsTopic whether a missing topic is created. Only a batch that names partition 0 by name may do that.
  * @param producer {@link #NO_PRODUCER} if the batch isn't idempotent
+ * @param digest of the records' keys, values and headers, or {@link #NO_DIGEST} if the producer is trusted never to give one
+ *     sequence number to two records
  * @param batch opaque to the owner, and left alone by the caller until the append is answered
  */
 public record Append(
@@ -21,8 +23,10 @@ public record Append(
         int sequence,
         int records,
         long maxTimestamp,
+        int digest,
         ByteBuffer batch) {
     public static final long NO_PRODUCER = -1;
+    public static final int NO_DIGEST = 0;
     public static final int MAX_BATCH_BYTES = (1 << 20) + 1024;
 
     /** However crowded a topic is, and whatever the wall clocks say, it remembers a producer this long after a write. */
@@ -30,6 +34,19 @@ public record Append(
 
     /** Stands for sequence 0 in a retry that comes so late that its producer may have been forgotten. */
     public static final int LATE_FIRST = Integer.MIN_VALUE;
+
+    /** Without a digest. */
+    public Append(
+            PartitionRef partition,
+            boolean createsTopic,
+            long producer,
+            int producerEpoch,
+            int sequence,
+            int records,
+            long maxTimestamp,
+            ByteBuffer batch) {
+        this(partition, createsTopic, producer, producerEpoch, sequence, records, maxTimestamp, NO_DIGEST, batch);
+    }
 
     /** For partition 0 of a topic, which is created if need be. */
     public Append(

@@ -34,26 +34,39 @@ final class ProducerState {
      */
     private long[] runs = new long[0];
 
+    private LastBatches lastBatches = LastBatches.NONE;
+
     ProducerState(long id, int epoch) {
         this.id = id;
         this.epoch = epoch;
     }
 
     ProducerState(ByteReader in) {
-        this(in.int64(), (int) in.varint());
+        id = in.int64();
+        int flaggedEpoch = (int) in.varint();
+        boolean hasDigests = flaggedEpoch >= AppendRecord.HAS_DIGESTS;
+        epoch = flaggedEpoch - (hasDigests ? AppendRecord.HAS_DIGESTS : 0);
         written = in.varint();
         lastWriteSeconds = in.varint();
         runs = new long[2 * in.count()];
         for (int i = 0; i < runs.length; i++) {
             runs[i] = in.varint();
         }
+        lastBatches = hasDigests ? LastBatches.read(in) : LastBatches.NONE;
     }
 
     void writeTo(ByteWriter out) {
-        out.int64(id).varint(epoch).varint(written).varint(lastWriteSeconds).varint(runs.length / 2);
+        out.int64(id).varint(epoch + (hasDigests() ? AppendRecord.HAS_DIGESTS : 0)).varint(written).varint(lastWriteSeconds).varint(runs.length / 2);
         for (long value : runs) {
             out.varint(value);
         }
+        if (hasDigests()) {
+            lastBatches.writeTo(out);
+        }
+    }
+
+    boolean hasDigests() {
+        return !lastBatches.isEmpty();
     }
 
     int touch() {
@@ -83,13 +96,20 @@ final class ProducerState {
 
     /** Null if the batch is this producer's next; otherwise the answer that it gets instead of being stored. */
     @Nullable
-    Appended answerWithoutStoring(int sequence, int records) {
-        int behind = (int) (written - sequence) & SEQUENCE_MASK;
+    Appended answerWithoutStoring(Append append) {
+        int behind = (int) (written - append.sequence()) & SEQUENCE_MASK;
         if (behind == 0) {
             return null;
         }
-        if (behind < records || behind > Math.min(written, SEQUENCE_MASK / 2)) {
+        if (behind < append.records() || behind > Math.min(written, SEQUENCE_MASK / 2)) {
             return Appended.without(Outcome.OUT_OF_SEQUENCE);
+        }
+        if (hasDigests() && append.digest() != Append.NO_DIGEST) {
+            LastBatches.Match match = lastBatches.match(append, behind);
+            if (match != LastBatches.Match.SAME) {
+                return Appended.without(
+                        match == LastBatches.Match.FORGOTTEN ? Outcome.OLD_DUPLICATE : Outcome.OUT_OF_SEQUENCE);
+            }
         }
         long before = written - behind;
         for (int i = runs.length - 2; i >= 0; i -= 2) {
@@ -100,7 +120,8 @@ final class ProducerState {
         return Appended.without(Outcome.OLD_DUPLICATE);
     }
 
-    void wrote(long offset, int records, long seconds) {
+    void wrote(AppendRecord record, long seconds) {
+        long offset = record.offset();
         int last = runs.length - 2;
         if (last < 0 || runs[last + 1] + written - runs[last] != offset) {
             if (runs.length < 2 * RUNS_KEPT) {
@@ -111,7 +132,8 @@ final class ProducerState {
             runs[runs.length - 2] = written;
             runs[runs.length - 1] = offset;
         }
-        written += records;
+        written += record.records();
+        lastBatches = lastBatches.followedBy(record.records(), record.digest());
         lastWriteSeconds = seconds;
         watchedSinceMinute = UNWATCHED;
     }

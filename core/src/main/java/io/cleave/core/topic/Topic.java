@@ -57,6 +57,9 @@ public final class Topic implements RingItem {
     /** In the order of their ids. */
     private ProducerState[] producers = NO_PRODUCERS;
 
+    /** Whether some producer has had digests of its batches, which take memory. */
+    private boolean hasDigests;
+
     private long end;
     private long maxTimestamp = -1;
     private long bytesAppended;
@@ -128,6 +131,7 @@ public final class Topic implements RingItem {
         topic.producers = new ProducerState[in.count()];
         for (int i = 0; i < topic.producers.length; i++) {
             topic.producers[i] = new ProducerState(in);
+            topic.hasDigests |= topic.producers[i].hasDigests();
             if (i > 0 && topic.producers[i].id <= topic.producers[i - 1].id) {
                 throw new MalformedException("a topic's producers are out of order");
             }
@@ -187,7 +191,7 @@ public final class Topic implements RingItem {
     @Override
     public int heapBytes() {
         int contents = Math.max(MIN_INDEX_HEAP_BYTES, index.heapBytes())
-                + Math.max(1, producers.length) * HEAP_BYTES_PER_PRODUCER
+                + Math.max(1, producers.length) * (HEAP_BYTES_PER_PRODUCER + (hasDigests ? LastBatches.HEAP_BYTES : 0))
                 + settings.heapBytes()
                 + (ages == null ? 0 : ages.heapBytes());
         return BASE_HEAP_BYTES + name.length() + (deleted ? 0 : contents);
@@ -290,7 +294,7 @@ public final class Topic implements RingItem {
         }
         return producers[known].epoch > append.producerEpoch()
                 ? Appended.without(Outcome.STALE_PRODUCER)
-                : producers[known].answerWithoutStoring(append.sequence(), append.records());
+                : producers[known].answerWithoutStoring(append);
     }
 
     /** Adds the batch to the log, with any index nodes that it fills, and returns its offset. */
@@ -301,7 +305,8 @@ public final class Topic implements RingItem {
                 append.records(),
                 append.producer(),
                 append.producerEpoch(),
-                Math.max(maxTimestamp, append.maxTimestamp()));
+                Math.max(maxTimestamp, append.maxTimestamp()),
+ append.digest());
         int bytes = append.batch().remaining();
         record.writeTo(log.begin(RecordKind.APPEND)).raw(append.batch());
         applyAppend(record, bytes, log.end(), wallMillis);
@@ -320,7 +325,8 @@ public final class Topic implements RingItem {
         bytesAppended += batchBytes;
         maxTimestamp = record.maxTimestamp();
         if (record.producer() != Append.NO_PRODUCER) {
-            producerOf(record).wrote(record.offset(), record.records(), wallMillis / 1000);
+            producerOf(record).wrote(record, wallMillis / 1000);
+            hasDigests |= record.digest() != Append.NO_DIGEST;
         }
     }
 

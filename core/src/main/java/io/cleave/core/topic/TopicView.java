@@ -32,9 +32,12 @@ public interface TopicView {
      */
     CompletableFuture<List<StoredBatch>> read(LogReader logs, long offset, int maxBytes);
 
-    /** The first batch from the start on that has a record stamped at or after {@code timestamp}. */
+    /**
+     * The first batch from the start on by which some record had been stamped at or after {@code timestamp}. That record may be
+     * before the start, and then this is the first batch that is left, whatever its timestamps.
+     */
     CompletableFuture<Optional<StoredBatch>> firstAtOrAfter(LogReader logs, long timestamp);
 
-    /** The highest timestamp of any record, or -1. */
+    /** The highest timestamp of any record, also of one that has gone, or -1. */
     long maxTimestamp();
 }

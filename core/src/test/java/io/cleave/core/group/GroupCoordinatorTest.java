@@ -85,6 +85,27 @@ class GroupCoordinatorTest {
         assertThat(commit(later, READ, 1)).isEqualTo(NONE);
     }
 
+    /** Only a member that has been told that it leads watches the group's topics for new partitions. */
+    @Test
+    void aStaticLeaderThatRestartsAfterAMoveLearnsThatItLeadsAndWhatTheOthersRead() {
+        List<Joined> first = join(new Sender("", "one", -1), "range");
+        List<Joined> second = join(new Sender("", "two", -1), "range");
+        pass(Duration.ofMillis(RebalanceProtocol.INITIAL_DELAY_MS));
+        ask(new GroupRequest.Sync(ID, senderOf(first.get(0), "one"), "", "", Map.of()));
+        move();
+
+        List<Joined> restarted = join(new Sender("", "one", -1), "range");
+        join(senderOf(second.get(0), "two"), "range");
+
+        assertThat(restarted.get(0).leader()).isEqualTo(restarted.get(0).memberId());
+        assertThat(restarted.get(0).members()).hasSize(2);
+    }
+
+    @Test
+    void aConsumerThatAssignsItsOwnPartitionsMayCommitThoughItHasAnInstanceId() {
+        assertThat(commit(new Sender("", "one", -1), READ, 1)).isEqualTo(NONE);
+    }
+
     @Test
     void aLeaderThatNeverAssignsIsRemovedThoughItSendsHeartbeats() {
         List<Joined> leader = join(Sender.NO_MEMBER, "range");

@@ -206,6 +206,25 @@ class TopicTest {
         assertThat(append(1, 3, Append.LATE_FIRST, 1, future).outcome()).isEqualTo(Outcome.UNKNOWN_PRODUCER);
     }
 
+    @Test
+    void aNewOwnerStillTellsARetryFromOtherRecordsWithItsNumbers() {
+        topic.store(digested(0, 11), log, wallMillis);
+        topic.store(digested(1, 22), log, wallMillis);
+        log.flushEntry();
+
+        handOver();
+
+        assertThat(topic.answerWithoutStoring(digested(0, 11))).isEqualTo(new Appended(Outcome.OK, 0));
+        assertThat(topic.answerWithoutStoring(digested(1, 11))).isEqualTo(Appended.without(Outcome.OUT_OF_SEQUENCE));
+        ByteWriter out = new ByteWriter(0);
+        AppendRecord record = new AppendRecord(1, 2, 3, 4, Short.MAX_VALUE, 6, -7);
+        assertThat(AppendRecord.read(new ByteReader(record.writeTo(out).toBytes()))).isEqualTo(record);
+    }
+
+    private Append digested(int sequence, int digest) {
+        return new Append(topic.ref(), true, 1, 3, sequence, 1, 0, digest, ByteBuffer.allocate(8));
+    }
+
     private void checkpointAfter(Duration time) {
         wallMillis += time.toMillis();
         nanos += time.toNanos();

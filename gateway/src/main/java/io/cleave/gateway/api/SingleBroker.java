@@ -29,12 +29,17 @@ public record SingleBroker(Address address) {
 
     /** Goes from bytes to bytes, since a list of all topics would take several times its size as objects. */
     public RawMessage metadata(RawMessage response) {
+        return metadata(response, () -> {});
+    }
+
+    /** @param ownerless is run for each topic whose owner is away */
+    public RawMessage metadata(RawMessage response, Runnable ownerless) {
         short version = response.version();
         ByteBuffer in = response.body();
         ByteArrayOutputStream out = new ByteArrayOutputStream(in.remaining() + 256);
         for (BoundField field : MetadataResponseData.SCHEMAS[version].fields()) {
             if (field.def.name.equals("topics")) {
-                copyTopics(in, out, version);
+                copyTopics(in, out, version, ownerless);
                 continue;
             }
             int start = in.position();
@@ -71,7 +76,7 @@ public record SingleBroker(Address address) {
                 .setPort(address.port());
     }
 
-    private static void copyTopics(ByteBuffer in, ByteArrayOutputStream out, short version) {
+    private static void copyTopics(ByteBuffer in, ByteArrayOutputStream out, short version, Runnable ownerless) {
         Readable reader = new ByteBufferAccessor(in);
         int count = version >= FIRST_FLEXIBLE_METADATA ? reader.readUnsignedVarint() - 1 : reader.readInt();
         writeCount(count, out, version);
@@ -79,6 +84,8 @@ public record SingleBroker(Address address) {
             MetadataResponseTopic topic = new MetadataResponseTopic(reader, version);
             if (topic.errorCode() == Errors.NONE.code()) {
                 topic.partitions().forEach(SingleBroker::lead);
+            } else if (topic.errorCode() == Errors.LEADER_NOT_AVAILABLE.code()) {
+                ownerless.run();
             }
             write(topic, out, version);
         }

@@ -1,5 +1,7 @@
 package io.cleave.lab.kafka;
 
+import org.apache.kafka.common.message.InitProducerIdResponseData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -109,6 +111,9 @@ class FrozenOwnerIT {
                     .toList();
             try (RawClient other =
                     new RawClient(stock.cluster().kafkaAddresses().get((owner + 1) % 4))) {
+                // Only a producer is told that nobody can say. Others lose their connection.
+                other.send(RawClient.frame(new InitProducerIdRequestData().setTransactionalId(null), (short) 4));
+                other.receive(new InitProducerIdResponseData(), (short) 4);
                 // Never "no such topic": either the heir has answered, or nobody can say.
                 assertThat(errorOfTopic(other)).isIn(Errors.NONE, Errors.LEADER_NOT_AVAILABLE);
                 await().atMost(Stock.TIMEOUT).until(() -> errorOfTopic(other) == Errors.NONE);

@@ -132,7 +132,7 @@ public final class RawClient implements AutoCloseable {
         return receive(response, versionOf(response));
     }
 
-    private <M extends ApiMessage> M receive(M response, short version) throws IOException {
+    <M extends ApiMessage> M receive(M response, short version) throws IOException {
         ByteBufferAccessor frame = new ByteBufferAccessor(receiveFrame());
         new ResponseHeaderData(frame, ApiKeys.forId(response.apiKey()).responseHeaderVersion(version));
         response.read(frame, version);

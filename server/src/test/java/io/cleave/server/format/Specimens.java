@@ -1,5 +1,6 @@
 package io.cleave.server.format;
 
+import io.cleave.core.topic.Append;
 import io.cleave.core.table.FormatLevel;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
@@ -93,6 +94,10 @@ final class Specimens {
         for (RecordComponent component : components) {
             if (component.getName().equals("formatLevel")) {
                 choices.add(List.of(FormatLevel.FIRST)); // A table above this version's level is refused.
+                continue;
+            }
+            if (type == Append.class && component.getName().equals("digest")) {
+                choices.add(List.of(Append.NO_DIGEST)); // Only Cleave's client uses relays, and it needs none.
                 continue;
             }
             choices.add(

@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One version of the table, in the terms of Kafka's Metadata response: brokers, a controller and topics' leaders. */
 public final class ClusterMetadata {
-    private static final List<MetadataResponsePartition> LEADERLESS = List.of(leaderless(-1));
-
     private final NodeInfo self;
     private final Table table;
 
@@ -79,9 +77,6 @@ public final class ClusterMetadata {
                     .setErrorCode(topic.error().code());
             if (topic.error() == Errors.NONE) {
                 described.setPartitions(partitionsOf(topic.id().getMostSignificantBits(), topic.partitions()));
-            } else if (topic.error() == Errors.LEADER_NOT_AVAILABLE) {
-                // A tool that overlooks the topic's error must not conclude that the topic has no partitions.
-                described.setPartitions(LEADERLESS);
             }
             response.topics().add(described);
         }

@@ -89,6 +89,10 @@ public final class ListOffsetsApi {
         }
 
         void step() {
+            if (request.hasLostItsClient()) {
+                request.answerNothing();
+                return;
+            }
             if (questions.isEmpty()) {
                 if (refused) {
                     ringUpdates.attach(request, response);
@@ -144,10 +148,9 @@ public final class ListOffsetsApi {
 
         private CompletableFuture<?> search(Question question, TopicView view) {
             long timestamp = question.timestamp() >= 0 ? question.timestamp() : Math.max(0, view.maxTimestamp());
-            return view.firstAtOrAfter(logs, timestamp)
-                    .thenApplyAsync(
-                            batch -> batch.map(found -> Batches.firstAtOrAfter(found, timestamp, view.deletedBefore())),
-                            thread)
+            return new TimeSearch(view, logs, timestamp, thread, request::hasLostItsClient)
+                    .firstOrHighest()
+                    .thenApply(found -> found.filter(stamp -> stamp.timestamp() >= Math.max(0, question.timestamp())))
                     .whenCompleteAsync(
                             (stamp, failure) -> {
                                 if (failure != null) {

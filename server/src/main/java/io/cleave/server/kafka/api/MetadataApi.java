@@ -170,7 +170,10 @@ public final class MetadataApi {
     private void answerWhenThereIsRoom(KafkaRequest request, List<ClusterMetadata.Entry> topics, Executor thread) {
         long partitions =
                 topics.stream().mapToLong(ClusterMetadata.Entry::partitions).sum();
-        if (partitions > MAX_PARTITIONS) {
+        if (topics.stream().anyMatch(topic -> topic.error() == Errors.LEADER_NOT_AVAILABLE)
+                && !OwnerlessTopics.mayBeShownTo(request)) {
+            request.hangUp(OwnerlessTopics.REASON);
+        } else if (partitions > MAX_PARTITIONS) {
             request.hangUp("it asked about more than " + MAX_PARTITIONS + " partitions at once");
         } else if (partitions <= topics.size() + FEW_PARTITIONS) {
             answer(request, topics);

@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.common;
 
+import com.google.common.base.Utf8;
+import java.util.zip.Checksum;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.server.util.UnpackedLibraries;
@@ -38,7 +40,7 @@ public final class Batches {
     public static final int MAX_INFLATED_BYTES = 16 << 20;
 
     private static final long SNAPPY_STREAM_MAGIC = 0x82534e4150505900L;
-    private static final int SNAPPY_STREAM_HEADER_BYTES = 16;
+    public static final int SNAPPY_STREAM_HEADER_BYTES = 16;
     private static final Set<CompressionType> LOADED_CODECS = ConcurrentHashMap.newKeySet();
 
     public record Stamp(long offset, long timestamp) {}
@@ -106,38 +108,51 @@ public final class Batches {
     }
 
     /**
-     * The first record from {@code start} on that is stamped at or after {@code timestamp}. If the record that reached it has gone, the first that is left.
+     * The first record from {@code start} on that is stamped at or after {@code timestamp}. If there is none, it is the first of
+     * those with the highest timestamp, so the caller must compare.
      */
     public static Stamp firstAtOrAfter(StoredBatch stored, long timestamp, long start) {
         ByteBuffer batch = ByteBuffer.wrap(stored.batch());
         ByteBuffer records = Objects.requireNonNull(records(batch, MAX_INFLATED_BYTES));
-        Stamp firstLeft = null;
-        for (int i = 0; i < stored.records(); i++) {
-            long stamped = batch.getLong(BASE_TIMESTAMP) + skipRecord(records, i);
-            if (stored.offset() + i >= start && stamped >= timestamp) {
-                return new Stamp(stored.offset() + i, stamped);
-            } else if (stored.offset() + i >= start && firstLeft == null) {
-                firstLeft = new Stamp(stored.offset() + i, stamped);
+        Stamp highest = null;
+        for (int i = 0; i < stored.records() && (highest == null || highest.timestamp() < timestamp); i++) {
+            int end = ByteUtils.readVarint(records) + records.position();
+            records.get();
+            long stamped = batch.getLong(BASE_TIMESTAMP) + ByteUtils.readVarlong(records);
+            records.position(end);
+            if (stored.offset() + i >= start && (highest == null || stamped > highest.timestamp())) {
+                highest = new Stamp(stored.offset() + i, stamped);
             }
         }
-        return Objects.requireNonNull(firstLeft);
+        return Objects.requireNonNull(highest);
     }
 
-    /** Steps over a record, throwing if a reader couldn't parse it, and returns its timestamp's delta. */
-    public static long skipRecord(ByteBuffer records, int index) {
+    /**
+     * Steps over a record, throwing if a reader couldn't parse it, and returns its timestamp's delta.
+     *
+     * @param contents is given the key, value and headers. It isn't given the timestamp, which a retry may have anew.
+     */
+    public static long checkRecord(ByteBuffer records, int index, @Nullable Checksum contents) {
         long end = (long) ByteUtils.readVarint(records) + records.position();
         records.get();
         long timestampDelta = ByteUtils.readVarlong(records);
         require(ByteUtils.readVarint(records) == index, "the records' offsets don't count up from 0");
+        int keyAt = records.position();
         skipField(records, -1);
         skipField(records, -1);
         int headers = ByteUtils.readVarint(records);
         require(headers >= 0, "a record has a negative number of headers");
         for (int i = 0; i < headers; i++) {
-            skipField(records, 0);
+            int length = skipField(records, 0);
+            require(
+                    Utf8.isWellFormed(records.array(), records.arrayOffset() + records.position() - length, length),
+                    "a header's key isn't UTF-8");
             skipField(records, -1);
         }
         require(records.position() == end, "a record's length doesn't match its contents");
+        if (contents != null) {
+            contents.update(records.array(), records.arrayOffset() + keyAt, records.position() - keyAt);
+        }
         return timestampDelta;
     }
 
@@ -148,10 +163,11 @@ public final class Batches {
     }
 
     /** A length of -1 means null. */
-    private static void skipField(ByteBuffer records, int leastLength) {
+    private static int skipField(ByteBuffer records, int leastLength) {
         int length = ByteUtils.readVarint(records);
         require(leastLength <= length && length <= records.remaining(), "a field runs past the end of the batch");
         records.position(records.position() + Math.max(0, length));
+        return length;
     }
 
     /** Snappy allocates whatever a block says that it holds, so a bomb has to be caught by its labels. */
@@ -173,7 +189,7 @@ public final class Batches {
         return declared;
     }
 
-    private static boolean startsSnappyStream(ByteBuffer compressed) {
+    public static boolean startsSnappyStream(ByteBuffer compressed) {
         return compressed.remaining() >= SNAPPY_STREAM_HEADER_BYTES
                 && compressed.getLong(compressed.position()) == SNAPPY_STREAM_MAGIC;
     }

@@ -35,10 +35,17 @@ public final class BatchChecker {
             Errors.INVALID_RECORD, "transactional batches, control batches and log append times aren't supported");
 
     private final CRC32C checksum = new CRC32C();
+    private final boolean digests;
     private final List<Append> accepted;
     private int inflatableBytes = MAX_INFLATED_BYTES_PER_REQUEST;
 
     public BatchChecker(int expected) {
+        this(expected, false);
+    }
+
+    /** @param digests whether idempotent batches get digests, by which a retry is told from other records with its numbers */
+    public BatchChecker(int expected, boolean digests) {
+        this.digests = digests;
         accepted = new ArrayList<>(expected);
     }
 
@@ -57,6 +64,7 @@ public final class BatchChecker {
             if (records == null) {
                 return INFLATES_TOO_FAR;
             }
+            CompressedFrames.requireOne(batch);
             accepted.add(describe(partition, createsTopic, batch, records));
             return null;
         } catch (MalformedException e) {
@@ -96,17 +104,18 @@ public final class BatchChecker {
         return records;
     }
 
-    private static Append describe(PartitionRef partition, boolean createsTopic, ByteBuffer batch, ByteBuffer records) {
+    private Append describe(PartitionRef partition, boolean createsTopic, ByteBuffer batch, ByteBuffer records) {
         int count = batch.getInt(Batches.RECORD_COUNT);
         Batches.require(
                 count > 0 && batch.getInt(Batches.LAST_OFFSET_DELTA) == count - 1,
                 "the batch's record count doesn't match its offsets");
         // Some clients leave the header's maximum out, and a wrong one would mislead searches by time.
         long maxTimestamp = Long.MIN_VALUE;
+        CRC32C contents = digests && Batches.isIdempotent(batch) ? new CRC32C() : null;
         for (int i = 0; i < count; i++) {
             Batches.require(records.hasRemaining(), "the batch has fewer records than it says");
-            maxTimestamp =
-                    Math.max(maxTimestamp, batch.getLong(Batches.BASE_TIMESTAMP) + Batches.skipRecord(records, i));
+            long timestampDelta = Batches.checkRecord(records, i, contents);
+            maxTimestamp = Math.max(maxTimestamp, batch.getLong(Batches.BASE_TIMESTAMP) + timestampDelta);
         }
         Batches.require(!records.hasRemaining(), "the batch has more records than it says");
         long producer = Math.max(Append.NO_PRODUCER, batch.getLong(Batches.PRODUCER));
@@ -115,6 +124,13 @@ public final class BatchChecker {
         Batches.require(
                 producer == Append.NO_PRODUCER || (epoch >= 0 && (sequence >= 0 || sequence == Append.LATE_FIRST)),
                 "an idempotent batch needs an epoch and a sequence number");
-        return new Append(partition, createsTopic, producer, epoch, sequence, count, Math.max(-1, maxTimestamp), batch);
+        int digest = contents == null ? Append.NO_DIGEST : digestOf(contents);
+        return new Append(
+                partition, createsTopic, producer, epoch, sequence, count, Math.max(-1, maxTimestamp), digest, batch);
+    }
+
+    private static int digestOf(CRC32C contents) {
+        int value = (int) contents.getValue();
+        return value == Append.NO_DIGEST ? ~value : value;
     }
 }

@@ -129,7 +129,7 @@ public final class ProduceApi {
             int topics = asked.topics().size();
             this.request = request;
             acks = asked.acks();
-            checker = new BatchChecker(topics);
+            checker = new BatchChecker(topics, request.isForStockClient());
             // A collection of exactly the right size rehashes itself at the last entry.
             response = new ProduceResponseData().setResponses(new TopicProduceResponseCollection(topics + 1));
             awaited = new ArrayList<>(topics);

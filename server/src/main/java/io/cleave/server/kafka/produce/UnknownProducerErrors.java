@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * and that one could then be stored twice.
  *
  * <p>librdkafka takes UNKNOWN_PRODUCER_ID as fatal for a batch that it has retried. So a batch that merely follows a first
- * batch which this node refused is told that it is out of order, and is sent again behind that one.
+ * batch which this node refused is answered as any other gap is, and is sent again behind that one.
  */
 final class UnknownProducerErrors {
     private static final int BATCHES_KEPT = 65_536;
@@ -30,7 +30,7 @@ final class UnknownProducerErrors {
     private final Map<String, Long> refusedAsStrangers = new LinkedHashMap<>();
     private final Map<String, Long> refusedFirstBatches = new LinkedHashMap<>();
 
-    private final RefusedBatches refusedBatches = new RefusedBatches();
+    private final GapReports gaps = new GapReports();
 
     /** Words the answer to any batch of a stock client, or returns null for success. Called from any I/O thread. */
     @Nullable
@@ -42,7 +42,7 @@ final class UnknownProducerErrors {
         if (append.sequence() == 0 && append.producer() != Append.NO_PRODUCER) {
             noteFirstBatch(append, outcome == Outcome.OK, nowNanos);
         }
-        Outcome reported = refusedBatches.reported(append, outcome);
+        Outcome reported = gaps.reported(append, outcome);
         return reported == outcome ? Refusal.of(result) : Refusal.of(reported);
     }
 
@@ -51,7 +51,7 @@ final class UnknownProducerErrors {
         boolean overtook =
                 append.sequence() != 0 && firstRefusedAt != null && nowNanos - firstRefusedAt < FOLLOWER_NANOS;
         if (overtook) {
-            return Outcome.OUT_OF_SEQUENCE;
+            return gaps.reported(append, Outcome.OUT_OF_SEQUENCE);
         }
         boolean again = remember(refusedAsStrangers, keyOf(append) + "/" + append.sequence(), nowNanos);
         return again ? Outcome.OUT_OF_SEQUENCE : Outcome.UNKNOWN_PRODUCER;

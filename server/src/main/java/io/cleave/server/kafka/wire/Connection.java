@@ -69,6 +69,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** While this is set, the client is over its quota, and no request of its is begun. */
     private @Nullable ScheduledFuture<?> throttled;
 
+    private volatile boolean producers;
     private boolean flushDue;
     private boolean closed;
     private long progressAtNanos;
@@ -133,6 +134,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     WrongNodeDetector wrongNode() {
         return wrongNode;
+    }
+
+    boolean isOpen() {
+        return channel.isOpen();
+    }
+
+    boolean isProducers() {
+        return producers;
     }
 
     Principal principal() {
@@ -294,6 +303,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         arriving = null;
         open.start(slot, request.api());
+        if (!producers && (request.api() == Api.PRODUCE || request.api() == Api.INIT_PRODUCER_ID)) {
+            producers = true;
+        }
         boolean isOpenToIt = !principal.isLimited() || LimitedApis.includes(request.api());
         request.guarded(isOpenToIt ? () -> handler.handle(request) : () -> LimitedApis.refuse(request));
     }

@@ -106,6 +106,16 @@ public final class KafkaRequest {
         return Objects.requireNonNullElse(header.clientId(), "");
     }
 
+    /** Whether its connection has closed, so that work for it is wasted. */
+    public boolean hasLostItsClient() {
+        return !connection.isOpen();
+    }
+
+    /** Whether its connection has carried a request that only producers send. */
+    public boolean isFromProducer() {
+        return connection.isProducers();
+    }
+
     public String clientHost() {
         return connection.remoteHost();
     }

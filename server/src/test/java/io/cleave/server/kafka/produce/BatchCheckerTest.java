@@ -1,5 +1,12 @@
 package io.cleave.server.kafka.produce;
 
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.header.Header;
+import org.xerial.snappy.SnappyOutputStream;
+import java.util.zip.GZIPOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.ring.PartitionRef;
@@ -83,6 +90,39 @@ class BatchCheckerTest {
         assertRefused(resealed(plain().putInt(Batches.SEQUENCE, -1)), Errors.INVALID_RECORD);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"GZIP", "LZ4"})
+    void refusesBytesAfterTheCompressedRecords(CompressionType codec) {
+        assertRefused(extended(batch(codec, stamped(1)), new byte[4]), Errors.INVALID_RECORD);
+    }
+
+    /** librdkafka reads only the first, or fails for good. */
+    @ParameterizedTest
+    @EnumSource(names = {"GZIP", "SNAPPY"})
+    void refusesRecordsThatAreCompressedInTwoStreams(CompressionType codec) throws IOException {
+        ByteBuffer plain = plain();
+        ByteBuffer batch = batch(codec, stamped(1), stamped(2)).limit(Batches.RECORDS);
+        for (int[] part : new int[][] {{Batches.RECORDS, 5}, {Batches.RECORDS + 5, plain.limit() - Batches.RECORDS - 5}}) {
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            try (OutputStream out =
+                    codec == CompressionType.GZIP ? new GZIPOutputStream(bytes) : new SnappyOutputStream(bytes)) {
+                out.write(plain.array(), part[0], part[1]);
+            }
+            batch = extended(batch, bytes.toByteArray());
+        }
+
+        assertRefused(batch, Errors.INVALID_RECORD);
+    }
+
+    @Test
+    void refusesAHeaderWhoseKeyIsNotUtf8() {
+        Header[] headers = {new RecordHeader("ké", new byte[0])};
+        ByteBuffer batch = batch(CompressionType.NONE, new SimpleRecord(1, new byte[0], new byte[0], headers));
+        assertThat(new BatchChecker(1).check(PartitionRef.named("a"), true, batch)).isNull();
+
+        assertRefused(resealed(batch.put(batch.limit() - 2, (byte) 0xff)), Errors.INVALID_RECORD);
+    }
+
     @Test
     void refusesATransaction() {
         ByteBuffer batch = MemoryRecords.withTransactionalRecords(Compression.NONE, 7, (short) 1, 0, stamped(1))
@@ -109,6 +149,11 @@ class BatchCheckerTest {
                 .extracting(Refusal::error)
                 .isEqualTo(error);
         assertThat(checker.accepted()).isEmpty();
+    }
+
+    private static ByteBuffer extended(ByteBuffer batch, byte[] more) {
+        ByteBuffer longer = ByteBuffer.allocate(batch.limit() + more.length).put(batch).put(more).flip();
+        return resealed(longer.putInt(Batches.LENGTH, longer.limit() - Batches.LEADER_EPOCH));
     }
 
     private static ByteBuffer plain() {

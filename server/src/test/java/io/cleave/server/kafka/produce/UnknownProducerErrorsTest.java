@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.produce;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.topic.Append;
@@ -12,6 +13,9 @@ import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 class UnknownProducerErrorsTest {
+    private static final List<Errors> UNTIL_TOLD =
+            List.of(Errors.NOT_LEADER_OR_FOLLOWER, Errors.NOT_LEADER_OR_FOLLOWER, Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+
     private final UnknownProducerErrors unknownProducers = new UnknownProducerErrors();
     private long nowNanos;
 
@@ -25,11 +29,13 @@ class UnknownProducerErrorsTest {
     }
 
     @Test
-    void batchesRightBehindARefusedFirstOneAreOnlyOutOfOrder() {
+    void batchesRightBehindARefusedFirstOneAreSentBackUntilTheirProducerInsists() {
         answer(0, Outcome.NOT_OWNER);
 
-        assertThat(answer(1, Outcome.FIRST_BATCH_MISSING)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
-        assertThat(answer(2, Outcome.FIRST_BATCH_MISSING)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+        for (Errors expected : UNTIL_TOLD) {
+            assertThat(answer(1, Outcome.FIRST_BATCH_MISSING)).isEqualTo(expected);
+            assertThat(answer(2, Outcome.FIRST_BATCH_MISSING)).isEqualTo(expected);
+        }
 
         nowNanos += Duration.ofMinutes(2).toNanos();
         assertThat(answer(9, Outcome.FIRST_BATCH_MISSING)).isEqualTo(Errors.UNKNOWN_PRODUCER_ID);
@@ -41,10 +47,27 @@ class UnknownProducerErrorsTest {
         answer(5, Outcome.NOT_OWNER);
         answer(6, Outcome.NOT_OWNER);
 
-        for (int sequence = 7; sequence < 11; sequence++) {
-            assertThat(answer(sequence, Outcome.OUT_OF_SEQUENCE)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        for (Errors expected : UNTIL_TOLD) {
+            for (int sequence = 7; sequence < 11; sequence++) {
+                assertThat(answer(sequence, Outcome.OUT_OF_SEQUENCE)).isEqualTo(expected);
+            }
         }
-        assertThat(answer(7, Outcome.OUT_OF_SEQUENCE)).isEqualTo(Errors.OUT_OF_ORDER_SEQUENCE_NUMBER);
+    }
+
+    /** The batch before it went to the former owner, or this node has forgotten refusing it. */
+    @Test
+    void aGapThatThisNodeKnowsNothingOfIsNotCalledOutOfOrderAtOnce() {
+        for (Errors expected : UNTIL_TOLD) {
+            assertThat(answer(7, Outcome.OUT_OF_SEQUENCE)).isEqualTo(expected);
+        }
+    }
+
+    @Test
+    void aProducerThatKeepsTryingToFillTheGapIsNeverToldOfIt() {
+        for (int round = 0; round < 10; round++) {
+            answer(6, Outcome.DISK_FULL);
+            assertThat(answer(7, Outcome.OUT_OF_SEQUENCE)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+        }
     }
 
     private Errors answer(int sequence, Outcome outcome) {

@@ -1,0 +1,86 @@
+package io.cleave.server.kafka.produce;
+
+import io.cleave.server.kafka.common.Batches;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.zip.GZIPInputStream;
+import org.apache.kafka.common.record.internal.CompressionType;
+
+/**
+ * Java's decompressors go on to a second frame, or ignore what follows the first. Other readers skip those records or fail
+ * for good. So a batch must be one frame that ends where the batch does.
+ */
+final class CompressedFrames {
+    private static final int GZIP_TRAILER_BYTES = 8;
+    private static final int LZ4_FLAGS_AT = 4;
+    private static final int LZ4_HEADER_BYTES = 7;
+    private static final int LZ4_CONTENT_CHECKSUM = 0x04;
+    private static final int LZ4_CONTENT_SIZE = 0x08;
+    private static final int LZ4_BLOCK_CHECKSUM = 0x10;
+
+    private CompressedFrames() {}
+
+    /** For a batch that has been decompressed within the limits. */
+    static void requireOne(ByteBuffer batch) {
+        if (!Batches.isCompressed(batch)) {
+            return;
+        }
+        ByteBuffer compressed = batch.slice(Batches.RECORDS, batch.limit() - Batches.RECORDS);
+        boolean isOne =
+                switch (CompressionType.forId(batch.getShort(Batches.ATTRIBUTES) & Batches.CODEC_BITS)) {
+                    case GZIP -> isOneGzipMember(compressed);
+                    case LZ4 -> isOneLz4Frame(compressed.order(ByteOrder.LITTLE_ENDIAN));
+                    case SNAPPY -> isOneSnappyStream(compressed);
+                    default -> true;
+                };
+        Batches.require(isOne, "the compressed records must be one frame, with nothing after it");
+    }
+
+    private static boolean isOneGzipMember(ByteBuffer compressed) {
+        var source = new ByteArrayInputStream(compressed.array(), compressed.arrayOffset(), compressed.limit());
+        try (CountingGzipStream in = new CountingGzipStream(source)) {
+            int afterHeader = source.available();
+            in.transferTo(OutputStream.nullOutputStream());
+            return in.bytesOfLastMember() + GZIP_TRAILER_BYTES == afterHeader;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static boolean isOneLz4Frame(ByteBuffer frame) {
+        int flags = frame.get(LZ4_FLAGS_AT);
+        frame.position(LZ4_HEADER_BYTES + ((flags & LZ4_CONTENT_SIZE) != 0 ? Long.BYTES : 0));
+        for (int block = frame.getInt(); block != 0; block = frame.getInt()) {
+            int checksum = (flags & LZ4_BLOCK_CHECKSUM) != 0 ? Integer.BYTES : 0;
+            frame.position(frame.position() + (block & Integer.MAX_VALUE) + checksum);
+        }
+        return frame.remaining() == ((flags & LZ4_CONTENT_CHECKSUM) != 0 ? Integer.BYTES : 0);
+    }
+
+    private static boolean isOneSnappyStream(ByteBuffer stream) {
+        if (!Batches.startsSnappyStream(stream)) {
+            return true;
+        }
+        stream.position(Batches.SNAPPY_STREAM_HEADER_BYTES);
+        while (stream.hasRemaining() && !Batches.startsSnappyStream(stream)) {
+            int length = stream.getInt();
+            stream.position(stream.position() + length);
+        }
+        return !stream.hasRemaining();
+    }
+
+    private static final class CountingGzipStream extends GZIPInputStream {
+        CountingGzipStream(ByteArrayInputStream source) throws IOException {
+            super(source);
+        }
+
+        /** Without its header and trailer. */
+        long bytesOfLastMember() {
+            return inf.getBytesRead();
+        }
+    }
+}
