@@ -8,9 +8,22 @@ import java.util.List;
 
 /** Lets any node answer a stock client's questions about topics that other nodes own. */
 public sealed interface Directory extends Message {
-    record Manage(long id, List<TopicOrder> orders) implements Directory {}
+    /** @param senderLog if the orders change something for a client, the log id of the incarnation that acts for it; else 0 */
+    record Manage(long id, List<TopicOrder> orders, long senderLog) implements Directory {
+        public Manage(long id, List<TopicOrder> orders) {
+            this(id, orders, 0);
+        }
+    }
 
     record Managed(long id, List<TopicResult> results) implements Directory {}
+
+    /**
+     * Tells the other nodes what a client has asked to have set, in case it has left a first attempt with one of them.
+     *
+     * @param settings each a hash of a topic and one of its settings
+     * @param edits for each of those, a hash of the client and what it asked for
+     */
+    record Edited(List<Long> settings, List<Long> edits) implements Directory {}
 
     /** Asks the owner of the range's first hash for up to {@code limit} names, from the start of the range. */
     record ListTopics(long id, HashRange range, List<String> prefixes, int limit) implements Directory {
