@@ -1,7 +1,5 @@
 package io.cleave.gateway;
 
-import io.cleave.server.kafka.api.OwnerlessTopics;
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.cleave.client.internal.net.ClientLoop;
 import io.cleave.gateway.api.DeleteRecordsCall;
 import io.cleave.gateway.api.Deletions;
@@ -19,6 +17,7 @@ import io.cleave.gateway.group.GroupRouter;
 import io.cleave.gateway.produce.PendingProduce;
 import io.cleave.server.kafka.admin.RecordDeletions;
 import io.cleave.server.kafka.api.CoordinatorApis;
+import io.cleave.server.kafka.api.OwnerlessTopics;
 import io.cleave.server.kafka.order.Precedence;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ApiVersionsApi;
@@ -29,6 +28,7 @@ import io.cleave.server.process.PauseDetector;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;

@@ -72,7 +72,9 @@ final class Offsets {
     /** A member may commit while a rebalance is prepared, since that is how it hands over its partitions. */
     private GroupError mayCommit(Sender sender) {
         // librdkafka names its instance id even if it assigns its own partitions.
-        if (group.state() == GroupState.EMPTY && sender.generation() < 0 && sender.memberId().isEmpty()) {
+        if (group.state() == GroupState.EMPTY
+                && sender.generation() < 0
+                && sender.memberId().isEmpty()) {
             return GroupError.NONE;
         }
         if (!sender.claimsMembership()) {

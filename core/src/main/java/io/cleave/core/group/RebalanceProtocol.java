@@ -122,7 +122,8 @@ final class RebalanceProtocol {
         } else if (leads(member) && join.canSkipAssignment() && knowsAllSubscriptions()) {
             answer.accept(joined(member, member.id(), true));
         } else if (leads(member) && join.canSkipAssignment()) {
-            // Only the leader watches the group's topics for new partitions, and a move has lost which topics those are.
+            // Only the leader watches the group's topics for new partitions, and a move has lost which topics those
+            // are.
             awaitRebalance(member, answer);
         } else {
             // If it was the leader it isn't told so, or it would compute an assignment that nobody gets.

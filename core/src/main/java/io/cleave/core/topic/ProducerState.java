@@ -56,7 +56,11 @@ final class ProducerState {
     }
 
     void writeTo(ByteWriter out) {
-        out.int64(id).varint(epoch + (hasDigests() ? AppendRecord.HAS_DIGESTS : 0)).varint(written).varint(lastWriteSeconds).varint(runs.length / 2);
+        out.int64(id)
+                .varint(epoch + (hasDigests() ? AppendRecord.HAS_DIGESTS : 0))
+                .varint(written)
+                .varint(lastWriteSeconds)
+                .varint(runs.length / 2);
         for (long value : runs) {
             out.varint(value);
         }

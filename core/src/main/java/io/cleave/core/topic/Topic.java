@@ -306,7 +306,7 @@ public final class Topic implements RingItem {
                 append.producer(),
                 append.producerEpoch(),
                 Math.max(maxTimestamp, append.maxTimestamp()),
- append.digest());
+                append.digest());
         int bytes = append.batch().remaining();
         record.writeTo(log.begin(RecordKind.APPEND)).raw(append.batch());
         applyAppend(record, bytes, log.end(), wallMillis);

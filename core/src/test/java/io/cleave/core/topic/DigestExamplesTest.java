@@ -1,7 +1,7 @@
 package io.cleave.core.topic;
 
+import io.cleave.core.Examples;
 import io.cleave.core.bytes.ByteWriter;
-import io.cleave.core.format.Examples;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 
@@ -16,7 +16,9 @@ class DigestExamplesTest {
         producer.writeTo(state);
 
         Examples examples = new Examples("digests.txt");
-        examples.add("an append", HexFormat.of().formatHex(record.writeTo(new ByteWriter(0)).toBytes()));
+        examples.add(
+                "an append",
+                HexFormat.of().formatHex(record.writeTo(new ByteWriter(0)).toBytes()));
         examples.add("its producer", HexFormat.of().formatHex(state.toBytes()));
         examples.check();
     }

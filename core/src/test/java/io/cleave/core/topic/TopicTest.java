@@ -218,7 +218,8 @@ class TopicTest {
         assertThat(topic.answerWithoutStoring(digested(1, 11))).isEqualTo(Appended.without(Outcome.OUT_OF_SEQUENCE));
         ByteWriter out = new ByteWriter(0);
         AppendRecord record = new AppendRecord(1, 2, 3, 4, Short.MAX_VALUE, 6, -7);
-        assertThat(AppendRecord.read(new ByteReader(record.writeTo(out).toBytes()))).isEqualTo(record);
+        assertThat(AppendRecord.read(new ByteReader(record.writeTo(out).toBytes())))
+                .isEqualTo(record);
     }
 
     private Append digested(int sequence, int digest) {

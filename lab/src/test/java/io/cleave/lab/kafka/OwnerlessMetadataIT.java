@@ -1,8 +1,8 @@
 package io.cleave.lab.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.cleave.core.ring.Address;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
@@ -31,7 +31,8 @@ class OwnerlessMetadataIT {
     @Test
     void aProducerIsToldOfNoPartitionAndAPossibleConsumerOfNothing(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
-        ClusterSpec spec = ClusterSpec.ofNodes(4).withMachines(4).withStoreMembers(1).with(Setting.NODE_TIMEOUT, "10m");
+        ClusterSpec spec =
+                ClusterSpec.ofNodes(4).withMachines(4).withStoreMembers(1).with(Setting.NODE_TIMEOUT, "10m");
         try (Stock stock = new Stock(LocalCluster.start(folder, spec))) {
             try (var producer = stock.producer(Map.of())) {
                 producer.send(new ProducerRecord<>(TOPIC, "one")).get();
@@ -43,8 +44,10 @@ class OwnerlessMetadataIT {
             for (Address door : List.of(stock.cluster().kafkaAddresses().get((owner + 1) % 4), gateway)) {
                 try (RawClient producer = new RawClient(door)) {
                     producer.send(RawClient.frame(new InitProducerIdRequestData().setTransactionalId(null), (short) 4));
-producer.receive(new InitProducerIdResponseData(), (short) 4);
-                    var topic = producer.call(question(), new MetadataResponseData()).topics().find(TOPIC);
+                    producer.receive(new InitProducerIdResponseData(), (short) 4);
+                    var topic = producer.call(question(), new MetadataResponseData())
+                            .topics()
+                            .find(TOPIC);
 
                     assertThat(topic.errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
                     assertThat(topic.partitions()).isEmpty();

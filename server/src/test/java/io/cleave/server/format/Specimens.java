@@ -1,7 +1,7 @@
 package io.cleave.server.format;
 
-import io.cleave.core.topic.Append;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.Append;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;

@@ -6,7 +6,6 @@ import io.cleave.core.node.state.Broker;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
-import io.cleave.server.kafka.common.Batches;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.common.RingUpdates;
 import io.cleave.server.kafka.wire.KafkaRequest;

@@ -38,7 +38,8 @@ final class TimeSearch {
 
     /** If no record reaches the time, this gives nothing or else the first with the highest timestamp. Call it once. */
     CompletableFuture<Optional<Stamp>> firstOrHighest() {
-        examineInTurn(view.firstAtOrAfter(logs, timestamp).thenApply(first -> first.stream().toList()));
+        examineInTurn(view.firstAtOrAfter(logs, timestamp)
+                .thenApply(first -> first.stream().toList()));
         return result;
     }
 

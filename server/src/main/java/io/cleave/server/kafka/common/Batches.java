@@ -1,7 +1,6 @@
 package io.cleave.server.kafka.common;
 
 import com.google.common.base.Utf8;
-import java.util.zip.Checksum;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.server.util.UnpackedLibraries;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.Checksum;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;

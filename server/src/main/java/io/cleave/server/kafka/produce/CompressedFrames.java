@@ -30,13 +30,12 @@ final class CompressedFrames {
             return;
         }
         ByteBuffer compressed = batch.slice(Batches.RECORDS, batch.limit() - Batches.RECORDS);
-        boolean isOne =
-                switch (CompressionType.forId(batch.getShort(Batches.ATTRIBUTES) & Batches.CODEC_BITS)) {
-                    case GZIP -> isOneGzipMember(compressed);
-                    case LZ4 -> isOneLz4Frame(compressed.order(ByteOrder.LITTLE_ENDIAN));
-                    case SNAPPY -> isOneSnappyStream(compressed);
-                    default -> true;
-                };
+        boolean isOne = switch (CompressionType.forId(batch.getShort(Batches.ATTRIBUTES) & Batches.CODEC_BITS)) {
+            case GZIP -> isOneGzipMember(compressed);
+            case LZ4 -> isOneLz4Frame(compressed.order(ByteOrder.LITTLE_ENDIAN));
+            case SNAPPY -> isOneSnappyStream(compressed);
+            default -> true;
+        };
         Batches.require(isOne, "the compressed records must be one frame, with nothing after it");
     }
 

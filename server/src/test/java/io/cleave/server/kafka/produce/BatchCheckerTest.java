@@ -1,12 +1,5 @@
 package io.cleave.server.kafka.produce;
 
-import org.apache.kafka.common.header.internals.RecordHeader;
-import org.apache.kafka.common.header.Header;
-import org.xerial.snappy.SnappyOutputStream;
-import java.util.zip.GZIPOutputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.OutputStream;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.ring.PartitionRef;
@@ -15,12 +8,18 @@ import io.cleave.core.topic.Append;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.server.kafka.common.Batches;
 import io.cleave.server.kafka.common.Refusal;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.zip.CRC32C;
+import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -29,6 +28,7 @@ import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.xerial.snappy.SnappyOutputStream;
 
 class BatchCheckerTest {
     private final BatchChecker checker = new BatchChecker(1);
@@ -102,7 +102,8 @@ class BatchCheckerTest {
     void refusesRecordsThatAreCompressedInTwoStreams(CompressionType codec) throws IOException {
         ByteBuffer plain = plain();
         ByteBuffer batch = batch(codec, stamped(1), stamped(2)).limit(Batches.RECORDS);
-        for (int[] part : new int[][] {{Batches.RECORDS, 5}, {Batches.RECORDS + 5, plain.limit() - Batches.RECORDS - 5}}) {
+        for (int[] part :
+                new int[][] {{Batches.RECORDS, 5}, {Batches.RECORDS + 5, plain.limit() - Batches.RECORDS - 5}}) {
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();
             try (OutputStream out =
                     codec == CompressionType.GZIP ? new GZIPOutputStream(bytes) : new SnappyOutputStream(bytes)) {
@@ -118,7 +119,8 @@ class BatchCheckerTest {
     void refusesAHeaderWhoseKeyIsNotUtf8() {
         Header[] headers = {new RecordHeader("ké", new byte[0])};
         ByteBuffer batch = batch(CompressionType.NONE, new SimpleRecord(1, new byte[0], new byte[0], headers));
-        assertThat(new BatchChecker(1).check(PartitionRef.named("a"), true, batch)).isNull();
+        assertThat(new BatchChecker(1).check(PartitionRef.named("a"), true, batch))
+                .isNull();
 
         assertRefused(resealed(batch.put(batch.limit() - 2, (byte) 0xff)), Errors.INVALID_RECORD);
     }
@@ -152,7 +154,10 @@ class BatchCheckerTest {
     }
 
     private static ByteBuffer extended(ByteBuffer batch, byte[] more) {
-        ByteBuffer longer = ByteBuffer.allocate(batch.limit() + more.length).put(batch).put(more).flip();
+        ByteBuffer longer = ByteBuffer.allocate(batch.limit() + more.length)
+                .put(batch)
+                .put(more)
+                .flip();
         return resealed(longer.putInt(Batches.LENGTH, longer.limit() - Batches.LEADER_EPOCH));
     }
 

@@ -1,6 +1,5 @@
 package io.cleave.server.kafka.produce;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.topic.Append;
@@ -9,6 +8,7 @@ import io.cleave.core.topic.Outcome;
 import io.cleave.server.kafka.common.Refusal;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 

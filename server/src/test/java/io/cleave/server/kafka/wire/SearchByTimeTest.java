@@ -45,7 +45,9 @@ class SearchByTimeTest {
         SimpleRecord[] records = LongStream.of(timestamps)
                 .mapToObj(timestamp -> new SimpleRecord(timestamp, new byte[1]))
                 .toArray(SimpleRecord[]::new);
-        assertThat(calls.produce(MemoryRecords.withRecords(Compression.NONE, records)).errorCode()).isZero();
+        assertThat(calls.produce(MemoryRecords.withRecords(Compression.NONE, records))
+                        .errorCode())
+                .isZero();
     }
 
     private long offsetAt(long timestamp) {
@@ -53,7 +55,11 @@ class SearchByTimeTest {
                 .setTopics(List.of(new ListOffsetsTopic()
                         .setName("t")
                         .setPartitions(List.of(new ListOffsetsPartition().setTimestamp(timestamp)))));
-        var answer = ((ListOffsetsResponseData) calls.call(request, 7)).topics().get(0).partitions().get(0);
+        var answer = ((ListOffsetsResponseData) calls.call(request, 7))
+                .topics()
+                .get(0)
+                .partitions()
+                .get(0);
         assertThat(answer.errorCode()).isZero();
         return answer.offset();
     }

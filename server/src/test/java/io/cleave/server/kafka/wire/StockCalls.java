@@ -26,7 +26,12 @@ record StockCalls(LoneNode node) {
                 .add(new TopicProduceData()
                         .setName("t")
                         .setPartitionData(List.of(new PartitionProduceData().setRecords(batch))));
-        return ((ProduceResponseData) call(request, 9)).responses().iterator().next().partitionResponses().get(0);
+        return ((ProduceResponseData) call(request, 9))
+                .responses()
+                .iterator()
+                .next()
+                .partitionResponses()
+                .get(0);
     }
 
     ApiMessage call(ApiMessage request, int version) {
