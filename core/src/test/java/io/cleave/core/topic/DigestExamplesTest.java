@@ -2,13 +2,14 @@ package io.cleave.core.topic;
 
 import io.cleave.core.Examples;
 import io.cleave.core.bytes.ByteWriter;
+import java.io.IOException;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 
 /** What a stock producer's digests add to an APPEND record and to a topic's metadata. */
 class DigestExamplesTest {
     @Test
-    void theDigestsAreStoredAsTheyWere() {
+    void theDigestsAreStoredAsTheyWere() throws IOException {
         AppendRecord record = new AppendRecord(1, 0, 2, 7, 3, 1000, 0x0a0b0c0d);
         ProducerState producer = new ProducerState(7, 3);
         producer.wrote(record, 1);
