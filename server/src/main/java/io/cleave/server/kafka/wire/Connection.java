@@ -176,10 +176,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return wrongNode;
     }
 
-    boolean isOpen() {
-        return channel.isOpen();
-    }
-
     boolean isProducers() {
         return producers;
     }
