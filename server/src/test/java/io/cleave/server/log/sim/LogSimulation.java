@@ -53,6 +53,7 @@ final class LogSimulation {
 
     static Reach run(long seed, @Nullable Consumer<String> trace) {
         LogSimulation simulation = new LogSimulation(new World(seed, trace));
+
         simulation.await("the ring is dealt out", simulation.cluster::isAtRest);
         // Once repair is done the next disk may fail, which shows whether the copies were really made.
         do {
@@ -146,7 +147,8 @@ final class LogSimulation {
     }
 
     private boolean isFullyReplicated() {
-        return CopyReport.of(logs.audit.allLedgers(), cluster.store.table()).shortLedgers() == 0;
+        return CopyReport.of(logs.audit.allLedgers(), cluster.store.table()).shortLedgers() == 0
+                && !logs.health.isDamageLeft();
     }
 
     /** The audit checks the bytes of each, and any claim that one has expired. */

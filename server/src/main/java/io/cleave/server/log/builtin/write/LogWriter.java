@@ -14,9 +14,10 @@ import io.cleave.server.log.chain.Ledger;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +46,7 @@ public final class LogWriter implements Logs.Writer {
     private final Bookies bookies;
     private final LogResources budget;
     private final Tail tail;
+    private final ChainRequests requests;
     private final LatencySampler sampler;
     private @Nullable LedgerWriter current;
     private boolean rolling;
@@ -75,6 +77,7 @@ public final class LogWriter implements Logs.Writer {
         this.bookies = bookies;
         this.budget = budget;
         this.tail = new Tail(budget.tailBytes());
+        requests = new ChainRequests(logId, chains, policy, listener, bookies.loop());
     }
 
     public void start() {
@@ -198,6 +201,9 @@ public final class LogWriter implements Logs.Writer {
         if (rolling) {
             return;
         }
+        if (current != null) {
+            requests.follow(current.quorum().ledger(), replayFrom, tables.get().retention());
+        }
         policy.setLedgersInChain(chains.remembered(logId).ledgers().size());
         Optional<RollPolicy.Roll> roll = current == null
                 ? policy.first(tables.get())
@@ -213,10 +219,10 @@ public final class LogWriter implements Logs.Writer {
                 roll.next().id(),
                 roll.next().nodes(),
                 roll.reason());
-        record(chain -> chain.join(roll.next()), () -> switchTo(roll.next()));
+        record(() -> chains.update(logId, chain -> chain.join(roll.next())), joined -> switchTo(roll.next(), joined));
     }
 
-    private void switchTo(Ledger next) {
+    private void switchTo(Ledger next, Chain joined) {
         Ledger ended = current == null ? null : current.stop();
         WriteQuorum quorum = new WriteQuorum(next.startingAt(ended == null ? 0 : ended.end()), budget.windowBytes());
         current = new LedgerWriter(quorum, tail, bookies, policy.fullDisks(), new Logs.Listener() {
@@ -242,13 +248,23 @@ public final class LogWriter implements Logs.Writer {
         if (ended == null) {
             rolling = false;
         } else {
-            record(chain -> chain.switchFrom(ended).checkpointed(replayFrom), () -> rolling = false);
+            record(() -> recordSwitch(ended, joined), recorded -> rolling = false);
         }
     }
 
+    /** If nobody has changed the chain since the next ledger joined it, then its last write is that joining. */
+    private CompletableFuture<Chain> recordSwitch(Ledger ended, Chain joined) {
+        return chains.lastWriteOf(logId)
+                .thenCompose(moment -> chains.update(
+                        logId,
+                        chain -> (chain.equals(joined) ? chain.joinedBy(moment.writeOrder()) : chain)
+                                .switchFrom(ended.withEnding(moment))
+                                .checkpointed(replayFrom)));
+    }
+
     /** Insists on one change until the store has it, since an attempt that seemed to fail may have landed. */
-    private void record(UnaryOperator<Chain> change, Runnable then) {
-        chains.update(logId, change)
+    private void record(Supplier<CompletableFuture<Chain>> change, Consumer<Chain> then) {
+        change.get()
                 .whenCompleteAsync(
                         (chain, failure) -> {
                             if (stopped) {
@@ -258,7 +274,7 @@ public final class LogWriter implements Logs.Writer {
                                 LOG.debug("can't update the chain of log {} yet", Incarnation.ofLog(logId), failure);
                                 bookies.loop().schedule(() -> record(change, then), TICK_MILLIS, TimeUnit.MILLISECONDS);
                             } else if (chain.state() == Chain.State.WRITING) {
-                                then.run();
+                                then.accept(chain);
                             } else {
                                 if (!chain.hasRoomForLedger()) {
                                     LOG.warn(
