@@ -65,7 +65,10 @@ class ServerIT {
                             port + 4));
 
             for (int life = 0; life < 2; life++) {
-                Process server = Invocation.start(folder.resolve("server.log"), "server", "--config", file.toString());
+                Path log = folder.resolve("server.log");
+                Process server = life == 0
+                        ? Invocation.start(log, "server", "--config", file.toString(), "--found")
+                        : Invocation.start(log, "server", "--config", file.toString());
                 try (CleaveClient client = CleaveClient.connect("127.0.0.1:" + port)) {
                     assertThat(client.append("diary", new byte[] {(byte) life}).get())
                             .isEqualTo(life);
