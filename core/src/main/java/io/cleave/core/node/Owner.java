@@ -141,7 +141,7 @@ public final class Owner implements Logs.Listener {
         }
         names.step();
         trimmer.step();
-        wakeAt = Math.min(wakeAt, Math.min(groups.step(), topics.driver.step()));
+        wakeAt = Math.min(wakeAt, Math.min(groups.step(), topics.step()));
         wakeAt = Math.min(wakeAt, follower.step(now));
         wakeAt = Math.min(wakeAt, quotas.step());
         if (checkpointer.dueAtNanos() <= now) {

@@ -136,7 +136,7 @@ public final class RequestHandler {
 
     private Appended store(Append append, LocalPartition local) {
         Topic found = store.find(append.partition());
-        if (found != null && found.partitioning().deleting()) {
+        if (found != null && (found.partitioning().deleting() || store.awaitsPartitionZero(found))) {
             return REFUSED_APPEND;
         }
         Appended missing = found == null ? answerForMissing(append) : null;

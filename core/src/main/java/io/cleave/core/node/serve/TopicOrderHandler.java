@@ -1,6 +1,7 @@
 package io.cleave.core.node.serve;
 
 import io.cleave.core.lifecycle.CreationTokens;
+import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.lifecycle.PartitionDriver;
 import io.cleave.core.lifecycle.Tickets;
 import io.cleave.core.node.state.Broker;
@@ -34,6 +35,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     private final RequestHandler handler;
     private final TopicStore store;
     private final CreationTokens tokens;
+    private final LossSweep lossSweep;
     private final Tickets tickets = new Tickets();
 
     public TopicOrderHandler(OwnerState state, NodeEnvironment environment, RequestHandler handler, TopicStore store) {
@@ -42,7 +44,15 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         this.handler = handler;
         this.store = store;
         tokens = new CreationTokens(environment.random());
+        lossSweep = new LossSweep(state, this::reconcile);
         driver = new PartitionDriver(this, environment.network(), environment.clock(), environment.random());
+    }
+
+    /** Does what is due, and returns when to be called again. */
+    public long step() {
+        long now = environment.clock().nanos();
+        boolean more = !handler.isStalled() && lossSweep.step(now);
+        return Math.min(more ? now : Long.MAX_VALUE, driver.step());
     }
 
     public void manage(List<TopicOrder> orders, Consumer<List<TopicResult>> answer) {
@@ -121,13 +131,24 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         if (state.log.isOutOfSpace()) {
             return false;
         }
+        record(topic, settings);
+        return true;
+    }
+
+    /** For a partition 0 that has others. See {@link Losses}. */
+    private void reconcile(Topic first) {
+        if (first.settings().version() < state.firstSettingsVersion() && !first.partitioning().deleting()) {
+            record(first, first.settings().raisedTo(state.firstSettingsVersion()));
+        }
+    }
+
+    private void record(Topic topic, TopicSettings settings) {
         topic.configure(settings);
         topic.repartition(topic.partitioning().copyingSettings(settings.version()));
         store.replaceWith(topic);
         if (topic.isChanging()) {
             driver.wake();
         }
-        return true;
     }
 
     private Outcome grow(Topic topic, int target) {
@@ -138,6 +159,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         Outcome admitted = store.admit(topic.ref(), target - partitioning.target());
         if (admitted == Outcome.OK) {
             repartition(topic, partitioning.growingTo(target));
+            reconcile(topic);
         }
         return admitted;
     }
@@ -218,7 +240,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         if (topic.isChanging()) {
             driver.wake();
         }
-        return add(topic, order.settings());
+        return add(topic, order.settings().raisedTo(order.count() > 1 ? state.firstSettingsVersion() : 0));
     }
 
     private TopicResult add(Topic topic, TopicSettings settings) {

@@ -1,5 +1,6 @@
 package io.cleave.core.node.serve;
 
+import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
@@ -83,6 +84,11 @@ public final class TopicStore {
      */
     boolean isOrphanInPlaceOf(PartitionRef wanted) {
         return wanted.index() > 0 && find(wanted.inLife(TopicId.ANY_LIFE)) != null;
+    }
+
+    /** Whether it may be of another life than its partition 0, or have other settings. See {@link Losses}. */
+    boolean awaitsPartitionZero(Topic topic) {
+        return topic.partition() > 0 && topic.settings().version() < state.firstSettingsVersion();
     }
 
     boolean hasRoomForTopic() {

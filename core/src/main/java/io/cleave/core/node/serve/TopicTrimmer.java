@@ -87,7 +87,7 @@ public final class TopicTrimmer {
         }
         long wallMillis = clock.wallMillis();
         for (Topic topic : nextToSweep()) {
-            if (isServed(topic) && topic.applyRetention(now, wallMillis)) {
+            if (isServed(topic) && !store.awaitsPartitionZero(topic) && topic.applyRetention(now, wallMillis)) {
                 store.replaceWith(topic);
             }
         }

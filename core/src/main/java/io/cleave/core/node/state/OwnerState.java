@@ -1,5 +1,6 @@
 package io.cleave.core.node.state;
 
+import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
@@ -25,6 +26,7 @@ public final class OwnerState {
     private Table table = Table.UNSEEDED;
     private List<LocalPartition> partitions = List.of();
     private long[] firsts = {};
+    private long firstSettingsVersion;
 
     public OwnerState(Incarnation self, OwnLog log) {
         this.self = self;
@@ -34,6 +36,11 @@ public final class OwnerState {
 
     public Table table() {
         return table;
+    }
+
+    /** See {@link Losses#firstSettingsVersion}. */
+    public long firstSettingsVersion() {
+        return firstSettingsVersion;
     }
 
     /** In hash order. */
@@ -66,6 +73,7 @@ public final class OwnerState {
     }
 
     public void follow(Table newer, long nowNanos) {
+        firstSettingsVersion = Losses.firstSettingsVersion(newer);
         if (newer.partitions() == table.partitions()) {
             table = newer;
             return;

@@ -65,6 +65,11 @@ public record TopicSettings(long version, Map<TopicSetting, Long> values, Map<To
         return new TopicSettings(version + 1, newValues, tickets);
     }
 
+    /** The same settings, with at least that version. */
+    public TopicSettings raisedTo(long lowestVersion) {
+        return version >= lowestVersion ? this : new TopicSettings(lowestVersion, values, tickets);
+    }
+
     /** 0 if no setting has been edited. */
     public long lastTicket() {
         return tickets.values().stream().mapToLong(Long::longValue).max().orElse(0);
