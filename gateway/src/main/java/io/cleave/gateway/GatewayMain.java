@@ -41,7 +41,7 @@ public final class GatewayMain {
         try {
             monitor.started(ROLE, new Gateway(options).start());
         } catch (IllegalStateException cantListen) {
-            throw new ConfigException(cantListen.getMessage() + "; choose another address with --listen");
+            throw ConfigException.orPassingFault(cantListen.getMessage() + "; choose another address with --listen");
         }
         LOG.info("serving Kafka clients on {}, for the cluster at {}", options.advertised(), options.bootstrap());
         while (true) {
@@ -53,7 +53,7 @@ public final class GatewayMain {
     private static void checkExposure(GatewayOptions options, boolean insecure) {
         InetAddress address = new InetSocketAddress(options.listen().host(), 0).getAddress();
         if (address == null) {
-            throw new ConfigException("can't listen on '" + options.listen().host() + "': no address has that name");
+            throw ConfigException.orPassingFault("can't listen on '" + options.listen().host() + "': no address has that name");
         }
         if (address.isAnyLocalAddress() && options.advertised().equals(options.listen())) {
             throw new ConfigException("clients can't connect to " + options.listen() + "; give --advertise too");

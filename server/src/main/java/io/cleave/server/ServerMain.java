@@ -94,7 +94,7 @@ public final class ServerMain {
                 return;
             }
         } catch (UnknownHostException e) {
-            throw new ConfigException("host can't be '" + host + "': no address has that name");
+            throw ConfigException.orPassingFault("host can't be '" + host + "': no address has that name");
         }
         String danger = "anybody who can reach " + host + " can read, change and destroy the cluster's data";
         if (!insecure) {

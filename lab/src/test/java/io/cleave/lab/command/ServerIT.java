@@ -6,7 +6,9 @@ import io.cleave.client.CleaveClient;
 import io.cleave.client.TopicRecord;
 import io.cleave.lab.cluster.Host;
 import io.cleave.lab.cluster.LoopbackHosts;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.zookeeper.server.ServerCnxnFactory;
@@ -43,6 +45,21 @@ class ServerIT {
         assertThat(run.exitCode()).isEqualTo(2);
         assertThat(run.output()).contains("kafka.prot").doesNotContain("Exception");
         assertThat(data).doesNotExist();
+    }
+
+    /** The shipped unit never restarts a process that exits with 2. */
+    @Test
+    void aPortThatIsTakenForNowIsNoWrongConfiguration() throws Exception {
+        try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            Path file = Files.writeString(
+                    folder.resolve("cleave.properties"),
+                    CONFIGURATION.formatted(folder.resolve("data"), 1, 2, 3, 4, 5, taken.getLocalPort()));
+
+            Invocation run = Invocation.of("server", "--config", file.toString());
+
+            assertThat(run.output()).contains("metrics.port").doesNotContain("Exception");
+            assertThat(run.exitCode()).isOne();
+        }
     }
 
     @Test

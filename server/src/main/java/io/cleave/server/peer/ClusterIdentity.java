@@ -41,12 +41,12 @@ public final class ClusterIdentity implements AutoCloseable {
             String stamped = readStamp(folder.resolve(STAMP));
             FileChannel lock = Disk.tryLock(folder);
             if (lock == null) {
-                throw new ConfigException(
+                throw ConfigException.orPassingFault(
                         "another process is using data.dir " + folder + ": stop it, or give this one its own folder");
             }
             return new ClusterIdentity(folder, format, lock, stamped);
         } catch (IOException e) {
-            throw new ConfigException("can't use data.dir " + folder + ": " + e);
+            throw ConfigException.orPassingFault("can't use data.dir " + folder + ": " + e);
         }
     }
 

@@ -61,7 +61,7 @@ public final class FailStop extends ThreadGroup {
                 LOG.error("stopping, because thread {} failed", thread.getName(), cause);
             }
         } finally {
-            halt.accept(cause instanceof ConfigException ? BAD_CONFIGURATION : FAILED);
+            halt.accept(cause instanceof ConfigException wrong && !wrong.mayPass() ? BAD_CONFIGURATION : FAILED);
         }
     }
 }

@@ -6,9 +6,10 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Bars the store that a backup came from, before it is restored elsewhere, so that the cluster never has two. */
 public final class Retirement {
-    private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration LEASE_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+    private static final String GONE = "The old store no longer holds the cluster.";
 
     private Retirement() {}
 
@@ -27,12 +28,19 @@ public final class Retirement {
         if (old.equals(StoreLocation.UNKNOWN)) {
             return "The backup doesn't say which store it came from: make sure that no process uses that again.";
         }
-        try (StoreSession session = new StoreSession(config, old, () -> "").awaitConnection(CONNECT_TIMEOUT)) {
-            if (!session.isConnected()) {
-                return "The old store, with %s, doesn't answer and wasn't retired: never start it again."
+        try (StoreSearch search = new StoreSearch(config, old, backup.table().clusterId())) {
+            StoreSession holder = search.holder().orElse(null);
+            if (holder != null) {
+                return retire(holder, backup, restoration, StoreLocation.of(config), stayedStopped);
+            }
+            if (search.isLockedOut()) {
+                return ("The old store, with %s, can't be read with these keys, and wasn't retired: never start a process"
+                                + " with the old keys again.")
                         .formatted(old);
             }
-            return retire(session, backup, restoration, StoreLocation.of(config), stayedStopped);
+            return search.allAnswered()
+                    ? GONE
+                    : "The old store, with %s, doesn't answer and wasn't retired: never start it again.".formatted(old);
         }
     }
 
@@ -42,7 +50,7 @@ public final class Retirement {
         StoreRecord.Stored stored =
                 StoreRecord.read(old, backup.table().clusterId(), null).orElse(null);
         if (stored == null) {
-            return "The old store no longer holds the cluster.";
+            return GONE;
         }
         awaitNoLease(old);
         long version = new TableReader(old).version();
@@ -67,14 +75,8 @@ public final class Retirement {
 
     /** Whether a store at that location holds the cluster and isn't retired. It blocks for a few seconds if none answers. */
     public static boolean stillAnswers(StoreLocation old, String clusterId, Config config) {
-        if (old.members().isEmpty()) {
-            return false;
-        }
-        try (StoreSession session = new StoreSession(config, old, () -> "").awaitConnection(CONNECT_TIMEOUT)) {
-            return session.isConnected()
-                    && StoreRecord.read(session, clusterId, null)
-                            .filter(stored -> !stored.value().isRetired())
-                            .isPresent();
+        try (StoreSearch search = new StoreSearch(config, old, clusterId)) {
+            return search.foundUnretired();
         }
     }
 

@@ -1,5 +1,7 @@
 package io.cleave.server.store;
 
+import org.apache.zookeeper.KeeperException;
+
 /** The store gave no usable answer. A write that ends this way may have landed, or may land later. */
 public final class StoreException extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -10,5 +12,10 @@ public final class StoreException extends RuntimeException {
 
     StoreException(Throwable cause) {
         super("the store is out of reach: " + cause.getMessage(), cause);
+    }
+
+    /** Whether the store answered, but what was asked for was written with other keys. */
+    public boolean isForWantOfRights() {
+        return getCause() instanceof KeeperException.NoAuthException;
     }
 }

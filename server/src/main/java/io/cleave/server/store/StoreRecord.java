@@ -79,6 +79,11 @@ public record StoreRecord(
         return !movedTo.isEmpty();
     }
 
+    /** The root that the table was moved to, or empty unless this store is retired. */
+    public String movedToRoot() {
+        return movedTo.substring(movedTo.lastIndexOf('=') + 1);
+    }
+
     public boolean isBarred() {
         return isRetired() || !objection.isEmpty();
     }

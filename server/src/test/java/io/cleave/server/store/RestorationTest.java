@@ -7,10 +7,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Leader;
 import io.cleave.core.table.Snapshot;
+import io.cleave.server.config.Config;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +64,41 @@ class RestorationTest {
             assertThatThrownBy(() ->
                             Retirement.retire(original, backup, new Restoration(target), target.location(), false))
                     .hasMessageContaining("still listen");
+        }
+    }
+
+    @Test
+    void theOldStoreIsFoundAmongAddressesWhereAnotherAnswersNow(@TempDir Path folder) {
+        try (LocalEnsemble old = LocalEnsemble.found(folder.resolve("old"), 1);
+                LocalEnsemble empty = LocalEnsemble.found(folder.resolve("new"), 1)) {
+            StoreSession target = empty.connect();
+            StoreSteps.commit(old, 1);
+            StoreSession original = old.connect();
+            StoreRecord.Stored record = StoreRecord.read(original, "cluster", null).orElseThrow();
+            StoreRecord.replace(original, record, record.value().alsoAt(target.location()));
+            Backup backup = Backup.take(original);
+            StoreSteps.commit(old, 2);
+            Config config = empty.configOf(1, Map.of());
+
+            for (int attempt = 0; attempt < 8; attempt++) {
+                assertThatThrownBy(() -> Retirement.retireSourceOf(backup, new Restoration(target), config, true))
+                        .hasMessageContaining("has run since");
+            }
+        }
+    }
+
+    @Test
+    void anOldStoreThatTheNewKeysCannotReadDoesNotStopARestore(@TempDir Path folder) {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 1)) {
+            StoreSteps.commit(store, 1);
+            StoreSession original = store.connect();
+            Backup backup = Backup.take(original);
+            List<ACL> others = Arrays.asList(new ACL(ZooDefs.Perms.ALL, new Id("digest", "old:keys")));
+            original.call(client -> client.setACL(new Layout(original.root()).marker("cluster"), others, -1));
+            Restoration restoration = new Restoration(store.connect(rootedAt("/new")));
+
+            assertThat(Retirement.retireSourceOf(backup, restoration, store.configOf(1, rootedAt("/new")), true))
+                    .contains("wasn't retired");
         }
     }
 

@@ -115,7 +115,7 @@ public final class HttpServer implements AutoCloseable {
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
             close();
-            throw new ConfigException("can't listen for HTTP at %s (%s); change %s, or stop what uses it"
+            throw ConfigException.orPassingFault("can't listen for HTTP at %s (%s); change %s, or stop what uses it"
                     .formatted(address, bound.cause().getMessage(), option));
         }
         port = ((InetSocketAddress) bound.channel().localAddress()).getPort();

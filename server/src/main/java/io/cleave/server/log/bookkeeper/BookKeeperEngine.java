@@ -41,7 +41,7 @@ public final class BookKeeperEngine implements LogEngine {
         try {
             return DiskId.of(config.dataDir(), config.nodeInfo().id());
         } catch (IOException e) {
-            throw new ConfigException("can't read or write the disk's id in " + config.dataDir() + ": " + e);
+            throw ConfigException.orPassingFault("can't read or write the disk's id in " + config.dataDir() + ": " + e);
         }
     }
 

@@ -264,7 +264,7 @@ final class ElectionGuard {
                     : "its disk is empty, and members " + known.absent() + " have not answered";
         }
         return ("it can't rule out that commits are missing from %s. Start or reconnect members %s, or put back the data"
-                        + " of empty ones. If that can never be, and you accept that the newest commits may be lost,"
+                        + " of empty ones. If one has a new address, restart this member with the new store.members. If that can never be, and you accept that the newest commits may be lost,"
                         + " create the file %s on each waiting member")
                 .formatted(known.answers(), known.absent(), disk.consentFile());
     }

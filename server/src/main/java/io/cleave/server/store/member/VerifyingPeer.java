@@ -11,7 +11,9 @@ import io.cleave.server.store.ports.FollowerPort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.ClosedChannelException;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.jute.InputArchive;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.common.X509Exception;
@@ -174,13 +176,23 @@ final class VerifyingPeer extends QuorumPeer {
     }
 
     private MemberStatus.Progress progress(String clusterId) {
-        Layout layout = new Layout(root);
+        return progressUnder(root, clusterId, new HashSet<>());
+    }
+
+    /** The table may have been moved to another root of this store, which members that started since then report on. */
+    private MemberStatus.Progress progressUnder(String someRoot, String clusterId, Set<String> visited) {
+        Layout layout = new Layout(someRoot);
         try {
             StoreRecord record = StoreRecord.decode(database.getData(layout.marker(clusterId), new Stat(), null));
-            return new MemberStatus.Progress(
-                    record.tableEpoch(),
-                    database.statNode(layout.table(), null).getVersion(),
-                    record.newestMissing().version());
+            MemberStatus.Progress moved = record.isRetired() && visited.add(someRoot)
+                    ? progressUnder(record.movedToRoot(), clusterId, visited)
+                    : MemberStatus.Progress.NONE;
+            return !moved.equals(MemberStatus.Progress.NONE)
+                    ? moved
+                    : new MemberStatus.Progress(
+                            record.tableEpoch(),
+                            database.statNode(layout.table(), null).getVersion(),
+                            record.newestMissing().version());
         } catch (KeeperException.NoNodeException | MalformedException noTable) {
             return MemberStatus.Progress.NONE;
         }

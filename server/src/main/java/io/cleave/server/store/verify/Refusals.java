@@ -16,6 +16,12 @@ final class Refusals {
                 .formatted(configured, clusterId);
     }
 
+    static String otherKeys(StoreLocation configured) {
+        return ("the store with %s was written with other keys than security.dir has. Start with those keys, also in a fork,"
+                        + " and then change them by moving the table, as docs/operating/security.md says")
+                .formatted(configured);
+    }
+
     static String retired(StoreLocation configured, StoreRecord record) {
         return "the store with %s is retired, because the table was moved. Set %s, and restart this process"
                 .formatted(configured, record.movedTo());

@@ -179,6 +179,9 @@ public final class StoreVerifier implements AutoCloseable {
                     boolean unused = wake.tryAcquire(LOOK_AGAIN.toMillis(), TimeUnit.MILLISECONDS);
                 } catch (StoreException | CompletionException e) {
                     LOG.debug("can't check the store", e);
+                    if (e instanceof StoreException failure && failure.isForWantOfRights()) {
+                        refuse(trust.round(), Refusals.otherKeys(session.location()));
+                    }
                     checkDue.set(true);
                     Thread.sleep(AFTER_STORE_ERROR.toMillis());
                 }

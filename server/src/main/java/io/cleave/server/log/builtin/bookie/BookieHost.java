@@ -43,7 +43,7 @@ public final class BookieHost implements LocalBookie, AutoCloseable {
         try {
             return DiskId.of(folder, config.nodeInfo().id());
         } catch (IOException e) {
-            throw new ConfigException("can't read or write the disk's id in " + folder + ": " + e);
+            throw ConfigException.orPassingFault("can't read or write the disk's id in " + folder + ": " + e);
         }
     }
 
@@ -64,7 +64,7 @@ public final class BookieHost implements LocalBookie, AutoCloseable {
             }
             return found;
         } catch (IOException e) {
-            throw new ConfigException("can't read " + folder + ": " + e);
+            throw ConfigException.orPassingFault("can't read " + folder + ": " + e);
         }
     }
 
@@ -76,7 +76,7 @@ public final class BookieHost implements LocalBookie, AutoCloseable {
                 DiskId.replaceCluster(folder, clusterId);
             }
         } catch (IOException e) {
-            throw new ConfigException("can't read or write " + folder + ": " + e);
+            throw ConfigException.orPassingFault("can't read or write " + folder + ": " + e);
         }
     }
 
