@@ -10,4 +10,4 @@ Status: fixed.
 
 **What it costs.** A small request on each connection after each change of ring. Each commit is parsed twice, and costs one more read of the socket, at a gateway and at the node.
 
-**The test.** `LateOrdersTest.aGroupRefusesEveryChangeFromBeforeItsLastMove` and `LateChangeIT.lateChangesToAGroupUndoNoLaterCommit`. The tester's two scripts, for the Java client and for a gateway, showed nothing after the fix, with and without the trigger.
+**The test.** `LateCopiesTest.aGroupRefusesEveryChangeFromBeforeItsLastMove` and `LateChangeIT.lateChangesToAGroupUndoNoLaterCommit`. The tester's two scripts, for the Java client and for a gateway, showed nothing after the fix, with and without the trigger.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **What it costs.** A creation takes one more round trip and log write. Edited topics store a ticket for each edited setting. After an eviction, a change on an older connection is refused once.
 
-**The test.** `LateOrdersTest`, `LateChangeIT`, and the old copies in `PartitionSimulationTest` and `TopicSettingsSimulationTest`. The tester's script showed nothing after the fix, with and without the trigger.
+**The test.** `LateCopiesTest`, `LateChangeIT`, and the old copies in `PartitionSimulationTest` and `TopicSettingsSimulationTest`. The tester's script showed nothing after the fix, with and without the trigger.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **What it costs.** Nothing more.
 
-**The test.** `LateOrdersTest.aGroupRefusesEveryChangeFromBeforeItsLastMove` and `LateChangeIT`. The tester's script showed nothing after the fix, with and without the trigger.
+**The test.** `LateCopiesTest.aGroupRefusesEveryChangeFromBeforeItsLastMove` and `LateChangeIT`. The tester's script showed nothing after the fix, with and without the trigger.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **What it costs.** The same as [the fix for cuts](kb1-kb10-cut-node-acts-late.md). A client that hangs up without waiting for its answer may no longer get its change.
 
-**The test.** `LateChangeIT.aChangeWithAHangUpBehindItIsDropped` and `LateOrdersTest`. The tester's script showed nothing after the fix, with and without the trigger.
+**The test.** `LateChangeIT.aChangeWithAHangUpBehindItIsDropped` and `LateCopiesTest`. The tester's script showed nothing after the fix, with and without the trigger.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **What it costs.** If two edits at once share only some settings, each setting gets the value of the later ticket, and a reader may briefly see the later edit without the rest of the earlier.
 
-**The test.** `LateOrdersTest.anEditCountsOnceAndInTheOrderOfItsTicket`. The tester's script showed nothing after the fix, with and without the trigger.
+**The test.** `LateCopiesTest.anEditCountsOnceAndInTheOrderOfItsTicket`. The tester's script showed nothing after the fix, with and without the trigger.

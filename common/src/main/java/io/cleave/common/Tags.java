@@ -68,6 +68,9 @@ public final class Tags {
      */
     public static final int CLIENT_KEY = 10_030;
 
+    /** With a gateway's {@link #CLIENT_KEY}: an id of its client's connection, and that connection's age in nanoseconds, as 8 bytes each. */
+    public static final int CLIENT_CONNECTION = 10_031;
+
     /**
      * In a SaslAuthenticate request, and empty: asks for a digest of the token's scope. In the response: that digest. A gateway
      * tells from it that the scope has changed.

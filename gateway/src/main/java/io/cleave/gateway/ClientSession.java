@@ -1,6 +1,7 @@
 package io.cleave.gateway;
 
 import io.cleave.client.internal.net.ClientLoop;
+import io.cleave.client.internal.transport.Guest;
 import io.cleave.gateway.api.DeleteRecordsCall;
 import io.cleave.gateway.api.Deletions;
 import io.cleave.gateway.api.DescribeLogDirsCall;
@@ -27,6 +28,7 @@ import io.cleave.server.process.PauseDetector;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -52,7 +54,8 @@ final class ClientSession implements ConnectionHandler {
     private final SingleBroker broker;
     private final PauseDetector pauses;
     private final LateRequestGuard lateRequests;
-    private final Deletions.Client deleter = new Deletions.Client(System.nanoTime());
+    private final long connectedAtNanos = System.nanoTime();
+    private final Deletions.Client deleter = new Deletions.Client(connectedAtNanos);
 
     /** Set before the first query. */
     private volatile long clientKey;
@@ -232,7 +235,7 @@ final class ClientSession implements ConnectionHandler {
     private Forwarder forwarder(Upstream upstream) {
         if (forwarder == null) {
             forwarder = upstream.newForwarder();
-            forwarder.actFor(clientKey);
+            forwarder.actFor(new Guest(clientKey, ThreadLocalRandom.current().nextLong(), connectedAtNanos));
         }
         return forwarder;
     }

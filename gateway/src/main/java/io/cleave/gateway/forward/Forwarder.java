@@ -2,6 +2,7 @@ package io.cleave.gateway.forward;
 
 import io.cleave.client.internal.transport.Activity;
 import io.cleave.client.internal.transport.Backoff;
+import io.cleave.client.internal.transport.Guest;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.core.Clock;
 import io.cleave.core.ring.Ring;
@@ -54,9 +55,9 @@ public final class Forwarder implements Activity {
     }
 
     /** The connections of one client then go to the same node for what any can serve, and that node puts them in order. */
-    public void actFor(long clientKey) {
-        transport.actFor(clientKey);
-        anyHash = clientKey;
+    public void actFor(Guest guest) {
+        transport.actFor(guest);
+        anyHash = guest.clientKey();
     }
 
     public Ring ring() {

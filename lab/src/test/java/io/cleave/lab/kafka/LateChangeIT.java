@@ -293,6 +293,28 @@ class LateChangeIT {
                         stored -> assertThat(stored.offset()).isEqualTo(5));
     }
 
+    @Test
+    void changesThatComeLateThroughOneGatewayUndoNoneThatWentThroughAnother() throws Exception {
+        String topic = created("two-gateways");
+        try (RawClient editor = connect(gateway);
+                RawClient committer = connect(gateway)) {
+            // Starting it takes the place of the client's timeout.
+            Address other = stock.cluster().startGateway().address();
+            ask(other, Changes.commit(topic, 30));
+            ask(other, Changes.retention(topic, HOUR_MS));
+            ask(other, Changes.retention(topic, DAY_MS));
+            sendLate(editor, Changes.retention(topic, HOUR_MS));
+            sendLate(committer, Changes.commit(topic, 20));
+        }
+        assertThat(admin.listConsumerGroupOffsets(topic + "-readers")
+                        .partitionsToOffsetAndMetadata()
+                        .get())
+                .hasEntrySatisfying(
+                        Stock.partition(topic),
+                        stored -> assertThat(stored.offset()).isEqualTo(30));
+        assertThat(retentionOf(topic)).isEqualTo(DAY_MS);
+    }
+
     private static String created(String topic) throws Exception {
         admin.createTopics(List.of(new NewTopic(topic, 1, (short) 3))).all().get();
         return topic;

@@ -1,5 +1,6 @@
 package io.cleave.client.internal.net;
 
+import io.cleave.client.internal.transport.Guest;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.common.ThrottleTimes;
 import io.cleave.core.Invariant;
@@ -54,7 +55,7 @@ final class Connection {
     private long quietSinceNanos = System.nanoTime();
     private long firstTriedNanos = quietSinceNanos;
     private boolean everAnswered;
-    private long introducedKey;
+
     private long introducedRing = -1;
 
     /** Until then the node reads nothing, so requests are held back, and its silence doesn't count. */
@@ -146,12 +147,15 @@ final class Connection {
     }
 
     /** Says who makes the next change, and on which ring, unless the node has been told so on this connection. */
-    void introduce(long clientKey, long timeoutNanos) {
+    void introduce(@Nullable Guest guest, long timeoutNanos) {
         long ring = engine.ring().version();
-        if (clientKey != introducedKey || ring != introducedRing) {
-            introducedKey = clientKey;
+        if (ring != introducedRing) {
+
             introducedRing = ring;
-            send(Frames.introduction(clientKey, ring), timeoutNanos, Transport.Reply.IGNORED);
+            send(
+                    guest == null ? Frames.introduction(engine.clientKey(), ring) : Frames.introduction(guest, ring),
+                    timeoutNanos,
+                    Transport.Reply.IGNORED);
         }
     }
 

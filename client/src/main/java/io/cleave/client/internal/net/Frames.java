@@ -1,5 +1,6 @@
 package io.cleave.client.internal.net;
 
+import io.cleave.client.internal.transport.Guest;
 import io.cleave.common.CustomRequest;
 import io.cleave.common.Tags;
 import io.cleave.core.bytes.MalformedException;
@@ -50,6 +51,15 @@ final class Frames {
         ApiMessage request = new ApiVersionsRequestData();
         request.unknownTaggedFields().add(tag(Tags.RING_VERSION, ringVersion));
         request.unknownTaggedFields().add(tag(Tags.CLIENT_KEY, clientKey));
+        return request;
+    }
+
+    static ApiMessage introduction(Guest guest, long ringVersion) {
+        ApiMessage request = introduction(guest.clientKey(), ringVersion);
+        ByteBuffer connection = ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(guest.connectionId())
+                .putLong(System.nanoTime() - guest.connectedAtNanos());
+        request.unknownTaggedFields().add(new RawTaggedField(Tags.CLIENT_CONNECTION, connection.array()));
         return request;
     }
 

@@ -1,6 +1,7 @@
 package io.cleave.client.internal.net;
 
 import io.cleave.client.internal.transport.Backoff;
+import io.cleave.client.internal.transport.Guest;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.Ring;
@@ -26,7 +27,7 @@ final class NodeConnections implements Transport {
     private final Int2ObjectMap<Connection> byNode = new Int2ObjectOpenHashMap<>();
     private final int timeoutsBeforeClosing;
     private final List<NodeConnections> children = new ArrayList<>(0);
-    private long clientKey;
+    private @Nullable Guest guest;
     private @Nullable NodeConnections aside;
     private @Nullable NodeConnections toRelays;
 
@@ -37,7 +38,6 @@ final class NodeConnections implements Transport {
     private NodeConnections(ClientLoop engine, int timeoutsBeforeClosing) {
         this.engine = engine;
         this.timeoutsBeforeClosing = timeoutsBeforeClosing;
-        clientKey = engine.clientKey();
     }
 
     @Override
@@ -69,15 +69,15 @@ final class NodeConnections implements Transport {
     public void send(int node, ApiMessage request, long timeoutNanos, Reply reply) {
         Connection connection = byNode.get(node);
         if (Frames.isChange(request)) {
-            connection.introduce(clientKey, timeoutNanos);
+            connection.introduce(guest, timeoutNanos);
         }
         connection.send(request, timeoutNanos, reply);
         engine.watchBy(System.nanoTime() + timeoutNanos);
     }
 
     @Override
-    public void actFor(long key) {
-        clientKey = key;
+    public void actFor(Guest client) {
+        guest = client;
     }
 
     @Override

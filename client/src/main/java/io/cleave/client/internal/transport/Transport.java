@@ -34,8 +34,8 @@ public interface Transport {
         return false;
     }
 
-    /** Says whose changes are sent from now on, if they aren't this client's own. */
-    default void actFor(long clientKey) {}
+    /** Says whose changes are sent, if they aren't this client's own. Call it before the first. */
+    default void actFor(Guest guest) {}
 
     /** Resets the node's connection, so that TCP stops delivering what has been given up. Its other requests are lost. */
     default void reset(int node) {}

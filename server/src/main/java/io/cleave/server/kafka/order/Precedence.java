@@ -32,12 +32,14 @@ import org.jspecify.annotations.Nullable;
  *   <li>since its connection began, this node has been evicted, or has given away what the change is about.
  * </ul>
  *
- * <p>No clock is involved. Thread-safe.
+ * <p>A gateway may open its connection long after its client's, so it also says how old that one is. That age only ever
+ * adds a refusal, and is compared with no limit. Thread-safe.
  */
 public final class Precedence {
     private static final int MAX_KEYS = 1 << 16;
     private static final int MAX_HAND_OVERS = 1024;
     private static final int MAX_EDITS_TOLD = 4096;
+    private static final long MAX_AGE_NANOS = 1L << 61;
     private static final String OVERTAKEN = "its client has since changed the same thing over another connection";
     private static final String EVICTED =
             "this node has been evicted since the connection began, so its change may be an old one";
@@ -48,6 +50,15 @@ public final class Precedence {
 
     /** The youngest connection that has asked for a change to each subject. The least recently asked for comes first. */
     private final Long2LongLinkedOpenHashMap youngest = new Long2LongLinkedOpenHashMap();
+
+    /** The same for the connections of gateways' clients, by when they began. */
+    private final Long2LongLinkedOpenHashMap youngestGuest = new Long2LongLinkedOpenHashMap();
+
+    /** By their ids. Each is worked out once, so that it is the same on all of a gateway's connections. */
+    private final Long2LongLinkedOpenHashMap guestsBeganAt = new Long2LongLinkedOpenHashMap();
+
+    /** So long ago that every connection began at a positive time. */
+    private final long originNanos = System.nanoTime() - MAX_AGE_NANOS - 1;
 
     /** Clients choose what is hashed, and mustn't be able to choose the keys' places in the map. */
     private final long scatter = ThreadLocalRandom.current().nextLong() | 1;
@@ -90,7 +101,18 @@ public final class Precedence {
         }
     }
 
-    private synchronized void note(long connection, Subjects subjects) {
+    private synchronized long beginningOf(ByteBuffer guestConnection) {
+        long id = guestConnection.getLong();
+        long ageNanos = Math.max(0, Math.min(guestConnection.getLong(), MAX_AGE_NANOS));
+        put(guestsBeganAt, id, guestsBeganAt.getOrDefault(id * scatter, System.nanoTime() - originNanos - ageNanos));
+        return guestsBeganAt.get(id * scatter);
+    }
+
+    private synchronized void note(long connection, long guestBeganAt, Subjects subjects) {
+        if (guestBeganAt != 0) {
+            subjects.decides.forEach(
+                    (long key) -> put(youngestGuest, key, Math.max(guestBeganAt, youngestGuest.get(key * scatter))));
+        }
         subjects.decides.forEach((long key) -> put(youngest, key, Math.max(connection, youngest.get(key * scatter))));
         for (int i = 0; i < subjects.settings.size(); i++) {
             supersede(subjects.settings.getLong(i), subjects.edits.getLong(i));
@@ -103,6 +125,7 @@ public final class Precedence {
         if (earlier != 0 && earlier != edit) {
             editsElsewhere.remove(setting * scatter);
             put(youngest, earlier, connections + 1);
+            put(youngestGuest, earlier, System.nanoTime() - originNanos);
         }
     }
 
@@ -118,6 +141,10 @@ public final class Precedence {
         private final long number;
         private OptionalLong namedKey = OptionalLong.empty();
         private String token = "";
+
+        /** 0 unless this is a gateway's connection. */
+        private long guestBeganAt;
+
         private long ring;
 
         private Sender(long number) {
@@ -137,6 +164,8 @@ public final class Precedence {
                     }
                     namedKey = OptionalLong.of(ByteBuffer.wrap(field.data()).getLong());
                     ring = greeting.ring();
+                } else if (field.tag() == Tags.CLIENT_CONNECTION && field.size() == 2 * Long.BYTES) {
+                    guestBeganAt = beginningOf(ByteBuffer.wrap(field.data()));
                 }
             }
         }
@@ -158,9 +187,10 @@ public final class Precedence {
             if (Ordering.of(request.api()).takesClaim()) {
                 long client = clientKey(request);
                 long namedRing = ring;
+                long guest = guestBeganAt;
                 queryThread.execute(() -> {
                     Subjects subjects = new Subjects(request, client);
-                    note(number, subjects);
+                    note(number, guest, subjects);
                     if (!subjects.edits.isEmpty()) {
                         int told = Math.min(subjects.edits.size(), MAX_EDITS_TOLD);
                         otherNodes.accept(new Directory.Edited(
@@ -168,7 +198,7 @@ public final class Precedence {
                                 List.copyOf(subjects.edits.subList(0, told))));
                     }
                     request.orderBy(new Claim(
-                            number, namedRing, subjects.yieldsOn.toLongArray(), subjects.places.toLongArray()));
+                            number, guest, namedRing, subjects.yieldsOn.toLongArray(), subjects.places.toLongArray()));
                 });
             }
         }
@@ -176,12 +206,14 @@ public final class Precedence {
 
     private final class Claim implements ChangeClaim {
         private final long connection;
+        private final long guestBeganAt;
         private final long ring;
         private final long[] yieldsOn;
         private final long[] places;
 
-        Claim(long connection, long ring, long[] yieldsOn, long[] places) {
+        Claim(long connection, long guestBeganAt, long ring, long[] yieldsOn, long[] places) {
             this.connection = connection;
+            this.guestBeganAt = guestBeganAt;
             this.ring = ring;
             this.yieldsOn = yieldsOn;
             this.places = places;
@@ -205,7 +237,8 @@ public final class Precedence {
 
         private @Nullable String doubt() {
             for (long key : yieldsOn) {
-                if (youngest.get(key * scatter) > connection) {
+                if (youngest.get(key * scatter) > connection
+                        || (guestBeganAt != 0 && youngestGuest.get(key * scatter) > guestBeganAt)) {
                     return OVERTAKEN;
                 }
             }

@@ -25,7 +25,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Changes that arrive after a later one, or twice, at the same owner and at its heir. */
-class LateOrdersTest {
+class LateCopiesTest {
     private static final String TOPIC = "late";
     private static final PartitionRef FIRST = PartitionRef.named(TOPIC);
     private static final long DAY_MS = 86_400_000;

@@ -1,0 +1,9 @@
+package io.cleave.client.internal.transport;
+
+/**
+ * A connection of another client, whose changes a gateway passes on.
+ *
+ * @param clientKey the same for all connections of that client, at any gateway
+ * @param connectionId differs between any two connections
+ */
+public record Guest(long clientKey, long connectionId, long connectedAtNanos) {}
