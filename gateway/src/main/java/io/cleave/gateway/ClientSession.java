@@ -18,6 +18,7 @@ import io.cleave.gateway.group.GroupRouter;
 import io.cleave.gateway.produce.PendingProduce;
 import io.cleave.server.kafka.admin.RecordDeletions;
 import io.cleave.server.kafka.api.CoordinatorApis;
+import io.cleave.server.kafka.api.OwnerlessTopics;
 import io.cleave.server.kafka.order.Precedence;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ApiVersionsApi;
@@ -29,6 +30,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -223,8 +225,14 @@ final class ClientSession implements ConnectionHandler {
                 - (long) METADATA_GROWTH * request.body().remaining();
         if (unpaidBytes > SMALL_RESPONSE_BYTES && upstream.isOutOfResponseMemory()) {
             request.hangUp("there is no memory for its metadata just now");
+            return;
+        }
+        AtomicBoolean ownerless = new AtomicBoolean();
+        RawMessage shown = broker.metadata(response, () -> ownerless.set(true));
+        if (ownerless.get() && !OwnerlessTopics.mayBeShownTo(request)) {
+            request.hangUp(OwnerlessTopics.REASON);
         } else {
-            request.answer(broker.metadata(response));
+            request.answer(shown);
         }
     }
 

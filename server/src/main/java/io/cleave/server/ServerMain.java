@@ -132,7 +132,7 @@ public final class ServerMain {
                 monitor.started(nameOf(Role.NODE), role);
             }
             if (roles.contains(Role.COORDINATOR)) {
-                CoordinatorRole role = keep(CoordinatorRole.start(process, watchdog::problem));
+                CoordinatorRole role = keep(CoordinatorRole.start(process, founding, watchdog::problem));
                 watchdog.watchCoordinator(role::checkProgress);
                 monitor.started(nameOf(Role.COORDINATOR), role);
             }

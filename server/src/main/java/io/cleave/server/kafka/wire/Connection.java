@@ -76,6 +76,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** While this is set, the client is over its quota, and no request of its is begun. */
     private @Nullable ScheduledFuture<?> throttled;
 
+    private volatile boolean producers;
     private boolean flushDue;
     private boolean closed;
     private long reads;
@@ -177,6 +178,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     WrongNodeDetector wrongNode() {
         return wrongNode;
+    }
+
+    boolean isProducers() {
+        return producers;
     }
 
     Principal principal() {
@@ -338,6 +343,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         arriving = null;
         open.start(slot, request.api());
+        if (!producers && (request.api() == Api.PRODUCE || request.api() == Api.INIT_PRODUCER_ID)) {
+            producers = true;
+        }
         boolean isOpenToIt = !principal.isLimited() || LimitedApis.includes(request.api());
         request.guarded(isOpenToIt ? () -> handler.handle(request) : () -> LimitedApis.refuse(request));
     }

@@ -69,6 +69,11 @@ public record Ledger(
         return new Ledger(id, UNKNOWN, UNKNOWN, copies, 0);
     }
 
+    /** This open ledger, on other nodes than the chain has it on. */
+    public Ledger foundOn(List<Integer> ensemble) {
+        return new Ledger(id, first, end, on(id, ensemble).copies, ageMs, externalId, joinOrder, endedAt);
+    }
+
     /** Binds a new ledger to the disks that its nodes have now. */
     public Ledger onDisksOf(Table table) {
         List<Copy> bound = copies.stream()
@@ -85,6 +90,14 @@ public record Ledger(
 
     public List<Integer> nodes() {
         return copies.stream().map(Copy::node).toList();
+    }
+
+    /** Where repair may have put it, in a history that the store has lost. */
+    public List<Integer> otherLiveNodes(Table table) {
+        return table.members().stream()
+                .filter(member -> member.live() && copyOn(member.id()).isEmpty())
+                .map(Member::id)
+                .toList();
     }
 
     public boolean isOpen() {
