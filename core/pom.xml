@@ -50,8 +50,6 @@
               <includes>
                 <include>**/Examples.class</include>
                 <include>**/FuzzTarget.class</include>
-                <include>**/KnownBug.class</include>
-                <include>**/KnownBug$*.class</include>
                 <include>**/sim/*.class</include>
                 <include>**/testlogs/*.class</include>
                 <include>**/knownbugs/*.class</include>
