@@ -4,6 +4,7 @@ import static io.cleave.server.log.LogCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.log.Logs;
 import io.cleave.core.table.Retention;
 import io.cleave.server.log.bookkeeper.BookKeeperLogs;
@@ -19,7 +20,7 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What is particular to the BookKeeper engine, including the two promises that it can't keep. */
+/** What is particular to the BookKeeper engine, including the promises that it can't keep. */
 class BookKeeperLogsTest {
     @TempDir
     Path folder;
@@ -103,28 +104,54 @@ class BookKeeperLogsTest {
         }
     }
 
-    /** The built-in engine keeps them: see {@link BadDiskTest}. */
     @Test
-    void exception_aRolledBackDiskCanCostAcknowledgedEntries() throws Exception {
+    void aRolledBackDiskCostsNoAcknowledgedEntries() throws Exception {
         try (StockCluster cluster = new StockCluster(folder, 3, "addEntryTimeoutSec=600")) {
-            Path snapshot = folder.resolve("snapshot");
-            cluster.stop(0);
-            FileUtils.copyDirectory(cluster.disk(0).toFile(), snapshot.toFile());
-            cluster.start(0);
-            cluster.gate(2).hold();
-            WrittenLog log = write(cluster, cluster.newLogs()).save(10);
-
-            // Bookie 2 never gets the entries, bookie 0 forgets them, and bookie 1 is slow to answer.
-            cluster.stop(2);
-            cluster.start(2);
-            cluster.stop(0);
-            FileUtils.deleteDirectory(cluster.disk(0).toFile());
-            Files.move(snapshot, cluster.disk(0));
-            cluster.start(0);
+            WrittenLog log = leaveOnlyOnBookieOne(cluster);
             cluster.gate(1).hold();
 
             assertThat(log.durable).isEqualTo(10);
-            assertThat(cluster.newLogs().close(log.id).join()).isZero();
+            Logs heir = cluster.newLogs();
+            assertThatThrownBy(() -> heir.close(log.id).join())
+                    .hasMessageContaining(
+                            "waiting for bookies [" + cluster.gate(1).address());
+
+            cluster.gate(1).release();
+            assertThat(eventually()
+                            .ignoreExceptions()
+                            .until(() -> heir.close(log.id).join(), end -> true))
+                    .isEqualTo(10);
+            log.checkReadable(heir, 10);
+        }
+    }
+
+    /** The rolled-back bookie and the lagging one answer first, and BookKeeper's own recovery would believe them. */
+    @Test
+    void theOnlyCopyOfTheLastEntriesIsSpreadBeforeALedgerIsRecovered() throws Exception {
+        try (StockCluster cluster = new StockCluster(folder, 3, "addEntryTimeoutSec=600")) {
+            WrittenLog log = leaveOnlyOnBookieOne(cluster);
+            Logs heir = cluster.newLogs();
+
+            assertThat(heir.close(log.id).join()).isEqualTo(10);
+
+            cluster.stop(1);
+            assertThat(heir.readEntry(log.id, 9).join()).isEqualTo(log.entry(9));
+        }
+    }
+
+    /** Auto-recovery closes an open ledger by itself if one of its bookies is lost. */
+    @Test
+    void exception_ifBookKeeperItselfClosesTheLedgerARolledBackDiskCanCostAcknowledgedEntries() throws Exception {
+        try (StockCluster cluster = new StockCluster(folder, 3, "addEntryTimeoutSec=600")) {
+            WrittenLog log = leaveOnlyOnBookieOne(cluster);
+            cluster.gate(1).hold();
+            cluster.closeAsAutoRecoveryWould(cluster.base.lastLedger(log).externalId());
+            cluster.gate(1).release();
+
+            long end = cluster.newLogs().close(log.id).join();
+
+            KnownBug.stillShows(
+                    "kb3-rolled-back-stock-bookie", () -> assertThat(end).isEqualTo(10));
         }
     }
 
@@ -142,6 +169,24 @@ class BookKeeperLogsTest {
             cluster.storeGate().release();
             checkNothingLost(cluster, log.save(10));
         }
+    }
+
+    private WrittenLog leaveOnlyOnBookieOne(StockCluster cluster) throws Exception {
+        Path snapshot = folder.resolve("snapshot");
+        cluster.stop(0);
+        FileUtils.copyDirectory(cluster.disk(0).toFile(), snapshot.toFile());
+        cluster.start(0);
+        cluster.gate(2).hold();
+        WrittenLog log = write(cluster, cluster.newLogs()).save(10);
+
+        // Bookie 2 never gets the entries, and bookie 0 forgets them.
+        cluster.stop(2);
+        cluster.start(2);
+        cluster.stop(0);
+        FileUtils.deleteDirectory(cluster.disk(0).toFile());
+        Files.move(snapshot, cluster.disk(0));
+        cluster.start(0);
+        return log;
     }
 
     /** The first few may be confirmed by the other two bookies before the failure is noticed. */

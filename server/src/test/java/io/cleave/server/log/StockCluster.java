@@ -108,6 +108,18 @@ final class StockCluster implements LogsContract.Engine {
                 .toList();
     }
 
+    /** Through the gates, unlike the {@link #outsider}. */
+    void closeAsAutoRecoveryWould(long ledger) throws Exception {
+        ClientConfiguration settings = new ClientConfiguration()
+                .setMetadataServiceUri(uri)
+                .setNumIOThreads(1)
+                .setNumWorkerThreads(1);
+        settings.setBookieAddressResolverEnabled(false).setReadEntryTimeout(2);
+        try (BookKeeper client = new BookKeeper(settings)) {
+            new BookKeeperAdmin(client).openLedger(ledger).close();
+        }
+    }
+
     Path disk(int bookie) {
         return folder.resolve("bookie" + bookie);
     }

@@ -9,6 +9,7 @@ import io.cleave.server.util.IntervalLimiter;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -106,15 +107,17 @@ public final class LedgerClient implements AutoCloseable {
     CompletableFuture<Long> recover(Ledger ledger) {
         return call(
                 "recover ledger " + ledger.externalId(),
-                client -> open(client, ledger, true).thenApply(handle -> {
-                    // If two clients close a ledger at once, only the metadata says whose end counts.
-                    LedgerMetadata metadata = handle.getLedgerMetadata();
-                    var unused = handle.closeAsync();
-                    if (!metadata.isClosed()) {
-                        throw new IllegalStateException("it is still " + metadata.getState());
-                    }
-                    return metadata.getLastEntryId() + 1;
-                }));
+                client -> spreadLastEntries(client, ledger)
+                        .thenCompose(spread -> open(client, ledger, true))
+                        .thenApply(handle -> {
+                            // If two clients close a ledger at once, only the metadata says whose end counts.
+                            LedgerMetadata metadata = handle.getLedgerMetadata();
+                            var unused = handle.closeAsync();
+                            if (!metadata.isClosed()) {
+                                throw new IllegalStateException("it is still " + metadata.getState());
+                            }
+                            return metadata.getLastEntryId() + 1;
+                        }));
     }
 
     CompletableFuture<LedgerMetadata> metadata(long externalId) {
@@ -171,6 +174,16 @@ public final class LedgerClient implements AutoCloseable {
                 && !connected.isCompletedExceptionally()) {
             close(connected.join());
         }
+    }
+
+    /** Somebody else's ledger is left alone, and opening it then fails. */
+    private CompletableFuture<Void> spreadLastEntries(BookKeeper client, Ledger ledger) {
+        byte[] password = password(ledger.id());
+        return client.getLedgerMetadata(ledger.externalId())
+                .thenCompose(metadata -> !metadata.isClosed() && Arrays.equals(metadata.getPassword(), password)
+                        ? LastEntries.spread(
+                                new StockBookies(client, settings, ledger.externalId(), password), metadata)
+                        : CompletableFuture.completedFuture(null));
     }
 
     private CompletableFuture<ReadHandle> open(BookKeeper client, Ledger ledger, boolean withRecovery) {

@@ -4,6 +4,7 @@ import io.cleave.server.log.builtin.disk.io.Access;
 import io.cleave.server.log.builtin.disk.io.BlockWriter;
 import io.cleave.server.log.builtin.disk.io.Fingerprint;
 import io.cleave.server.log.builtin.disk.io.GradualFreeing;
+import io.cleave.server.log.builtin.disk.io.OwnFolder;
 import io.cleave.server.log.builtin.disk.io.SpareFiles;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
@@ -43,6 +44,7 @@ final class EntryFiles implements AutoCloseable {
     private record Unfilled(FileId file, long writtenBytes) {}
 
     private final Path folder;
+    private final OwnFolder own;
     private final Access access;
     private final long fullFileBytes;
     private final SpareFiles spares;
@@ -74,6 +76,7 @@ final class EntryFiles implements AutoCloseable {
         this.folder = folder;
         this.access = access;
         newest = 1 + list(folder).stream().mapToLong(FileId::number).reduce(numberedAfter, Math::max);
+        own = new OwnFolder(folder);
     }
 
     /** Oldest first. */
@@ -92,6 +95,7 @@ final class EntryFiles implements AutoCloseable {
                 finish(listener);
             }
             if (current == null) {
+                own.check();
                 FileId file = new FileId(newest, salts.nextLong());
                 writtenBytes.put(file, 0L);
                 spares.reuseOrCreate(file.in(folder));
@@ -163,6 +167,7 @@ final class EntryFiles implements AutoCloseable {
     }
 
     void delete(FileId file) throws IOException, InterruptedException {
+        own.check();
         Path path = file.in(folder);
         LOG.info("deleting {}, whose {} MiB have expired", path.getFileName(), Files.size(path) >> 20);
         GradualFreeing.delete(path);
@@ -172,6 +177,7 @@ final class EntryFiles implements AutoCloseable {
     /** Says whether the file has become a spare. */
     boolean keepAsSpare(FileId file) throws IOException {
         synchronized (trimming) {
+            own.check();
             writtenBytes.remove(file);
             return Files.size(file.in(folder)) >= fullFileBytes && spares.offer(file.in(folder));
         }
@@ -179,6 +185,7 @@ final class EntryFiles implements AutoCloseable {
 
     /** Frees some of the space that holds only expired entries. Blocks for a second or two if there is any. */
     void freeUnusedSpace(Listener listener) throws IOException, InterruptedException {
+        own.check();
         spares.deleteOneIfUnwanted();
         Unfilled next = unfilled.poll();
         synchronized (trimming) {
@@ -191,6 +198,7 @@ final class EntryFiles implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        own.close();
         if (current != null) {
             current.close();
             current = null;
