@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -153,6 +154,15 @@ class CoordinatorRoleTest {
 
         process(1, Map.of());
         await().until(() -> leads(candidate));
+    }
+
+    @Test
+    void aNewDiskDoesNotSeedOnItsOwnWord() {
+        ProcessContext newcomer = process(0, Map.of());
+        keep(CoordinatorRole.start(newcomer, false, Optional::empty));
+
+        await().until(() -> log().contains("once with --found") || log().contains("holds the lease"));
+        assertThat(new TableReader(newcomer.store()).version()).isZero();
     }
 
     @Test

@@ -129,6 +129,11 @@ public final class AdminClient {
         return post("/v1/nodes/" + node + (draining ? "/drain" : "/undrain"), Map.of(), NodeView.class);
     }
 
+    /** Changes nothing, and throws what {@link #acceptLoss} would if the node is unknown or isn't running. */
+    public void checkLossCanBeAccepted(int node) {
+        basisFor("/v1/nodes/" + node + "/accept-loss", deadline());
+    }
+
     public NodeView acceptLoss(int node) {
         return post("/v1/nodes/" + node + "/accept-loss", Map.of(), NodeView.class);
     }
