@@ -17,7 +17,7 @@ do.
 
 **The tests.** `BookKeeperLogsTest.aRolledBackDiskCostsNoAcknowledgedEntries` is the old test turned round, and `theOnlyCopyOfTheLastEntries…` has all
 three answer. Both run unmodified bookies in the test's process; we haven't played the fault with separate processes.
-`exception_ifBookKeeperItselfCloses…` shows what is left.
+`exception_ifBookKeeperItselfCloses…` shows what is left. `BookKeeperIT` still passes.
 
 Known issue: with `log.engine=bookkeeper`, restoring a bookie's disk from a snapshot can still lose the last acknowledged appends of a log. That
 happens if BookKeeper's auto-recovery closes the open ledger before Cleave does, while one bookie lags and another is slow. By reading, it can also
