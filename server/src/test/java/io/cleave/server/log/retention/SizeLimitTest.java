@@ -43,8 +43,8 @@ class SizeLimitTest {
     @Test
     void aFileThatIsLongerThanItsEntriesCostsNoRecords() throws Exception {
         WrittenLog log = close(0, fillFiles(cluster.write(0), 2));
-close(1, fillFiles(cluster.write(1), 2));
- cluster.stop(DISK);
+        close(1, fillFiles(cluster.write(1), 2));
+        cluster.stop(DISK);
         for (Path file : BadDiskTest.files(cluster.disk(DISK).resolve("bookie/entries"), ".log")) {
             try (RandomAccessFile reusedSpare = new RandomAccessFile(file.toFile(), "rw")) {
                 reusedSpare.setLength(8 << 20);

@@ -121,12 +121,14 @@ class RollPolicyTest {
     void aMachineThatIsDownIsChosenRatherThanANodeThatWasDrainedAndSwitchedOff() {
         Members members = Members.on("a", "b", "c", "d", "e", "f", "g", "h").evict(2);
         for (int node = 3; node < 8; node++) {
-            members.retire(node); }
- RollPolicy policy = policy(members, 3);
+            members.retire(node);
+        }
+        RollPolicy policy = policy(members, 3);
 
-for (int ledger = 0; ledger < 20; ledger++) {
-assertThat(policy.first(members.table()).orElseThrow().next().nodes()).containsExactlyInAnyOrder(0, 1, 2);
-}
+        for (int ledger = 0; ledger < 20; ledger++) {
+            assertThat(policy.first(members.table()).orElseThrow().next().nodes())
+                    .containsExactlyInAnyOrder(0, 1, 2);
+        }
     }
 
     private static List<Integer> firstEnsemble(Members members, int foundingNodes) {
