@@ -53,7 +53,8 @@ public final class GatewayMain {
     private static void checkExposure(GatewayOptions options, boolean insecure) {
         InetAddress address = new InetSocketAddress(options.listen().host(), 0).getAddress();
         if (address == null) {
-            throw ConfigException.orPassingFault("can't listen on '" + options.listen().host() + "': no address has that name");
+            throw ConfigException.orPassingFault(
+                    "can't listen on '" + options.listen().host() + "': no address has that name");
         }
         if (address.isAnyLocalAddress() && options.advertised().equals(options.listen())) {
             throw new ConfigException("clients can't connect to " + options.listen() + "; give --advertise too");

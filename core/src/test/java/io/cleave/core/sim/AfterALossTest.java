@@ -59,7 +59,9 @@ class AfterALossTest {
 
             s.loseNothing();
             s.world.runFor(3 * SECOND);
-            assertThat(order(s, TopicOrder.of(TopicAction.CHECK, second)).settings().values())
+            assertThat(order(s, TopicOrder.of(TopicAction.CHECK, second))
+                            .settings()
+                            .values())
                     .isEmpty();
         });
     }

@@ -81,7 +81,8 @@ public final class Peers implements Network, AutoCloseable {
                 .awaitUninterruptibly();
         if (!bound.isSuccess()) {
             close();
-            throw ConfigException.orPassingFault("can't listen on " + local + " (host and peer.port): " + bound.cause());
+            throw ConfigException.orPassingFault(
+                    "can't listen on " + local + " (host and peer.port): " + bound.cause());
         }
     }
 

@@ -74,7 +74,8 @@ class RestorationTest {
             StoreSession target = empty.connect();
             StoreSteps.commit(old, 1);
             StoreSession original = old.connect();
-            StoreRecord.Stored record = StoreRecord.read(original, "cluster", null).orElseThrow();
+            StoreRecord.Stored record =
+                    StoreRecord.read(original, "cluster", null).orElseThrow();
             StoreRecord.replace(original, record, record.value().alsoAt(target.location()));
             Backup backup = Backup.take(original);
             StoreSteps.commit(old, 2);

@@ -28,7 +28,8 @@ class StoreMovesTest {
                 new TableWriter(moved).write(Commits.lead(version, fence));
             }
             int follower = store.leader() % 3 + 1;
-            try (StoreSession there = store.connect(Map.of("store.members", "" + store.address(follower), "store.root", "/moved"))) {
+            try (StoreSession there =
+                    store.connect(Map.of("store.members", "" + store.address(follower), "store.root", "/moved"))) {
                 await().until(() -> new TableReader(there).version() == 5);
             }
 

@@ -40,7 +40,10 @@ final class LossSweep {
                 .filter(LocalPartition::isServing)
                 .map(local -> new Pass(local.partition().range(), local.servingEpoch(), state.firstSettingsVersion()))
                 .toList();
-        Pass pass = due.stream().filter(each -> !finished.contains(each)).findFirst().orElse(null);
+        Pass pass = due.stream()
+                .filter(each -> !finished.contains(each))
+                .findFirst()
+                .orElse(null);
         if (pass == null) {
             if (finished.size() > due.size()) {
                 finished.retainAll(new HashSet<>(due));

@@ -137,7 +137,8 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
 
     /** For a partition 0 that has others. See {@link Losses}. */
     private void reconcile(Topic first) {
-        if (first.settings().version() < state.firstSettingsVersion() && !first.partitioning().deleting()) {
+        if (first.settings().version() < state.firstSettingsVersion()
+                && !first.partitioning().deleting()) {
             record(first, first.settings().raisedTo(state.firstSettingsVersion()));
         }
     }
