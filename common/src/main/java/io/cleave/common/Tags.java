@@ -71,6 +71,9 @@ public final class Tags {
     /** With a gateway's {@link #CLIENT_KEY}: an id of its client's connection, and that connection's age in nanoseconds, as 8 bytes each. */
     public static final int CLIENT_CONNECTION = 10_031;
 
+    /** In a partition of a gateway's DeleteRecords, and empty: its client asked for the end, and the gateway looked that up. */
+    public static final int FOUND_END = 10_032;
+
     /**
      * In a SaslAuthenticate request, and empty: asks for a digest of the token's scope. In the response: that digest. A gateway
      * tells from it that the scope has changed.

@@ -44,7 +44,9 @@ final class DirectoryMapper {
                     .setId(readEnds.id())
                     .addAllPartitions(map(readEnds.partitions(), DirectoryMapper::toProto));
         } else if (directory instanceof Directory.Edited edited) {
-            proto.getEditedBuilder().addAllSettings(edited.settings()).addAllEdits(edited.edits());
+            proto.getEditedBuilder().addAllSettings(edited.settings()).addAllEdits(edited.edits()).addAllOthers(edited.others()).setSource(edited.source());
+        } else if (directory instanceof Directory.Deleted deleted) {
+            proto.getDeletedBuilder().addAllTopics(deleted.topics());
         } else if (directory instanceof Directory.Ends ends) {
             proto.getEndsBuilder().setId(ends.id()).addAllOffsets(ends.offsets());
         } else {
@@ -74,7 +76,10 @@ final class DirectoryMapper {
             case EDITED ->
                 new Directory.Edited(
                         List.copyOf(proto.getEdited().getSettingsList()),
-                        List.copyOf(proto.getEdited().getEditsList()));
+                        List.copyOf(proto.getEdited().getEditsList()),
+                        List.copyOf(proto.getEdited().getOthersList()),
+                        proto.getEdited().getSource());
+            case DELETED -> new Directory.Deleted(List.copyOf(proto.getDeleted().getTopicsList()));
             case KIND_NOT_SET -> throw new UnknownCaseException("directory message");
         };
     }

@@ -22,8 +22,13 @@ public sealed interface Directory extends Message {
      *
      * @param settings each a hash of a topic and one of its settings
      * @param edits for each of those, a hash of the client and what it asked for
+     * @param others such hashes for deletions of records and for growth
+     * @param source an id of the client's connection
      */
-    record Edited(List<Long> settings, List<Long> edits) implements Directory {}
+    record Edited(List<Long> settings, List<Long> edits, List<Long> others, long source) implements Directory {}
+
+    /** Tells the other nodes that topics' lives are ending, by hashes of their names. */
+    record Deleted(List<Long> topics) implements Directory {}
 
     /** Asks the owner of the range's first hash for up to {@code limit} names, from the start of the range. */
     record ListTopics(long id, HashRange range, List<String> prefixes, int limit) implements Directory {

@@ -1,5 +1,6 @@
 package io.cleave.gateway.api;
 
+import io.cleave.common.Tags;
 import io.cleave.gateway.forward.Call;
 import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.forward.RetryPolicy;
@@ -17,16 +18,21 @@ import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.apache.kafka.common.protocol.types.Struct;
 
 /** Has each partition's owner delete its records. Each item names an offset, which {@link EndsCall} has seen to. */
 public final class DeleteRecordsCall implements Call<RecordDeletions.Item> {
     private static final RetryPolicy POLICY = RetryPolicy.atMostOnce(Duration.ofSeconds(5));
 
+    /** The first that has tagged fields. */
+    private static final short VERSION = 2;
+
     private final KafkaRequest request;
     private final RecordDeletions deletions;
 
     private final List<RecordDeletions.Item> open;
+    private boolean wasRefused;
 
     public DeleteRecordsCall(KafkaRequest request, RecordDeletions deletions, List<RecordDeletions.Item> open) {
         this.request = request;
@@ -55,19 +61,25 @@ public final class DeleteRecordsCall implements Call<RecordDeletions.Item> {
         items.forEach(item -> message.topics()
                 .add(new DeleteRecordsTopic()
                         .setName(item.topic())
-                        .setPartitions(List.of(new DeleteRecordsPartition()
-                                .setPartitionIndex(item.index())
-                                .setOffset(item.beforeOffset())))));
+                        .setPartitions(List.of(partitionOf(item)))));
         return new RawMessage(
                 message.apiKey(),
-                request.version(),
-                MessageUtil.toByteBufferAccessor(message, request.version()).buffer());
+                VERSION,
+                MessageUtil.toByteBufferAccessor(message, VERSION).buffer());
+    }
+
+    private static DeleteRecordsPartition partitionOf(RecordDeletions.Item item) {
+        var partition = new DeleteRecordsPartition().setPartitionIndex(item.index()).setOffset(item.beforeOffset());
+        if (item.isFoundEnd()) {
+            partition.unknownTaggedFields().add(new RawTaggedField(Tags.FOUND_END, new byte[0]));
+        }
+        return partition;
     }
 
     /** A node answers in the order asked. Kafka's class for the response is very slow when names repeat, so it isn't used. */
     @Override
     public List<RecordDeletions.Item> answered(List<RecordDeletions.Item> items, ApiMessage response) {
-        Struct answers = DeleteRecordsResponseData.SCHEMAS[request.version()].read(((RawMessage) response).body());
+        Struct answers = DeleteRecordsResponseData.SCHEMAS[VERSION].read(((RawMessage) response).body());
         List<Struct> topics = SchemaReader.structs(answers, "topics");
         List<RecordDeletions.Item> refused = new ArrayList<>();
         for (int i = 0; i < items.size(); i++) {
@@ -78,11 +90,16 @@ public final class DeleteRecordsCall implements Call<RecordDeletions.Item> {
                 refused.add(items.get(i));
             }
         }
+        wasRefused |= !refused.isEmpty();
         return refused;
     }
 
     @Override
     public void failed(List<RecordDeletions.Item> items, boolean inDoubt) {
+        if (wasRefused) {
+            // The owner may take the client's connection for one that was given up, and would refuse it for good.
+            request.closeAfterAnswer();
+        }
         items.forEach(item -> item.refuse(inDoubt ? Errors.REQUEST_TIMED_OUT : Errors.NOT_LEADER_OR_FOLLOWER));
     }
 

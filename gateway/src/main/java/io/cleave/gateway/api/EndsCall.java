@@ -68,7 +68,7 @@ public final class EndsCall implements Call<Item> {
                     .partitions()
                     .get(0);
             switch (Errors.forCode(found.errorCode())) {
-                case NONE -> withOffsets.add(new Item(item.topic(), item.index(), found.offset(), item.answer()));
+                case NONE -> withOffsets.add(new Item(item.topic(), item.index(), found.offset(), true, item.answer()));
                 case NOT_LEADER_OR_FOLLOWER -> refused.add(item);
                 default -> item.refuse(Errors.forCode(found.errorCode()));
             }

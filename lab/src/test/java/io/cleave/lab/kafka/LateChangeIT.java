@@ -167,12 +167,7 @@ class LateChangeIT {
             producer.send(new ProducerRecord<>(topic, "new")).get();
             sendLate(old, LateCreationIT.deletionOfAllRecords(topic));
         }
-        var first = Stock.partition(topic);
-        assertThat(admin.listOffsets(Map.of(first, OffsetSpec.earliest()))
-                        .partitionResult(first)
-                        .get()
-                        .offset())
-                .isEqualTo(1);
+        assertThat(startOf(topic)).isEqualTo(1);
     }
 
     @ParameterizedTest
@@ -197,6 +192,47 @@ class LateChangeIT {
         assertThat(admin.describeTopics(List.of(topic)).allTopicNames().get())
                 .hasEntrySatisfying(
                         topic, found -> assertThat(found.partitions()).hasSize(1));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void changesThatWereRepeatedTouchNoLaterTopicWhoeverDeletedTheFirst(Way way) throws Exception {
+        String topic = created("reborn-" + way);
+        Address server = at(way, topic);
+        var trim = LateCreationIT.deletionOfAllRecords(topic);
+        trim.topics().get(0).partitions().get(0).setOffset(1);
+        try (RawClient trimmer = connect(server);
+                RawClient editor = connect(server);
+                RawClient grower = connect(server)) {
+            Address elsewhere = node((stock.ownerOf(topic) + 1) % 3);
+            ask(server, trim);
+            ask(way == Way.GATEWAY ? gateway : elsewhere, Changes.retention(topic, HOUR_MS));
+            ask(way == Way.GATEWAY ? gateway : elsewhere, Changes.growth(topic));
+            admin.deleteTopics(List.of(topic)).all().get();
+            var again = new NewTopic(topic, 1, (short) 3).configs(Map.of("retention.ms", Long.toString(DAY_MS)));
+            await().atMost(Stock.TIMEOUT).ignoreExceptions().until(() -> {
+                admin.createTopics(List.of(again)).all().get();
+                return true;
+            });
+            append(topic);
+            sendLate(trimmer, trim);
+            sendLate(editor, Changes.retention(topic, HOUR_MS));
+            sendLate(grower, Changes.growth(topic));
+        }
+        int partitions = admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions().size();
+        assertThat(List.<Number>of(startOf(topic), retentionOf(topic), partitions)).containsExactly(0L, DAY_MS, 1);
+    }
+
+    @Test
+    void aChangeMayBeMadeAgainOverItsOwnConnectionInATopicsNextLife() throws Exception {
+        String topic = created("set-up-twice");
+        try (RawClient client = connect(at(Way.DIRECT, topic))) {
+            call(client, Changes.retention(topic, HOUR_MS));
+            admin.deleteTopics(List.of(topic)).all().get();
+            created(topic);
+            call(client, Changes.retention(topic, HOUR_MS));
+        }
+        assertThat(retentionOf(topic)).isEqualTo(HOUR_MS);
     }
 
     @ParameterizedTest
@@ -297,15 +333,20 @@ class LateChangeIT {
     void changesThatComeLateThroughOneGatewayUndoNoneThatWentThroughAnother() throws Exception {
         String topic = created("two-gateways");
         try (RawClient editor = connect(gateway);
+                RawClient trimmer = connect(gateway);
                 RawClient committer = connect(gateway)) {
             // Starting it takes the place of the client's timeout.
             Address other = stock.cluster().startGateway().address();
             ask(other, Changes.commit(topic, 30));
             ask(other, Changes.retention(topic, HOUR_MS));
             ask(other, Changes.retention(topic, DAY_MS));
+            ask(other, LateCreationIT.deletionOfAllRecords(topic));
+            append(topic);
             sendLate(editor, Changes.retention(topic, HOUR_MS));
             sendLate(committer, Changes.commit(topic, 20));
+            sendLate(trimmer, LateCreationIT.deletionOfAllRecords(topic));
         }
+        assertThat(startOf(topic)).isZero();
         assertThat(admin.listConsumerGroupOffsets(topic + "-readers")
                         .partitionsToOffsetAndMetadata()
                         .get())
@@ -318,6 +359,17 @@ class LateChangeIT {
     private static String created(String topic) throws Exception {
         admin.createTopics(List.of(new NewTopic(topic, 1, (short) 3))).all().get();
         return topic;
+    }
+
+    private static void append(String topic) throws Exception {
+        try (var producer = stock.producer(Map.of())) {
+            producer.send(new ProducerRecord<>(topic, "new")).get();
+        }
+    }
+
+    private static long startOf(String topic) throws Exception {
+        var first = Stock.partition(topic);
+        return admin.listOffsets(Map.of(first, OffsetSpec.earliest())).partitionResult(first).get().offset();
     }
 
     private static String ownedBy(int node) {

@@ -113,14 +113,14 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 ? Limits.SMALL
                 : Limits.forCores(Runtime.getRuntime().availableProcessors());
         tables = context.tables()::current;
-        precedence = new Precedence(edited -> tellOtherNodes(context, edited));
+        precedence = new Precedence(news -> tellOtherNodes(context, news));
         queryThreads = new DefaultEventExecutorGroup(limits.threads(), new DefaultThreadFactory("kafka-query", true));
         inflaters = new DefaultEventExecutorGroup(limits.threads(), new DefaultThreadFactory("kafka-inflate", true));
         RingUpdates ringUpdates = new RingUpdates(tables);
         MemoryPools budgets = MemoryPools.of(limits, gate);
         EventExecutor directoryThread = queryThreads.next();
         directory = new TopicDirectory(self.id(), broker, context.peers(), tables, directoryThread);
-        controller = new Controller(self.id(), broker, directory, tables, directoryThread);
+        controller = new Controller(self.id(), broker, directory, tables, precedence::deleting, directoryThread);
         TopicAuthorizer authorizer = new TopicAuthorizer(directory);
         produce = new ProduceApi(self.id(), broker, relaying, authorizer, tables, ringUpdates, inflaters);
         fetch = new FetchApi(
@@ -158,11 +158,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 Dispatcher::new);
         context.peers().on(Directory.class, directory::receive);
         context.peers().on(Directory.class, lister::receive);
-        context.peers().on(Directory.class, (from, message) -> {
-            if (message instanceof Directory.Edited edited) {
-                precedence.heard(edited);
-            }
-        });
+        context.peers().on(Directory.class, (from, message) -> precedence.heard(message));
     }
 
     private void tellOtherNodes(ProcessContext context, Directory message) {

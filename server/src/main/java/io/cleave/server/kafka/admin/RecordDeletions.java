@@ -17,8 +17,12 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** A DeleteRecords request, partition by partition, and the response that is being filled in for it. */
 public final class RecordDeletions {
-    /** One partition. Until it is answered, it has the error that sends a client to another node. */
-    public record Item(String topic, int index, long beforeOffset, DeleteRecordsPartitionResult answer) {
+    /**
+     * One partition. Until it is answered, it has the error that sends a client to another node.
+     *
+     * @param isFoundEnd whether a gateway has looked the offset up for a deletion to the end
+     */
+    public record Item(String topic, int index, long beforeOffset, boolean isFoundEnd, DeleteRecordsPartitionResult answer) {
         public RecordDeletion deletion() {
             return new RecordDeletion(PartitionRef.named(topic, index), beforeOffset);
         }
@@ -44,7 +48,7 @@ public final class RecordDeletions {
                 var answer = Unkeyed.trimmedPartition(answers.partitions().size())
                         .setPartitionIndex(partition.partitionIndex());
                 answers.partitions().add(answer);
-                Item item = new Item(topic.name(), partition.partitionIndex(), partition.offset(), answer);
+                Item item = new Item(topic.name(), partition.partitionIndex(), partition.offset(), false, answer);
                 Refusal refusal = Refusal.ofAccess(request, Permission.MANAGE, item.topic(), item.index());
                 if (refusal != null) {
                     item.refuse(refusal.error());

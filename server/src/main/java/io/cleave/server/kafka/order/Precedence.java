@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.order;
 
+import com.google.common.collect.Lists;
 import io.cleave.common.Tags;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.protocol.Directory;
@@ -8,6 +9,7 @@ import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ChangeClaim;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -27,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>the same client has since asked, over a younger connection, for a change to the same thing;
- *   <li>it is an edit that the same client has also asked of another node, and the setting has been edited again since this
- *       connection began; or
+ *   <li>the same client has since asked for the same change over another connection, to any node, and the setting has been
+ *       edited again or the topic deleted; or
  *   <li>since its connection began, this node has been evicted, or has given away what the change is about.
  * </ul>
  *
@@ -38,9 +40,11 @@ import org.jspecify.annotations.Nullable;
 public final class Precedence {
     private static final int MAX_KEYS = 1 << 16;
     private static final int MAX_HAND_OVERS = 1024;
-    private static final int MAX_EDITS_TOLD = 4096;
+    private static final int MAX_TOLD = 4096;
     private static final long MAX_AGE_NANOS = 1L << 61;
     private static final String OVERTAKEN = "its client has since changed the same thing over another connection";
+    private static final String REPEATED =
+            "its client has asked for the same over another connection, and the topic has changed since";
     private static final String EVICTED =
             "this node has been evicted since the connection began, so its change may be an old one";
     private static final String MOVED = "what it changes has been at another node since the connection began";
@@ -63,16 +67,14 @@ public final class Precedence {
     /** Clients choose what is hashed, and mustn't be able to choose the keys' places in the map. */
     private final long scatter = ThreadLocalRandom.current().nextLong() | 1;
 
-    /** For each setting of a topic, its last edit, if that was asked of another node. */
-    private final Long2LongLinkedOpenHashMap editsElsewhere = new Long2LongLinkedOpenHashMap();
-
-    private final Consumer<Directory.Edited> otherNodes;
+    private final Repeats repeats = new Repeats();
+    private final Consumer<Directory> otherNodes;
     private final Deque<Loss> handOvers = new ArrayDeque<>();
     private Loss eviction = new Loss(HashRange.ALL, 0, 0);
     private long connections;
 
-    /** @param otherNodes told of each edit, without waiting. A node that can't be told is soon evicted. */
-    public Precedence(Consumer<Directory.Edited> otherNodes) {
+    /** @param otherNodes told of each change to a topic, without waiting. A node that can't be told is soon evicted. */
+    public Precedence(Consumer<Directory> otherNodes) {
         this.otherNodes = otherNodes;
     }
 
@@ -93,12 +95,27 @@ public final class Precedence {
         }
     }
 
-    /** Another node was asked for these edits. */
-    public synchronized void heard(Directory.Edited edited) {
-        for (int i = 0; i < Math.min(edited.settings().size(), edited.edits().size()); i++) {
-            supersede(edited.settings().get(i), edited.edits().get(i));
-            put(editsElsewhere, edited.settings().get(i), edited.edits().get(i));
+    /** Takes what another node's {@code otherNodes} was told, and ignores any other message. */
+    public synchronized void heard(Directory news) {
+        if (news instanceof Directory.Edited edited) {
+            note(edited, true);
+        } else if (news instanceof Directory.Deleted deleted) {
+            Repeats.Moment now = now();
+            deleted.topics().forEach(topic -> repeats.deleted(topic, now));
         }
+    }
+
+    /** For the controller, as it orders these topics' deletion and before it confirms that. */
+    public void deleting(List<String> topics) {
+        for (List<String> some : Lists.partition(topics, MAX_TOLD)) {
+            Directory news = new Directory.Deleted(some.stream().map(Subjects::topic).toList());
+            heard(news);
+            otherNodes.accept(news);
+        }
+    }
+
+    private Repeats.Moment now() {
+        return new Repeats.Moment(connections, System.nanoTime() - originNanos);
     }
 
     private synchronized long beginningOf(ByteBuffer guestConnection) {
@@ -108,25 +125,26 @@ public final class Precedence {
         return guestsBeganAt.get(id * scatter);
     }
 
-    private synchronized void note(long connection, long guestBeganAt, Subjects subjects) {
-        if (guestBeganAt != 0) {
+    private synchronized void note(Repeats.Origin origin, Subjects subjects) {
+        if (origin.guestBeganAt() != 0) {
             subjects.decides.forEach(
-                    (long key) -> put(youngestGuest, key, Math.max(guestBeganAt, youngestGuest.get(key * scatter))));
+                    (long key) -> put(youngestGuest, key, Math.max(origin.guestBeganAt(), youngestGuest.get(key * scatter))));
         }
-        subjects.decides.forEach((long key) -> put(youngest, key, Math.max(connection, youngest.get(key * scatter))));
-        for (int i = 0; i < subjects.settings.size(); i++) {
-            supersede(subjects.settings.getLong(i), subjects.edits.getLong(i));
-        }
+        subjects.decides.forEach((long key) -> put(youngest, key, Math.max(origin.connection(), youngest.get(key * scatter))));
+        note(new Directory.Edited(subjects.settings, subjects.edits, subjects.others, origin.source()), false);
     }
 
-    /** From now on, the edit that was last asked of another node can come only over a new connection. */
-    private void supersede(long setting, long edit) {
-        long earlier = editsElsewhere.get(setting * scatter);
-        if (earlier != 0 && earlier != edit) {
-            editsElsewhere.remove(setting * scatter);
-            put(youngest, earlier, connections + 1);
-            put(youngestGuest, earlier, System.nanoTime() - originNanos);
+    private void note(Directory.Edited edited, boolean isElsewhere) {
+        Repeats.Moment now = now();
+        for (int i = 0; i < Math.min(edited.settings().size(), edited.edits().size()); i++) {
+            repeats.edited(edited.settings().get(i), edited.edits().get(i), isElsewhere);
+            repeats.asked(edited.edits().get(i), edited.source(), now);
         }
+        edited.others().forEach(change -> repeats.asked(change, edited.source(), now));
+    }
+
+    private static List<Long> told(LongList keys) {
+        return List.copyOf(keys.subList(0, Math.min(keys.size(), MAX_TOLD)));
     }
 
     private void put(Long2LongLinkedOpenHashMap map, long key, long value) {
@@ -145,6 +163,7 @@ public final class Precedence {
         /** 0 unless this is a gateway's connection. */
         private long guestBeganAt;
 
+        private long source = ThreadLocalRandom.current().nextLong();
         private long ring;
 
         private Sender(long number) {
@@ -165,6 +184,7 @@ public final class Precedence {
                     namedKey = OptionalLong.of(ByteBuffer.wrap(field.data()).getLong());
                     ring = greeting.ring();
                 } else if (field.tag() == Tags.CLIENT_CONNECTION && field.size() == 2 * Long.BYTES) {
+                    source = ByteBuffer.wrap(field.data()).getLong();
                     guestBeganAt = beginningOf(ByteBuffer.wrap(field.data()));
                 }
             }
@@ -187,36 +207,35 @@ public final class Precedence {
             if (Ordering.of(request.api()).takesClaim()) {
                 long client = clientKey(request);
                 long namedRing = ring;
-                long guest = guestBeganAt;
+                Repeats.Origin origin = new Repeats.Origin(number, source, guestBeganAt);
                 queryThread.execute(() -> {
                     Subjects subjects = new Subjects(request, client);
-                    note(number, guest, subjects);
-                    if (!subjects.edits.isEmpty()) {
-                        int told = Math.min(subjects.edits.size(), MAX_EDITS_TOLD);
+                    note(origin, subjects);
+                    if (!subjects.changes.isEmpty()) {
                         otherNodes.accept(new Directory.Edited(
-                                List.copyOf(subjects.settings.subList(0, told)),
-                                List.copyOf(subjects.edits.subList(0, told))));
+                                told(subjects.settings), told(subjects.edits), told(subjects.others), origin.source()));
                     }
-                    request.orderBy(new Claim(
-                            number, guest, namedRing, subjects.yieldsOn.toLongArray(), subjects.places.toLongArray()));
+                    request.orderBy(new Claim(origin, namedRing, subjects));
                 });
             }
         }
     }
 
     private final class Claim implements ChangeClaim {
-        private final long connection;
-        private final long guestBeganAt;
+        private final Repeats.Origin origin;
         private final long ring;
         private final long[] yieldsOn;
         private final long[] places;
+        private final long[] changes;
+        private final long[] topics;
 
-        Claim(long connection, long guestBeganAt, long ring, long[] yieldsOn, long[] places) {
-            this.connection = connection;
-            this.guestBeganAt = guestBeganAt;
+        Claim(Repeats.Origin origin, long ring, Subjects subjects) {
+            this.origin = origin;
             this.ring = ring;
-            this.yieldsOn = yieldsOn;
-            this.places = places;
+            yieldsOn = subjects.yieldsOn.toLongArray();
+            places = subjects.places.toLongArray();
+            changes = subjects.changes.toLongArray();
+            topics = subjects.topics.toLongArray();
         }
 
         @Override
@@ -236,10 +255,15 @@ public final class Precedence {
         }
 
         private @Nullable String doubt() {
-            for (long key : yieldsOn) {
-                if (youngest.get(key * scatter) > connection
-                        || (guestBeganAt != 0 && youngestGuest.get(key * scatter) > guestBeganAt)) {
-                    return OVERTAKEN;
+            if (Arrays.stream(yieldsOn).anyMatch(this::isOvertakenOn)) {
+                return OVERTAKEN;
+            }
+            for (int i = 0; i < changes.length; i++) {
+                // A gateway that repeats a change does so for the same connection of its client, but over a new one of its own.
+                boolean wasRepeated = repeats.wasRepeated(changes[i], origin) || isOvertakenOn(changes[i]);
+                if ((wasRepeated && repeats.wasDeleted(topics[i], origin))
+                        || repeats.wasRepeatedAndSuperseded(changes[i], origin)) {
+                    return REPEATED;
                 }
             }
             // The owner compares a named ring with the range's epoch, which is exact.
@@ -255,8 +279,13 @@ public final class Precedence {
             return hasMoved ? MOVED : null;
         }
 
+        private boolean isOvertakenOn(long key) {
+            return youngest.get(key * scatter) > origin.connection()
+                    || (origin.guestBeganAt() != 0 && youngestGuest.get(key * scatter) > origin.guestBeganAt());
+        }
+
         private boolean predates(Loss loss) {
-            return connection <= loss.connections() && ring <= loss.ringVersion();
+            return origin.connection() <= loss.connections() && ring <= loss.ringVersion();
         }
     }
 }

@@ -2,12 +2,14 @@ package io.cleave.server.kafka.order;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import io.cleave.common.Tags;
 import io.cleave.core.access.Permission;
 import io.cleave.core.group.GroupIds;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.server.kafka.common.SchemaReader;
+import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -49,6 +51,13 @@ final class Subjects {
     final LongList settings = new LongArrayList();
 
     final LongList edits = new LongArrayList();
+    final LongList others = new LongArrayList();
+
+    /** Its edits and those others, each of which is meant for one life of a topic. */
+    final LongList changes = new LongArrayList();
+
+    /** For each of those, its topic. */
+    final LongList topics = new LongArrayList();
 
     private final KafkaRequest request;
     private final long client;
@@ -82,6 +91,16 @@ final class Subjects {
         return hasher.hash().asLong();
     }
 
+    static long topic(String name) {
+        return key("life", name);
+    }
+
+    private void addChange(String topic, long change, LongList kind) {
+        kind.add(change);
+        changes.add(change);
+        topics.add(topic(topic));
+    }
+
     private void contest(long key) {
         decides.add(key);
         yieldsOn.add(key);
@@ -102,8 +121,13 @@ final class Subjects {
     private void addCreations(Schema[] schemas) {
         Struct asked = SchemaReader.read(request, schemas);
         if (!(Boolean) asked.get("validate_only")) {
-            SchemaReader.structs(asked, "topics")
-                    .forEach(topic -> yieldsOn.add(topicDeletion(topic.getString("name"))));
+            for (Struct topic : SchemaReader.structs(asked, "topics")) {
+                String name = topic.getString("name");
+                yieldsOn.add(topicDeletion(name));
+                if (request.api() == Api.CREATE_PARTITIONS && request.scope().permits(Permission.MANAGE, name)) {
+                    addChange(name, key(client, "growth", name, topic.getInt("count")), others);
+                }
+            }
         }
     }
 
@@ -122,6 +146,13 @@ final class Subjects {
             for (var partition : topic.partitions()) {
                 long key = key(client, "records", topic.name(), partition.partitionIndex());
                 decides.add(key);
+                if (request.scope().permits(Permission.MANAGE, topic.name())) {
+                    addChange(topic.name(), key, others);
+                }
+                // A gateway may have looked the end up for a request that reached it late.
+                if (partition.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.FOUND_END)) {
+                    yieldsOn.add(key);
+                }
                 if (partition.offset() == RecordDeletion.END) {
                     yieldsOn.add(key);
                     places.add(PartitionRef.named(topic.name(), partition.partitionIndex())
@@ -153,10 +184,8 @@ final class Subjects {
 
     private void addEdit(String topic, String setting, @Nullable String value) {
         contest(key(client, "setting", topic, setting));
-        long edit = key(client, "edit", topic, setting, String.valueOf(value));
-        yieldsOn.add(edit);
         settings.add(key(topic, setting));
-        edits.add(edit);
+        addChange(topic, key(client, "edit", topic, setting, String.valueOf(value)), edits);
     }
 
     private void addJoin() {

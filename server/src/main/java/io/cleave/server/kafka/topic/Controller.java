@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
@@ -50,11 +51,16 @@ public final class Controller {
     private final Broker broker;
     private final TopicDirectory directory;
     private final Supplier<Table> tables;
+    private final Consumer<List<String>> deleting;
     private final Executor thread;
     private final RecentDeletions recent = new RecentDeletions(MAX_REMEMBERED_NAMES);
 
-    /** @param thread one thread, which owns this object's state */
-    public Controller(int self, Broker broker, TopicDirectory directory, Supplier<Table> tables, Executor thread) {
+    /**
+     * @param deleting told the names both before and after each order to delete, since a connection may begin in between
+     * @param thread one thread, which owns this object's state
+     */
+    public Controller(int self, Broker broker, TopicDirectory directory, Supplier<Table> tables, Consumer<List<String>> deleting, Executor thread) {
+        this.deleting = deleting;
         this.self = self;
         this.broker = broker;
         this.directory = directory;
@@ -167,11 +173,14 @@ public final class Controller {
                     .map(life ->
                             TopicOrder.of(TopicAction.DELETE, life.getValue().partition(0)))
                     .toList();
+            List<String> names = lives.stream().map(life -> life.getValue().name()).toList();
+            deleting.accept(names);
             // These lives were read while the client still waited, so their deletion is harmless however late.
             directory
                     .submit(orders, timeout, () -> CompletableFuture.completedFuture(true))
                     .thenAcceptAsync(
                             deleted -> {
+                                deleting.accept(names);
                                 for (int i = 0; i < lives.size(); i++) {
                                     // If that life has gone by now, an earlier order of ours was carried out, or might
                                     // as well have been.

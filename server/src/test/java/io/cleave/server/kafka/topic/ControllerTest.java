@@ -48,7 +48,7 @@ class ControllerTest implements Broker {
     private final List<TopicAction> done = new ArrayList<>();
     private Table table = Table.UNSEEDED;
     private final TopicDirectory directory =
-            new TopicDirectory(DESTINATION.node(), this, this::loopBack, () -> table, thread.eventLoop());
+            new TopicDirectory(DESTINATION.node(), this, this::loopBack, () -> table, names -> {}, thread.eventLoop());
     private final Controller controller =
             new Controller(DESTINATION.node(), this, directory, () -> table, thread.eventLoop());
 

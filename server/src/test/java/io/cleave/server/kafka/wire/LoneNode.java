@@ -95,7 +95,7 @@ final class LoneNode implements ConnectionHandler, Clock {
                         budgets.responses(),
                         Limits.SMALL),
                 thread);
-        controller = new Controller(0, node, directory, () -> TABLE, thread);
+        controller = new Controller(0, node, directory, () -> TABLE, names -> {}, thread);
         caller = controller.newCaller();
         node.manage(List.of(TopicOrder.of(TopicAction.CREATE, PartitionRef.named("t"))), outcomes -> {});
         channel.pipeline().addLast(new Connection(channel, Limits.SMALL, budgets, this));
