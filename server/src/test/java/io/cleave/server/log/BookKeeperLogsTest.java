@@ -4,6 +4,7 @@ import static io.cleave.server.log.LogCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.log.Logs;
 import io.cleave.core.table.Retention;
 import io.cleave.server.log.bookkeeper.BookKeeperLogs;
@@ -80,6 +81,22 @@ class BookKeeperLogsTest {
 
             assertThatThrownBy(() -> stranger.close(log.id).join()).hasMessageContaining("no such ledger");
             checkNothingLost(cluster, log.save(10));
+        }
+    }
+
+    @Test
+    void withoutTheMetadataStoreOnlyTheNewestLedgersAreRead() throws Exception {
+        try (StockCluster cluster = new StockCluster(folder, 3)) {
+            WrittenLog older = write(cluster, cluster.newLogs()).save(1);
+            cluster.members().rejoin(0);
+            WrittenLog newer = write(cluster, cluster.newLogs()).save(1);
+            Logs reader = cluster.newLogsThatKeepOpen(1);
+
+            cluster.storeGate().hold();
+            newer.checkReadable(reader, 1);
+            KnownBug.stillShows(
+                    "bookkeeper-reads-need-the-store",
+                    () -> assertThat(reader.readEntry(older.id, 0)).succeedsWithin(Duration.ofSeconds(2)));
         }
     }
 

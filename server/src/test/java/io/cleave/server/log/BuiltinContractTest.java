@@ -31,6 +31,13 @@ class BuiltinContractTest extends LogsContract {
             }
 
             @Override
+            public Logs newFollowingLogs() {
+                BookieLogs logs = newLogs(cluster.members::table);
+                LogCluster.eventually().until(logs.startFollowingChains()::hasCaughtUp);
+                return logs;
+            }
+
+            @Override
             public Gate storeGate() {
                 return cluster.storeGate;
             }

@@ -36,6 +36,9 @@ abstract class LogsContract {
         /** Node 0's, with retention running. */
         Logs newExpiringLogs();
 
+        /** Node 0's, once it has read the chains ahead, as a node does. */
+        Logs newFollowingLogs();
+
         Gate storeGate();
 
         /** In front of one of the bookies that the log is being written to. */
@@ -170,6 +173,18 @@ abstract class LogsContract {
         Logs heir = newLogs();
         assertThat(heir.close(log.id).join()).isEqualTo(log.appended);
         log.checkReadable(heir, log.appended);
+    }
+
+    @Test
+    void aLogThatWasNeverReadIsReadWhileTheStoreIsAway() {
+        engine.members().retain(BRIEF);
+        WrittenLog log = write(newLogs()).save(1);
+        eventually().during(Duration.ofMillis(500)).until(() -> log.save(1).durable > 0);
+        log.abandon();
+        Logs reader = engine.newFollowingLogs();
+
+        engine.storeGate().hold();
+        log.checkReadable(reader, log.appended);
     }
 
     @Test

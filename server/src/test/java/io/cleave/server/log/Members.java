@@ -114,6 +114,10 @@ public final class Members {
                 List.of());
     }
 
+    public Table allOwnedBy(int node) {
+        return with(List.of(), new Partition(0, HashRange.ALL, member(node).incarnation(), 2, List.of()), List.of());
+    }
+
     public Table notYetBurying(Incarnation writer) {
         return with(List.of(writer), table.partitions().get(0), List.of());
     }

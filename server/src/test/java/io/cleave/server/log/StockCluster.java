@@ -85,6 +85,17 @@ final class StockCluster implements LogsContract.Engine {
     }
 
     @Override
+    public BookKeeperLogs newFollowingLogs() {
+        return newLogsThatKeepOpen(100_000);
+    }
+
+    BookKeeperLogs newLogsThatKeepOpen(int ledgers) {
+        BookKeeperLogs logs = newLogs();
+        LogCluster.eventually().until(logs.startFollowingChains(0, ledgers)::hasCaughtUp);
+        return logs;
+    }
+
+    @Override
     public Gate storeGate() {
         return base.storeGate;
     }

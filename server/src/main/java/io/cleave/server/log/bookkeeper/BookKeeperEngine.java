@@ -79,6 +79,7 @@ public final class BookKeeperEngine implements LogEngine {
 
         @Override
         public void start(Peers peers, TableFeed tables) {
+            logs.startFollowingChains(config.number(Setting.NODE_ID), ReadHandles.MAX_KEPT);
             logs.startRetention(config.number(Setting.NODE_ID));
         }
 

@@ -11,6 +11,7 @@ import io.cleave.server.log.builtin.wire.Envelope;
 import io.cleave.server.log.builtin.wire.LogResources;
 import io.cleave.server.log.builtin.wire.ReservedMemory;
 import io.cleave.server.log.chain.Chain;
+import io.cleave.server.log.chain.ChainFollower;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.LogStarts;
@@ -46,12 +47,14 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
     private final LedgerClient reading;
     private final EventLoop writerThread = new DefaultEventLoop(new DefaultThreadFactory("log-writer", true));
     private final EventLoop readerThread = new DefaultEventLoop(new DefaultThreadFactory("log-reader", true));
+    private final ReadHandles handles;
     private final ChainReader reader;
     private final LogCloser closer;
     private final CopyCounter copyCounter;
     private final LogStarts starts;
     private volatile @Nullable ChainWriter newestWriter;
     private volatile @Nullable RetentionWorker retentionWorker;
+    private volatile @Nullable ChainFollower follower;
 
     /** The clients stay the caller's. With two, confirmations don't queue behind the answers to reads. */
     public BookKeeperLogs(
@@ -62,7 +65,8 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
         budget = LogResources.of(config);
         allocator = budget.newAllocator();
         chains = new ChainStore(store);
-        reader = new ChainReader(chains, reading, Loop.on(readerThread), budget, budget.newAllocator());
+        handles = new ReadHandles(reading);
+        reader = new ChainReader(chains, handles, Loop.on(readerThread), budget, budget.newAllocator());
         closer = new LogCloser(chains, tables, this::recover);
         starts = new LogStarts(chains, Scheduler.SYSTEM);
         copyCounter = new CopyCounter(reading);
@@ -153,8 +157,21 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
         retentionWorker = started;
     }
 
+    /** Keeps this node ready to read the newest so many ledgers without either store, until {@link #close()}. */
+    public ChainFollower startFollowingChains(int self, int ledgers) {
+        Scheduler scheduler = Scheduler.SYSTEM;
+        ChainFollower started = ChainFollower.start(
+                self, tables, chains, scheduler, all -> handles.keepNewest(all, ledgers, scheduler));
+        follower = started;
+        return started;
+    }
+
     @Override
     public void close() {
+        ChainFollower following = follower;
+        if (following != null) {
+            following.stop();
+        }
         RetentionWorker reaping = retentionWorker;
         if (reaping != null) {
             reaping.close();
@@ -164,6 +181,7 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
             writer.abandon();
         }
         reader.close();
+        handles.close();
         var unused = writerThread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         unused = readerThread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
     }

@@ -1,8 +1,6 @@
 package io.cleave.server.log.bookkeeper;
 
 import com.google.common.base.Throwables;
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.cleave.core.log.Expired;
 import io.cleave.core.table.Incarnation;
 import io.cleave.server.log.bookkeeper.EntryCache.Key;
@@ -14,7 +12,6 @@ import io.cleave.server.log.time.Loop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -35,7 +32,6 @@ import org.apache.bookkeeper.client.api.ReadHandle;
  */
 final class ChainReader {
     private static final int MAX_QUEUED = 100_000;
-    private static final int MAX_OPEN_LEDGERS = 2048;
     private static final long RETRY_MILLIS = 50;
     private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -56,7 +52,7 @@ final class ChainReader {
     }
 
     private final ChainStore chains;
-    private final LedgerClient client;
+    private final ReadHandles handles;
     private final Loop loop;
     private final ByteBufAllocator allocator;
     private final int maxInFlight;
@@ -65,18 +61,11 @@ final class ChainReader {
     private final Deque<Key> queuedEntries = new ArrayDeque<>();
     private final Deque<Key> queuedRecords = new ArrayDeque<>();
     private final Map<Long, CompletableFuture<Chain>> refreshing = new HashMap<>();
-    private final Cache<Long, CompletableFuture<ReadHandle>> handles = CacheBuilder.newBuilder()
-            .maximumSize(MAX_OPEN_LEDGERS)
-            .expireAfterAccess(Duration.ofHours(1))
-            .<Long, CompletableFuture<ReadHandle>>removalListener(removed -> {
-                var unused = Objects.requireNonNull(removed.getValue()).thenAccept(ReadHandle::closeAsync);
-            })
-            .build();
     private int inFlight;
 
-    ChainReader(ChainStore chains, LedgerClient client, Loop loop, LogResources budget, ByteBufAllocator allocator) {
+    ChainReader(ChainStore chains, ReadHandles handles, Loop loop, LogResources budget, ByteBufAllocator allocator) {
         this.chains = chains;
-        this.client = client;
+        this.handles = handles;
         this.loop = loop;
         this.allocator = allocator;
         // Each read brings a whole entry, where the built-in engine's bring mostly single records.
@@ -93,7 +82,7 @@ final class ChainReader {
 
     /** What the writer knew when it sent the last entry that BookKeeper has confirmed. */
     CompletableFuture<Long> knownDurable(long logId, Ledger open) {
-        return handleOf(open)
+        return handles.of(open)
                 .thenCompose(ReadHandle::readLastAddConfirmedAsync)
                 .thenCompose(last -> last < 0
                         ? CompletableFuture.completedFuture(open.first())
@@ -101,7 +90,6 @@ final class ChainReader {
     }
 
     void close() {
-        handles.invalidateAll();
         loop.execute(cache::clear);
     }
 
@@ -180,7 +168,7 @@ final class ChainReader {
             return CompletableFuture.failedFuture(new IOException("the store is away or knows of no such entry"));
         }
         long id = key.entry() - holder.get().first();
-        return handleOf(holder.get())
+        return handles.of(holder.get())
                 .thenCompose(handle -> handle.readUnconfirmedAsync(id, id))
                 .thenApply(entries -> copyOf(entries, id, key));
     }
@@ -195,17 +183,6 @@ final class ChainReader {
             int bytes = frame.readableBytes();
             return allocator.directBuffer(bytes, bytes).writeBytes(frame, frame.readerIndex(), bytes);
         }
-    }
-
-    private CompletableFuture<ReadHandle> handleOf(Ledger ledger) {
-        CompletableFuture<ReadHandle> known = handles.getIfPresent(ledger.id());
-        if (known != null && !known.isCompletedExceptionally()) {
-            return known;
-        }
-        return handles.asMap()
-                .compute(
-                        ledger.id(),
-                        (id, old) -> old == null || old.isCompletedExceptionally() ? client.open(ledger) : old);
     }
 
     private boolean hasExpired(Key key) {

@@ -37,6 +37,7 @@ import io.cleave.server.log.builtin.wire.LogResources;
 import io.cleave.server.log.builtin.wire.ReservedMemory;
 import io.cleave.server.log.builtin.write.LogWriter;
 import io.cleave.server.log.builtin.write.RollPolicy;
+import io.cleave.server.log.chain.ChainFollower;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.DiskReplacement;
 import io.cleave.server.log.chain.Ledger;
@@ -79,6 +80,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private volatile @Nullable DiskMonitor diskMonitor;
     private volatile @Nullable Scrubber scrubber;
     private volatile Scheduler.Task damageReporter = () -> {};
+    private volatile @Nullable ChainFollower follower;
     private volatile @Nullable BulkReader bulkReader;
     private volatile @Nullable RecordServer recordServer;
     private Set<Long> preparedLogs = Set.of();
@@ -209,6 +211,14 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         preparedLogs = sources;
     }
 
+    /** Keeps this node ready to read any log while the store is away, until {@link #close()}. */
+    public ChainFollower startFollowingChains() {
+        ChainFollower started = ChainFollower.start(
+                config.number(Setting.NODE_ID), tables, chains, scheduler, ChainFollower.Preparation.NONE);
+        follower = started;
+        return started;
+    }
+
     /** Starts this node's share of expiring old ledgers, and the clearing of its own bookie, until {@link #close()}. */
     public void startRetention(LocalBookie bookie) {
         Expirer expirer = new Expirer(config.number(Setting.NODE_ID), chains, scheduler, this::replayFrom, scheduler);
@@ -281,6 +291,10 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     @Override
     public void close() {
+        ChainFollower following = follower;
+        if (following != null) {
+            following.stop();
+        }
         DiskMonitor monitor = diskMonitor;
         if (monitor != null) {
             monitor.close();

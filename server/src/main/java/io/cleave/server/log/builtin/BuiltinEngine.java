@@ -99,6 +99,7 @@ public final class BuiltinEngine implements LogEngine {
         public void start(Peers peers, TableFeed tables) {
             peers.on(Records.class, logs.startBulkReads(bookie, peers));
             tables.onChange(logs::prepareForReaders);
+            logs.startFollowingChains();
             logs.startRepair();
             logs.startScrub(bookie);
             logs.startRetention(bookie);

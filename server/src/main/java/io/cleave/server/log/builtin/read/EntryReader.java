@@ -53,6 +53,7 @@ public final class EntryReader {
         final Deque<Source> untried = new ArrayDeque<>(Ledger.COPIES);
         final List<Source> awaited = new ArrayList<>(1);
         final List<Source> lacking = new ArrayList<>(0);
+        boolean storeAway;
         long askedAt;
         long nextRoundAt;
 
@@ -162,10 +163,10 @@ public final class EntryReader {
         read.untried.addAll(slow);
     }
 
-    /** After a restore or an accepted loss, the chain may not know where repair has moved a ledger. */
+    /** After a restore or an accepted loss, or without the store, the chain may not know where repair has moved a ledger. */
     private Stream<Source> elsewhere(Read read, Ledger ledger) {
         Table table = bookies.table();
-        if (table.tableEpoch() == 0 || ledger.isOpen()) {
+        if ((table.tableEpoch() == 0 && !read.storeAway) || ledger.isOpen()) {
             return Stream.of();
         }
         boolean noneLeft = table.members().stream()
@@ -199,6 +200,7 @@ public final class EntryReader {
         refresh.whenCompleteAsync(
                 (chain, failure) -> {
                     refreshing.remove(logId, refresh);
+                    read.storeAway = failure != null;
                     read.nextRoundAt = bookies.loop().nanos() + ROUND_NANOS;
                     if (inFlight.contains(read)) {
                         beginRound(read);
