@@ -37,6 +37,7 @@ public final class QuotaServer {
     private final Clock clock;
     private final Map<Rate, RateAllocator> rates = new HashMap<>();
     private final Map<Incarnation, NodeClaims> claims = new HashMap<>();
+    private final Givers givers = new Givers();
     private List<Token> tokens = List.of();
     private Map<String, Quota> quotas = Map.of();
     private long countsNeededOfVersion;
@@ -52,6 +53,7 @@ public final class QuotaServer {
         if (message instanceof Quotas.RateReport report) {
             network.send(from, limitsFor(from, report));
         } else if (message instanceof Quotas.TopicReport report && table.isLive(report.from())) {
+            givers.follow(table);
             forgetOldClaims(table);
             NodeClaims earlier = claims.get(report.from());
             if (earlier == null || earlier.sequence() < report.sequence()) {
@@ -119,13 +121,16 @@ public final class QuotaServer {
         return new Quotas.TopicGrants(report.from(), report.sequence(), grants);
     }
 
+    /** A topic that may be counted twice holds back a permit, which only makes a creation wait. It is no reason to refuse one. */
     private Quotas.TopicGrant grant(Quotas.TopicUsage usage, long quota, Table table) {
         long existing = 0;
         long reserved = 0;
         for (Map.Entry<Incarnation, NodeClaims> node : claims.entrySet()) {
             Claim claim = node.getValue().byToken().get(usage.token());
             if (claim != null) {
-                existing += table.isLive(node.getKey()) ? claim.topics() : 0;
+                boolean certain =
+                        givers.countsOnlyItsOwn(node.getKey(), node.getValue().tableVersion());
+                existing += certain ? claim.topics() : 0;
                 reserved += claim.reserved();
             }
         }

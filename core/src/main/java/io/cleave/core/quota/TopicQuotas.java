@@ -294,10 +294,12 @@ public final class TopicQuotas {
             if (nowNanos - account.handedOverAtNanos > PERMIT_LIFE_NANOS) {
                 account.handedOver = 0;
             }
-            long reserved = account.permits + account.handedOver;
+            // Until a recount is complete, the count may be of topics that have left.
+            long doubtful = recount == null ? 0 : counter.count(token);
+            long reserved = account.permits + account.handedOver + doubtful;
             long wanted =
                     account.wanted.values().stream().mapToLong(each -> each).sum();
-            long count = counter.count(token);
+            long count = counter.count(token) - doubtful;
             if (count > 0 || reserved > 0 || wanted > 0 || account.isNearLimit()) {
                 usages.add(new Quotas.TopicUsage(token, count, reserved, wanted, account.isNearLimit()));
             }

@@ -14,6 +14,7 @@ import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Leader;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
+import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +31,7 @@ final class QuotaCluster implements Clock {
     private record Delivery(long atNanos, Runnable action) {}
 
     final Random random;
-    final Table table;
+    Table table;
     final Map<Address, Consumer<Quotas>> nodes = new HashMap<>();
     double loss;
     private QuotaServer server;
@@ -54,6 +55,12 @@ final class QuotaCluster implements Clock {
 
     static Address addressOf(int node) {
         return new Address("node", node);
+    }
+
+    void put(List<Partition> partitions) {
+        List<Change> changes =
+                partitions.stream().<Change>map(Change.PutPartition::new).toList();
+        table = table.apply(new Commit(table.version() + 1, table.ringVersion() + 1, 1, 1, 0, "", "", changes));
     }
 
     void replaceServer() {

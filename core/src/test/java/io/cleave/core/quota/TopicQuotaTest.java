@@ -7,6 +7,7 @@ import io.cleave.core.protocol.Quotas;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Partition;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Partitioning;
 import io.cleave.core.topic.Topic;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TopicQuotaTest {
     private static final int NODES = 4;
@@ -97,6 +99,42 @@ class TopicQuotaTest {
         tryFor(1000, "t.more", 100);
 
         assertThat(created.size()).isLessThanOrEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void topicsThatBothEndsOfAMoveReportAreNoReasonToRefuse(boolean settled) {
+        start(1, 45);
+        List<Partition> ring = IntStream.range(0, NODES)
+                .mapToObj(node ->
+                        new Partition(10 + node, HashRange.evenShare(node, NODES), new Incarnation(node, 1), 2, List.of()))
+                .toList();
+        cluster.put(ring);
+        owners.forEach(owner -> owner.tableChanged(cluster.table));
+        tryFor(2000, "t.", 0);
+
+        Partition moved = ring.get(0).passedTo(new Incarnation(1, 1), 3);
+        cluster.put(List.of(settled ? moved.settled() : moved));
+        maps.get(1).paste(moved.range(), maps.get(0).cutOut(moved.range()));
+        served.set(1, List.of(moved.range(), ring.get(1).range()));
+        owners.get(1).tableChanged(cluster.table);
+        String name = IntStream.range(0, 100)
+                .mapToObj(i -> "t.new" + i + "-")
+                .filter(prefix -> ownerOf(prefix + 0) == 2)
+                .findFirst()
+                .orElseThrow();
+        tryFor(500, "t.", 0);
+        tryFor(500, name, 1);
+        assertThat(refused).isEmpty();
+
+        cluster.put(List.of(moved.settled()));
+        served.set(0, List.of());
+        owners.forEach(owner -> owner.tableChanged(cluster.table));
+        tryFor(5000, name, 1);
+        assertThat(created).hasSize(1);
+        tryFor(5000, "t.more", 20);
+        assertThat(created).hasSize(5);
+        assertThat(refused).hasSize(16);
     }
 
     @Test

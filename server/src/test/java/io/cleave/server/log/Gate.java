@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 
 /** A TCP relay in front of a bookie or the store. Held, it looks to its callers like a paused process. */
 public final class Gate implements AutoCloseable {
@@ -16,6 +17,7 @@ public final class Gate implements AutoCloseable {
     private volatile int target;
     private volatile boolean held;
     private volatile boolean holdingBytes;
+    private volatile IntConsumer pace = bytes -> {};
 
     Gate() throws IOException {
         inBackground(this::accept);
@@ -37,6 +39,11 @@ public final class Gate implements AutoCloseable {
     /** Whether anything has arrived since {@link #hold}. */
     boolean isHoldingBytes() {
         return holdingBytes;
+    }
+
+    /** The pace hears of all bytes before they pass, and may block. */
+    void slowBy(IntConsumer pace) {
+        this.pace = pace;
     }
 
     public void release() {
@@ -82,6 +89,7 @@ public final class Gate implements AutoCloseable {
                     holdingBytes = true;
                     Thread.sleep(2);
                 }
+                pace.accept(length);
                 to.getOutputStream().write(buffer, 0, length);
             }
         } finally {

@@ -178,17 +178,14 @@ public final class ReplayCache {
                             archive.reading = false;
                             if (replay != null) {
                                 archive.whole = toTheEnd;
-                            } else {
+                            } else if (toTheEnd && LostEntryException.caused(failure)) {
                                 sofar.clear();
-                                if (toTheEnd && LostEntryException.caused(failure)) {
-                                    archive.whole = true;
-                                    environment
-                                            .events()
-                                            .accept("goes on without the topics in the log of " + writer + ": "
-                                                    + failure);
-                                } else if (toTheEnd) {
-                                    failed(writer, archive, failure);
-                                }
+                                archive.whole = true;
+                                environment
+                                        .events()
+                                        .accept("goes on without the topics in the log of " + writer + ": " + failure);
+                            } else if (toTheEnd) {
+                                failed(writer, archive, failure);
                             }
                             whenRead.run();
                         },

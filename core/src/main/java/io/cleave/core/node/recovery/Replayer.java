@@ -15,7 +15,8 @@ record Replayer(LogReader logs, Executor background) {
 
     /**
      * Brings a replay up to {@code end}, before which all entries must be durable. If it has yet to reach the entry
-     * where a replay may start by now, starting afresh from there is less work.
+     * where a replay may start by now, starting afresh from there is less work. If a read fails, the replay keeps what
+     * was applied before it, and can be advanced again.
      */
     CompletableFuture<Replay> advance(Replay sofar, long end) {
         if (end <= sofar.next()) {
@@ -44,12 +45,21 @@ record Replayer(LogReader logs, Executor background) {
                         first -> {
                             long next = from;
                             while (!reads.isEmpty() && reads.element().isDone()) {
-                                replay.apply(next++, reads.remove().join());
+                                apply(replay, next++, reads.remove().join());
                                 readMore(replay, reads, next, end);
                             }
                             return applyFrom(replay, reads, next, end);
                         },
                         background);
+    }
+
+    private static void apply(Replay replay, long entry, byte[] bytes) {
+        try {
+            replay.apply(entry, bytes);
+        } catch (RuntimeException halfApplied) {
+            replay.clear();
+            throw halfApplied;
+        }
     }
 
     /** {@code reads} are of the entries from {@code from} on. */

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ public final class EntryReader {
     private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
     private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long ROUND_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long GIVEN_UP_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long DEADLINE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** Whole entries are read by the megabyte, often on a busy machine, and reading them twice would make it busier. */
@@ -48,12 +50,12 @@ public final class EntryReader {
 
     private static final class Read {
         final Key key;
-        final long deadline;
         final CompletableFuture<byte[]> result = new CompletableFuture<>();
         final Deque<Source> untried = new ArrayDeque<>(Ledger.COPIES);
         final List<Source> awaited = new ArrayList<>(1);
         final List<Source> lacking = new ArrayList<>(0);
         boolean storeAway;
+        long deadline;
         long askedAt;
         long nextRoundAt;
 
@@ -64,11 +66,31 @@ public final class EntryReader {
         }
     }
 
+    /** The reads of one log's whole entries. */
+    private static final class Lane {
+        final EntryPace pace = new EntryPace();
+        final Deque<Read> queued = new ArrayDeque<>();
+        final Set<Read> started = new HashSet<>();
+        long answeredAt;
+        long hedgedAt;
+
+        Lane(long now) {
+            answeredAt = now;
+            hedgedAt = now;
+        }
+
+        /** An entry that most of its bookies lack takes up no room, or a few such would hold up the rest. */
+        long room() {
+            return pace.readsAtOnce()
+                    - started.stream().filter(read -> read.lacking.size() < 2).count();
+        }
+    }
+
     private final ChainStore chains;
     private final Bookies bookies;
     private final int maxInFlight;
     private final Map<Key, Read> unfinished = new HashMap<>();
-    private final Deque<Read> queuedEntries = new ArrayDeque<>();
+    private final Map<Long, Lane> lanes = new LinkedHashMap<>();
     private final Deque<Read> queuedRecords = new ArrayDeque<>();
     private final Set<Read> inFlight = new LinkedHashSet<>();
     private final Map<Long, CompletableFuture<Chain>> refreshing = new HashMap<>();
@@ -101,7 +123,7 @@ public final class EntryReader {
             read.result.completeExceptionally(new IOException("too many reads of the log are waiting"));
         } else {
             unfinished.put(read.key, read);
-            (EntryIds.isRecord(read.key.id()) ? queuedRecords : queuedEntries).add(read);
+            (EntryIds.isRecord(read.key.id()) ? queuedRecords : laneOf(read).queued).add(read);
             startQueued();
         }
     }
@@ -118,14 +140,32 @@ public final class EntryReader {
 
     /** Whole entries go first: it is heirs who read them, and appends wait for heirs. */
     private void startQueued() {
-        while (inFlight.size() < maxInFlight && !(queuedEntries.isEmpty() && queuedRecords.isEmpty())) {
-            Read read = (queuedEntries.isEmpty() ? queuedRecords : queuedEntries).remove();
+        List.copyOf(lanes.values()).forEach(this::startQueued);
+        while (inFlight.size() < maxInFlight && !queuedRecords.isEmpty()) {
+            Read read = queuedRecords.remove();
             inFlight.add(read);
             beginRound(read);
         }
         if (!sweeping && !inFlight.isEmpty()) {
             sweeping = true;
             bookies.loop().schedule(this::sweep, SWEEP_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Waiting for its turn doesn't count against a read, as long as entries are arriving. */
+    private void startQueued(Lane lane) {
+        long room = lane.queued.isEmpty() ? 0 : lane.room();
+        while (room > 0 && inFlight.size() < maxInFlight && !lane.queued.isEmpty()) {
+            Read read = lane.queued.remove();
+            read.deadline += Math.max(0, lane.answeredAt + DEADLINE_NANOS - read.deadline);
+            if (bookies.loop().nanos() - read.deadline > 0) {
+                finish(read).completeExceptionally(unreachable(read.key));
+            } else {
+                inFlight.add(read);
+                lane.started.add(read);
+                beginRound(read);
+                room -= inFlight.contains(read) ? 1 : 0;
+            }
         }
     }
 
@@ -184,9 +224,10 @@ public final class EntryReader {
             return;
         }
         read.awaited.add(source);
-        read.askedAt = bookies.loop().nanos();
+        long askedAt = bookies.loop().nanos();
+        read.askedAt = askedAt;
         bookies.read(source.node(), source.ledgerId(), read.key.id())
-                .thenAcceptAsync(answer -> answered(read, source, answer), bookies.loop());
+                .thenAcceptAsync(answer -> answered(read, source, askedAt, answer), bookies.loop());
     }
 
     private void startAnotherRound(Read read) {
@@ -209,8 +250,14 @@ public final class EntryReader {
                 bookies.loop());
     }
 
-    private void answered(Read read, Source source, BookieAnswer answer) {
+    private void answered(Read read, Source source, long askedAt, BookieAnswer answer) {
         read.awaited.remove(source);
+        long waited = bookies.loop().nanos() - askedAt;
+        boolean whole = !EntryIds.isRecord(read.key.id());
+        if (whole && answer.has()) {
+            laneOf(read).pace.arrived(answer.payload().length, waited);
+            laneOf(read).answeredAt = askedAt + waited;
+        }
         (answer.kind() == BookieAnswer.Kind.SILENT ? slowAt : heardAt)
                 .put(source.node(), bookies.loop().nanos());
         if (answer.kind() == BookieAnswer.Kind.MAY_HAVE_LOST) {
@@ -226,8 +273,24 @@ public final class EntryReader {
             finish(read)
                     .completeExceptionally(new LostEntryException(read.key.logId(), EntryIds.entryOf(read.key.id())));
             startQueued();
+        } else if (whole && answer.kind() == BookieAnswer.Kind.SILENT && waited > GIVEN_UP_NANOS) {
+            timedOut(read);
         } else {
             askNext(read);
+        }
+    }
+
+    /** The answer may be on its way all the same, so asking for every such entry again at once would fill the link for good. */
+    private void timedOut(Read read) {
+        Lane lane = laneOf(read);
+        lane.pace.timedOut();
+        if (lane.room() >= 0) {
+            askNext(read);
+        } else if (read.awaited.isEmpty()) {
+            inFlight.remove(read);
+            lane.started.remove(read);
+            read.untried.clear();
+            lane.queued.addFirst(read);
         }
     }
 
@@ -265,6 +328,9 @@ public final class EntryReader {
         sweeping = false;
         long now = bookies.loop().nanos();
         slowAt.values().removeIf(then -> now - then > SHUN_NANOS);
+        lanes.values()
+                .removeIf(lane ->
+                        lane.started.isEmpty() && lane.queued.isEmpty() && now - lane.answeredAt > DEADLINE_NANOS);
         for (Read read : List.copyOf(inFlight)) {
             if (now - read.deadline > 0) {
                 finish(read).completeExceptionally(unreachable(read.key));
@@ -283,15 +349,35 @@ public final class EntryReader {
         long waited = now - read.askedAt;
         int slack = EntryIds.isRecord(read.key.id()) ? 1 : SLACK_FOR_ENTRIES;
         boolean silent = now - heardAt.getOrDefault(node, read.askedAt) >= slack * SILENCE_NANOS;
-        if (waited >= slack * (silent ? SILENCE_NANOS : TIMEOUT_NANOS)) {
+        if (waited >= slack * (silent ? SILENCE_NANOS : TIMEOUT_NANOS)
+                && (EntryIds.isRecord(read.key.id()) || mayAskTwice(read, now))) {
             slowAt.put(node, now);
             askNext(read);
         }
     }
 
+    /** While nothing at all arrives, the link may be what is slow. One entry at a time is enough to find out. */
+    private boolean mayAskTwice(Read read, long now) {
+        Lane lane = laneOf(read);
+        if (now - read.askedAt < lane.pace.patienceNanos()
+                || (lane.answeredAt - read.askedAt <= 0 && now - lane.hedgedAt < SLACK_FOR_ENTRIES * SILENCE_NANOS)) {
+            return false;
+        }
+        lane.hedgedAt = now;
+        return true;
+    }
+
+    private Lane laneOf(Read read) {
+        return lanes.computeIfAbsent(
+                read.key.logId(), logId -> new Lane(bookies.loop().nanos()));
+    }
+
     private CompletableFuture<byte[]> finish(Read read) {
         inFlight.remove(read);
         unfinished.remove(read.key);
+        if (!EntryIds.isRecord(read.key.id())) {
+            laneOf(read).started.remove(read);
+        }
         return read.result;
     }
 

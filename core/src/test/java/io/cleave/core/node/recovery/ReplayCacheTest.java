@@ -1,0 +1,91 @@
+package io.cleave.core.node.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.Clock;
+import io.cleave.core.log.ListWriter;
+import io.cleave.core.log.Logs;
+import io.cleave.core.log.OwnLog;
+import io.cleave.core.log.RecordKind;
+import io.cleave.core.log.WholeEntries;
+import io.cleave.core.node.state.NodeEnvironment;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.topic.Topic;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class ReplayCacheTest implements Clock, Logs, WholeEntries {
+    private static final Incarnation WRITER = new Incarnation(0, 1);
+    private static final int TOPICS = 50;
+
+    private final List<byte[]> entries = new ArrayList<>();
+    private Duration now = Duration.ZERO;
+    private int readsLeft;
+
+    @Test
+    @SuppressWarnings("NullAway") // Nothing here is sent or watched.
+    void aReplayGoesOnFromWhereAReadFailed() {
+        OwnLog log = ListWriter.log(WRITER.logId(), entries);
+        for (int topic = 0; topic < TOPICS; topic++) {
+            Topic.created("t" + topic).writeTo(log.begin(RecordKind.TOPICS), log.stamp());
+            log.end();
+            log.flushEntry();
+        }
+        ReplayCache cache = new ReplayCache(
+                new NodeEnvironment(null, this, this, new Random(1), Runnable::run, Runnable::run, null, event -> {}),
+                () -> List.of(HashRange.ALL));
+
+        Replay whole = null;
+        for (int attempt = 0; attempt < 10 && whole == null; attempt++) {
+            readsLeft = 10;
+            now = now.plusSeconds(1);
+            whole = cache.replayOf(WRITER, HashRange.ALL);
+        }
+
+        assertThat(whole).isNotNull();
+        assertThat(whole.topicCount()).isEqualTo(TOPICS);
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readEntry(long logId, long entry) {
+        return readsLeft-- > 0
+                ? CompletableFuture.completedFuture(entries.get((int) entry))
+                : CompletableFuture.failedFuture(new IOException("no copy came in time"));
+    }
+
+    @Override
+    public CompletableFuture<Long> close(long logId) {
+        return CompletableFuture.completedFuture((long) entries.size());
+    }
+
+    @Override
+    public CompletableFuture<Long> knownDurable(long logId) {
+        return close(logId);
+    }
+
+    @Override
+    public CompletableFuture<Long> firstKept(long logId) {
+        return CompletableFuture.completedFuture(0L);
+    }
+
+    @Override
+    public Writer open(long logId, Listener listener) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public long nanos() {
+        return now.toNanos();
+    }
+
+    @Override
+    public long wallMillis() {
+        return now.toMillis();
+    }
+}
