@@ -1,6 +1,7 @@
 package io.cleave.cli.cluster;
 
 import io.cleave.cli.terminal.Columns;
+import io.cleave.cli.terminal.ExitCodes;
 import io.cleave.cli.terminal.Terminal;
 import io.cleave.core.Units;
 import io.cleave.server.admin.api.AdminClient;
@@ -35,7 +36,7 @@ public final class NodeCommands {
                 "  cleave node drain 4 --wait",
                 "%nA restart needs no drain. On SIGTERM a node hands its partitions over before it stops."
             })
-    void drain(
+    int drain(
             @Parameters(paramLabel = "NODE") int id,
             @Option(
                             names = "--wait",
@@ -44,22 +45,24 @@ public final class NodeCommands {
             @Mixin Terminal terminal)
             throws InterruptedException {
         AdminClient admin = terminal.connect();
-        NodeView node = admin.drain(id, true);
-        int ledgers = ledgersOn(id, admin);
+        admin.drain(id, true);
         String shown = "";
-        while (wait && node.draining() && (node.partitions() > 0 || ledgers > 0 || isHandingOver(id, admin))) {
-            String now = sentence(node, ledgers) + "\n";
-            terminal.aside(terminal.isForPeople() && !now.equals(shown) ? now : "");
-            shown = now;
-            Thread.sleep(POLL_MS);
-            node = admin.status().nodes().stream()
+        while (true) {
+            // Only a draining node's copies are counted, so whether it still drains is asked afterwards.
+            int ledgers = ledgersOn(id, admin);
+            NodeView node = admin.status().nodes().stream()
                     .filter(each -> each.id() == id)
                     .findFirst()
                     .orElseThrow();
-            ledgers = ledgersOn(id, admin);
+            String now = sentence(node, ledgers);
+            if (!wait || !node.draining() || (node.partitions() == 0 && ledgers == 0 && !isHandingOver(id, admin))) {
+                terminal.show(node, unused -> now);
+                return wait && !node.draining() ? ExitCodes.REFUSED : ExitCodes.OK;
+            }
+            terminal.aside(terminal.isForPeople() && !now.equals(shown) ? now + "\n" : "");
+            shown = now;
+            Thread.sleep(POLL_MS);
         }
-        String outcome = sentence(node, ledgers);
-        terminal.show(node, unused -> outcome);
     }
 
     @Command(

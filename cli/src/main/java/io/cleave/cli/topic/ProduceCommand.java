@@ -3,6 +3,7 @@ package io.cleave.cli.topic;
 import io.cleave.cli.terminal.Columns;
 import io.cleave.cli.terminal.ExitCodes;
 import io.cleave.cli.terminal.KafkaAccess;
+import io.cleave.server.admin.api.AdminException;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.nio.charset.Charset;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.jspecify.annotations.Nullable;
@@ -67,8 +67,8 @@ final class ProduceCommand implements Callable<Integer> {
                         .lines()
                         .iterator()
                 : values.stream().map(ProduceCommand::asBytes).iterator();
+        checkPartition();
         try (var producer = kafka.producer()) {
-            checkPartition(producer);
             while (failure.get() == null && lines.hasNext()) {
                 var unused = producer.send(recordOf(lines.next()), this::answered);
             }
@@ -88,11 +88,20 @@ final class ProduceCommand implements Callable<Integer> {
         return ExitCodes.OK;
     }
 
-    /** The producer would wait for the partition to appear, and then report a timeout. */
-    private void checkPartition(KafkaProducer<byte[], byte[]> producer) {
-        if (partition != null) {
-            TopicReport.checkPartition(
-                    topic, partition, producer.partitionsFor(topic).size());
+    /**
+     * The producer would wait for the partition to appear, and then report a timeout. Asking it would create the topic,
+     * with partition 0 alone, so a consumer is asked.
+     */
+    private void checkPartition() {
+        if (partition != null && partition != 0) {
+            try (var consumer = kafka.consumer(null)) {
+                int count = consumer.partitionsFor(topic).size();
+                if (count == 0) {
+                    throw AdminException.unknown(
+                            "there is no topic '%s'; create it with the partitions that it needs".formatted(topic));
+                }
+                TopicReport.checkPartition(topic, partition, count);
+            }
         }
     }
 

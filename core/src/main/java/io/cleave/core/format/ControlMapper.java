@@ -212,11 +212,13 @@ final class ControlMapper {
                 .setCopied(copyProgress.copied())
                 .setSteps(copyProgress.steps())
                 .setCaughtUp(copyProgress.caughtUp())
+                .setFailedReads(copyProgress.failedReads())
                 .build();
     }
 
     private static Control.CopyProgress fromProto(ControlProto.CopyProgress proto) {
-        return new Control.CopyProgress(proto.getPartition(), proto.getCopied(), proto.getSteps(), proto.getCaughtUp());
+        return new Control.CopyProgress(
+                proto.getPartition(), proto.getCopied(), proto.getSteps(), proto.getCaughtUp(), proto.getFailedReads());
     }
 
     private static ControlProto.Surveyed toProto(Control.Surveyed surveyed) {

@@ -77,8 +77,13 @@ public sealed interface Control extends Message {
      * @param copied topics whose first copy is durable in the destination's log
      * @param steps grows whenever the copy gets anything from the source, and while it waits only for its pace
      * @param caughtUp whether so little is left that cutover may be committed
+     * @param failedReads for an heir, how often it has failed to read the logs that it still needs
      */
-    record CopyProgress(long partition, long copied, long steps, boolean caughtUp) {}
+    record CopyProgress(long partition, long copied, long steps, boolean caughtUp, long failedReads) {
+        public CopyProgress(long partition, long copied, long steps, boolean caughtUp) {
+            this(partition, copied, steps, caughtUp, 0);
+        }
+    }
 
     /**
      * Says that {@code version} concerns the receiver, who fetches it from the sender if it is behind. It is also the

@@ -73,6 +73,7 @@ final class ScriptedCluster implements Clock {
         boolean writable = true;
         boolean adopts = true;
         boolean cutFromStore;
+        boolean failsToRead;
         long logStalledMs;
         long toldVersion;
         long toldTimeoutMs;
@@ -331,12 +332,17 @@ final class ScriptedCluster implements Clock {
                         .filter(partition -> node.adopts && !partition.isSettled())
                         .map(partition -> new Adoption(partition.id(), partition.epoch(), 1500))
                         .toList(),
-                table.openSplits().stream()
-                        .flatMap(split -> split.moving().stream())
-                        .filter(child -> child.destination().equals(self))
-                        .map(child -> new CopyProgress(
-                                child.partition(), (long) (copied * child.topics()), steps(child), copied >= 1))
-                        .toList(),
+                node.failsToRead
+                        ? owned.stream()
+                                .filter(partition -> !partition.isSettled())
+                                .map(partition -> new CopyProgress(partition.id(), 0, 0, false, nowMs))
+                                .toList()
+                        : table.openSplits().stream()
+                                .flatMap(split -> split.moving().stream())
+                                .filter(child -> child.destination().equals(self))
+                                .map(child -> new CopyProgress(
+                                        child.partition(), (long) (copied * child.topics()), steps(child), copied >= 1))
+                                .toList(),
                 node.memory,
                 Control.Storage.UNKNOWN,
                 node.following,

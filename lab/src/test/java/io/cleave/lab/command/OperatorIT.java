@@ -21,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -155,6 +156,22 @@ class OperatorIT {
                     .until(() -> cluster.admin().status().nodes().get(2).partitions() >= 2);
             writer.finishAndCheck();
         }
+    }
+
+    @Test
+    void aWaitForADrainThatIsCalledOffFails() {
+        PartitionView kept = cluster.admin().partitions().get(0);
+        // A held move keeps the drain from finishing.
+        long move = split("partition move " + kept.id() + " --hold").id();
+        int node = cluster.admin().split(move).source();
+        var waiting = CompletableFuture.supplyAsync(() -> cleave("node drain " + node + " --wait"));
+        await().atMost(TIMEOUT)
+                .until(() -> cluster.admin().status().nodes().get(node).draining());
+        cluster.admin().drain(node, false);
+        Invocation waited = waiting.join();
+        cluster.admin().abort(move);
+
+        assertThat(waited).satisfies(refusal("no longer draining"));
     }
 
     @Test

@@ -80,6 +80,8 @@ class TopicCommandsIT {
                 .contains("3 records");
         refused(run("topic produce orders/eu " + "x".repeat(3000) + operator), "max.message.bytes");
         refused(run("topic produce orders/eu x --partition 3" + operator), "from 0 to 2");
+        refused(run("topic produce unborn x --partition 3" + operator), "unborn");
+        assertThat(run("topic describe unborn" + operator).exitCode()).isOne();
         assertThat(run("topic describe orders/eu" + operator).succeeded().output())
                 .containsPattern("\\R2 +\\d +0 +3 +3\\R")
                 .containsPattern("max.message.bytes +2000 +set for this topic");

@@ -14,7 +14,9 @@ import io.cleave.server.admin.api.PaceOrder;
 import io.cleave.server.admin.api.PolicyOrder;
 import io.cleave.server.admin.api.SplitOrder;
 import io.cleave.server.admin.http.HttpCall;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +75,17 @@ final class Orders {
 
     static OperatorRequest drain(HttpCall call, boolean draining) {
         return new OperatorRequest.Drain(node(call), draining, call.caller());
+    }
+
+    /** An option that was ignored, such as {@code dry_run}, could make an order do what its caller meant to avoid. */
+    static HttpCall withoutOptions(HttpCall call) {
+        Map<?, ?> given = new String(call.body(), StandardCharsets.UTF_8).isBlank()
+                ? Map.of()
+                : Json.read(call.body(), Map.class);
+        if (!given.isEmpty()) {
+            throw AdminException.invalid("this request takes no fields, so it can't honour " + given.keySet());
+        }
+        return call;
     }
 
     static int node(HttpCall call) {

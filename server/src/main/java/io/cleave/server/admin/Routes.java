@@ -59,7 +59,7 @@ public final class Routes implements HttpService {
         json("GET /v1/tokens", call -> tokens.list());
         json("POST /v1/tokens", tokens::add);
         json("POST /v1/tokens/{id}/limit", tokens::limit);
-        json("POST /v1/tokens/{id}/revoke", tokens::revoke);
+        json("POST /v1/tokens/{id}/revoke", call -> tokens.revoke(Orders.withoutOptions(call)));
         json("GET /v1/locate", call -> views().locate(call.parameter("topic").orElse("")));
         json("GET /v1/topics", new TopicPages(candidate)::page);
         json("GET /v1/groups", this::groups);
@@ -69,15 +69,15 @@ public final class Routes implements HttpService {
         order("POST /v1/splits", Orders::split);
         order("POST /v1/moves", Orders::move);
         order("POST /v1/merges", Orders::merge);
-        order("POST /v1/splits/{id}/abort", call -> new OperatorRequest.Abort(call.id(), call.caller()));
-        order("POST /v1/splits/{id}/hold", call -> new OperatorRequest.Hold(call.id(), true, call.caller()));
-        order("POST /v1/splits/{id}/release", call -> new OperatorRequest.Hold(call.id(), false, call.caller()));
+        bareOrder("POST /v1/splits/{id}/abort", call -> new OperatorRequest.Abort(call.id(), call.caller()));
+        bareOrder("POST /v1/splits/{id}/hold", call -> new OperatorRequest.Hold(call.id(), true, call.caller()));
+        bareOrder("POST /v1/splits/{id}/release", call -> new OperatorRequest.Hold(call.id(), false, call.caller()));
         order("POST /v1/splits/{id}/pace", Orders::pace);
-        order("POST /v1/nodes/{id}/drain", call -> Orders.drain(call, true));
-        order(
+        bareOrder("POST /v1/nodes/{id}/drain", call -> Orders.drain(call, true));
+        bareOrder(
                 "POST /v1/nodes/{id}/accept-loss",
                 call -> new OperatorRequest.AcceptLoss(Orders.node(call), call.caller()));
-        order("POST /v1/nodes/{id}/undrain", call -> Orders.drain(call, false));
+        bareOrder("POST /v1/nodes/{id}/undrain", call -> Orders.drain(call, false));
         json("GET /v1/format", call -> views().format());
         json("POST /v1/format", call -> {
             leaseHolder.ask(Orders.formatLevel(call), call);
@@ -123,6 +123,9 @@ public final class Routes implements HttpService {
                     "no_such_route",
                     "there is no %s %s; GET /v1/openapi.yaml describes the API".formatted(call.method(), call.path()));
         }
+        if (!call.method().equals("GET") && !call.target().equals(call.path())) {
+            throw AdminException.invalid("a change takes no parameters after its path; any options go in its body");
+        }
         try {
             return route.apply(call);
         } catch (LeaseHolder.Elsewhere e) {
@@ -141,6 +144,10 @@ public final class Routes implements HttpService {
                     ? Views.split(of.split(), of.notes())
                     : viewsAfterOrder().node(((OperatorAnswer.OfMember) answer).member());
         });
+    }
+
+    private void bareOrder(String route, Function<HttpCall, OperatorRequest> parser) {
+        order(route, call -> parser.apply(Orders.withoutOptions(call)));
     }
 
     private GroupListView groups(HttpCall call) {

@@ -149,6 +149,11 @@ class AdminServerTest {
             POST | /v1/splits          | {"partition": 1, "at": ["12"]}      | 400 | 16 hex digits
             POST | /v1/splits          | {"partition": 1, "to": [null]}      | 400 | nodes' ids
             POST | /v1/splits          | {"partition":1, "ways":2, "at":[]}  | 400 | one way to cut
+            POST | /v1/nodes/2/accept-loss | {"dry_run": true}               | 400 | dry_run
+            POST | /v1/nodes/2/drain   | {"dry_run": true}                   | 400 | dry_run
+            POST | /v1/splits/1/abort  | {"dry_run": true}                   | 400 | dry_run
+            POST | /v1/tokens/a/revoke | {"dry_run": true}                   | 400 | dry_run
+            POST | /v1/moves?dry_run=1 | {"partition": 1}                    | 400 | no parameters
             POST | /v1/format          | {}                                  | 400 | give 'level'
             POST | /v1/merges          | {"partition": 1}                    | 400 | neighbour
             POST | /v1/splits/1/pace   | {}                                  | 400 | topics_per_second

@@ -197,7 +197,8 @@ public final class HeirPlanner {
         if (!heirs.isEmpty()) {
             for (Partition partition : heaviestFirst) {
                 long bytes = loads.heapBytesOf(partition);
-                Predicate<Member> apart = apartFromHandOver(partition, index);
+                Predicate<Member> apart = apartFromHandOver(partition, index)
+                        .and(member -> !failureDetector.gotStuckOn(partition, member.id()));
                 Optional.ofNullable(planned.get(partition.id()))
                         .filter(heir -> apart.test(heir) && placement.hasRoomWithReserve(heir, bytes))
                         .or(() -> heirFor(bytes, apart, heirs, placement))

@@ -8,12 +8,15 @@ import io.cleave.core.protocol.Control.Symptoms;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
+import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.TopicMemory;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +72,7 @@ public final class FailureDetector {
     private final MachineHealth machineHealth;
     private final SurgeDetector surge;
     private final Map<Integer, Watch> watches = new TreeMap<>();
+    private final Set<Incarnation> stuck = new HashSet<>();
     private long severalMachines;
 
     /** Whether the only reason for the grace is that the term has just begun. */
@@ -87,6 +91,7 @@ public final class FailureDetector {
     }
 
     public void follow(Table table) {
+        stuck.removeIf(incarnation -> !table.mayReplay(incarnation));
         boolean restarts = false;
         for (Member member : table.members()) {
             Watch old = watches.get(member.id());
@@ -149,6 +154,21 @@ public final class FailureDetector {
     public boolean lacksStore(Incarnation incarnation) {
         Watch watch = watchOf(incarnation);
         return watch != null && time.since(watch.cutFromStoreAt) < SYMPTOMS_LAST_MS;
+    }
+
+    public void evictedAsStuck(Incarnation incarnation) {
+        stuck.add(incarnation);
+    }
+
+    /** Whether, in this term, the node was evicted for getting nowhere while it was to take this partition over. */
+    public boolean gotStuckOn(Partition partition, int node) {
+        return stuck.stream()
+                .anyMatch(incarnation -> incarnation.node() == node
+                        && !partition.isSettled()
+                        && !partition.lineage().get(0).holder().equals(incarnation)
+                        && (partition.owner().equals(incarnation)
+                                || partition.lineage().stream()
+                                        .anyMatch(tenure -> tenure.holder().equals(incarnation))));
     }
 
     public boolean anyFitWithStore() {

@@ -12,6 +12,7 @@ import io.cleave.core.protocol.Control.Heartbeat;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
@@ -38,6 +39,11 @@ public final class AdoptionTracker {
 
     private static final int CUT_OFF_IN_TIMEOUTS = 3;
 
+    private static final int FAILING_READS_IN_TIMEOUTS = 10;
+
+    /** If this many heirs can't read a log, the log is at fault, and evicting more of them quickly would only do harm. */
+    private static final int HEIRS_TRIED_QUICKLY = 2;
+
     /** One tenure of an unsettled partition. */
     private static final class Wait {
         final Partition partition;
@@ -46,6 +52,9 @@ public final class AdoptionTracker {
         long steppedAtMs;
         long adoptedAt;
         long withoutStoreMs;
+        long failedReads;
+        long firstFailedAtMs;
+        long lastFailedAtMs;
 
         @Nullable
         Adoption adoption;
@@ -57,6 +66,7 @@ public final class AdoptionTracker {
 
     private final long deadlineMs;
     private final long cutOffMs;
+    private final long failingReadsMs;
     private final TermClock time;
     private final FailureDetector failureDetector;
     private final SplitProgress progress;
@@ -66,6 +76,7 @@ public final class AdoptionTracker {
             CoordinatorSettings settings, TermClock time, FailureDetector failureDetector, SplitProgress progress) {
         this.deadlineMs = settings.splitDeadline().toMillis();
         this.cutOffMs = CUT_OFF_IN_TIMEOUTS * settings.nodeTimeout().toMillis();
+        this.failingReadsMs = FAILING_READS_IN_TIMEOUTS * settings.nodeTimeout().toMillis();
         this.time = time;
         this.failureDetector = failureDetector;
         this.progress = progress;
@@ -93,6 +104,13 @@ public final class AdoptionTracker {
             if (wait != null && wait.partition.owner().equals(heartbeat.from()) && isMoving(wait, copy)) {
                 wait.steps = copy.steps();
                 wait.steppedAtMs = wait.waitedMs;
+            }
+            if (wait != null
+                    && wait.partition.owner().equals(heartbeat.from())
+                    && copy.failedReads() > wait.failedReads) {
+                wait.firstFailedAtMs = wait.failedReads == 0 ? wait.waitedMs : wait.firstFailedAtMs;
+                wait.lastFailedAtMs = wait.waitedMs;
+                wait.failedReads = copy.failedReads();
             }
         }
         for (Adoption adoption : heartbeat.adoptions()) {
@@ -136,7 +154,10 @@ public final class AdoptionTracker {
     public void unstick(CommitDraft draft, TableIndex index) {
         List<Partition> stuck = waits.values().stream()
                 .filter(wait -> wait.adoption == null
-                        && (isCutOff(wait) || cannotFindLog(wait, index) || isOverdue(wait, index)))
+                        && (isCutOff(wait)
+                                || cannotFindLog(wait, index)
+                                || cannotReadLog(wait, index)
+                                || isOverdue(wait, index)))
                 .map(wait -> wait.partition)
                 .limit(1)
                 .toList();
@@ -156,9 +177,10 @@ public final class AdoptionTracker {
                 stuck.add(partition.lineage().size() > 1 && table.isLive(source) ? source : partition.owner());
             }
         }
-        stuck.stream()
-                .filter(failureDetector::anyFitBesides)
-                .forEach(incarnation -> draft.evict(index.memberOf(incarnation), "a hand-over is stuck"));
+        stuck.stream().filter(failureDetector::anyFitBesides).forEach(incarnation -> {
+            draft.evict(index.memberOf(incarnation), "a hand-over is stuck");
+            draft.onLanding(() -> failureDetector.evictedAsStuck(incarnation));
+        });
     }
 
     /** A source answers only with what is durable, so time in which either log is stalled doesn't count. */
@@ -181,6 +203,20 @@ public final class AdoptionTracker {
         return wait.withoutStoreMs > cutOffMs
                 && !index.table().isLive(wait.partition.lineage().get(0).holder())
                 && failureDetector.anyFitWithStore();
+    }
+
+    /** The heir's reads go on failing, although every node but those on the source's machine is well. */
+    private boolean cannotReadLog(Wait wait, TableIndex index) {
+        List<Tenure> lineage = wait.partition.lineage();
+        if (wait.lastFailedAtMs - wait.firstFailedAtMs <= failingReadsMs || lineage.size() > HEIRS_TRIED_QUICKLY) {
+            return false;
+        }
+        Member source = index.table().member(lineage.get(0).holder().node());
+        return source != null
+                && index.table().members().stream()
+                        .allMatch(member -> failureDetector.isFit(member.incarnation())
+                                || (member.draining() && !member.live())
+                                || member.info().machine().equals(source.info().machine()));
     }
 
     /** Each new heir of a dead source is given longer than the last. */

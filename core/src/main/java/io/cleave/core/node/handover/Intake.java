@@ -60,6 +60,7 @@ final class Intake {
     private @Nullable HashRange unwritten;
 
     private int stepsInFlight;
+    private List<Tenure> closedLineage = List.of();
     private boolean inherited;
     private long sourceEpoch;
     private @Nullable CopyCursor resumeFrom;
@@ -100,6 +101,7 @@ final class Intake {
         List<Tenure> lineage = owned.lineage();
         Incarnation source = lineage.get(0).holder();
         if (!inherited && !state.table().isLive(source)) {
+            closedLineage = lineage;
             // Later logs seldom hold an adoption, so the first isn't left until they have been read.
             replayCache.fetch(source, range);
         }
@@ -148,6 +150,13 @@ final class Intake {
     }
 
     Optional<Control.CopyProgress> progress() {
+        long failedReads = 0;
+        for (Tenure tenure : inherited ? List.<Tenure>of() : closedLineage) {
+            failedReads += replayCache.failedReads(tenure.holder());
+        }
+        if (failedReads > 0) {
+            return Optional.of(new Control.CopyProgress(partition, 0, 0, false, failedReads));
+        }
         return copy == null ? Optional.empty() : Optional.of(copy.progress());
     }
 

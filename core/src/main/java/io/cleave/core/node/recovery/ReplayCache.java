@@ -34,6 +34,7 @@ public final class ReplayCache {
 
         boolean reading;
         boolean whole;
+        long failures;
         long wantedAtNanos;
         long retryAtNanos = Long.MIN_VALUE;
 
@@ -91,6 +92,12 @@ public final class ReplayCache {
         if (!archive.whole && !archive.reading && environment.clock().nanos() >= archive.retryAtNanos) {
             read(evicted, archive, true, reportOf(evicted, archive));
         }
+    }
+
+    /** How often reading this log to its end has failed, for as long as that has yet to succeed. */
+    public long failedReads(Incarnation writer) {
+        Archive archive = archives.get(writer);
+        return archive == null || archive.whole ? 0 : archive.failures;
     }
 
     public void expect(List<PreviousLog> logs) {
@@ -213,6 +220,7 @@ public final class ReplayCache {
     }
 
     private void failed(Incarnation writer, Archive archive, @Nullable Throwable failure) {
+        archive.failures++;
         archive.retryAtNanos = environment.clock().nanos() + RETRY_NANOS;
         String reason = "waiting to read the log of " + writer + ": " + failure;
         if (!reason.equals(lastFailure)) {

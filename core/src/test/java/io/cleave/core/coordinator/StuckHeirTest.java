@@ -1,0 +1,58 @@
+package io.cleave.core.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.coordinator.ScriptedCluster.Actor;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** An heir that seems well, and joins again at once when it is evicted, but never finishes taking over. */
+class StuckHeirTest {
+    private final ScriptedCluster stage = new ScriptedCluster();
+    private long orphan;
+    private Actor heir;
+
+    @BeforeEach
+    void killAnOwner() {
+        orphan = stage.ownedBy(0).get(0).id();
+        stage.nodes.forEach(node -> node.adopts = false);
+        stage.nodes.get(0).silent = true;
+        stage.runUntil(() -> stage.ownedBy(0).isEmpty());
+        heir = stage.node(stage.partition(orphan).owner());
+        stage.nodes.forEach(node -> node.adopts = node != heir);
+    }
+
+    @Test
+    void oneThatWasEvictedForItIsNotGivenThePartitionBack() {
+        stage.runUntil(() -> !stage.member(heir.info.id()).live());
+        // As in a real cluster, it is back before its log has been closed.
+        stage.bookiesAnswer = false;
+        stage.run(1000);
+        stage.bookiesAnswer = true;
+        stage.run(5000);
+
+        assertThat(stage.partition(orphan).isSettled()).isTrue();
+    }
+
+    @Test
+    void oneWhoseReadsKeepFailingIsReplacedWithinSeconds() {
+        heir.failsToRead = true;
+        stage.run(15_000);
+
+        assertThat(stage.partition(orphan).isSettled()).isTrue();
+    }
+
+    @Test
+    void itIsNotBlamedWhileAnotherMachinesCopiesAreAway() {
+        heir.failsToRead = true;
+        long run = heir.run;
+        stage.nodes.stream()
+                .filter(node -> node != heir && node.info.id() % 3 != 0)
+                .findFirst()
+                .orElseThrow()
+                .silent = true;
+        stage.run(60_000);
+
+        assertThat(heir.run).isEqualTo(run);
+    }
+}
