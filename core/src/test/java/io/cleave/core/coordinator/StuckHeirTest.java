@@ -9,16 +9,16 @@ import org.junit.jupiter.api.Test;
 /** An heir that seems well, and joins again at once when it is evicted, but never finishes taking over. */
 class StuckHeirTest {
     private final ScriptedCluster stage = new ScriptedCluster();
-    private long orphan;
+    private long orphanedHash;
     private Actor heir;
 
     @BeforeEach
     void killAnOwner() {
-        orphan = stage.ownedBy(0).get(0).id();
+        orphanedHash = stage.ownedBy(0).get(0).range().first();
         stage.nodes.forEach(node -> node.adopts = false);
         stage.nodes.get(0).silent = true;
         stage.runUntil(() -> stage.ownedBy(0).isEmpty());
-        heir = stage.node(stage.partition(orphan).owner());
+        heir = stage.node(stage.table.partitionOf(orphanedHash).owner());
         stage.nodes.forEach(node -> node.adopts = node != heir);
     }
 
@@ -31,7 +31,7 @@ class StuckHeirTest {
         stage.bookiesAnswer = true;
         stage.run(5000);
 
-        assertThat(stage.partition(orphan).isSettled()).isTrue();
+        assertThat(stage.table.partitionOf(orphanedHash).isSettled()).isTrue();
     }
 
     @Test
@@ -39,7 +39,7 @@ class StuckHeirTest {
         heir.failsToRead = true;
         stage.run(15_000);
 
-        assertThat(stage.partition(orphan).isSettled()).isTrue();
+        assertThat(stage.table.partitionOf(orphanedHash).isSettled()).isTrue();
     }
 
     @Test
