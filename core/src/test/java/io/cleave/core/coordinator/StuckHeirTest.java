@@ -29,9 +29,11 @@ class StuckHeirTest {
         stage.bookiesAnswer = false;
         stage.run(1000);
         stage.bookiesAnswer = true;
-        stage.run(5000);
+        stage.runUntil(
+                () -> stage.table.isLive(stage.table.partitionOf(orphanedHash).owner()));
 
-        assertThat(stage.table.partitionOf(orphanedHash).isSettled()).isTrue();
+        assertThat(stage.member(heir.info.id()).live()).isTrue();
+        assertThat(stage.table.partitionOf(orphanedHash).owner().node()).isNotEqualTo(heir.info.id());
     }
 
     @Test
