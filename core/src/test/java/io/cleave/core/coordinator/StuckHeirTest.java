@@ -24,9 +24,9 @@ class StuckHeirTest {
 
     @Test
     void oneThatWasEvictedForItIsNotGivenThePartitionBack() {
-        stage.runUntil(() -> !stage.member(heir.info.id()).live());
         // As in a real cluster, it is back before its log has been closed.
         stage.bookiesAnswer = false;
+        stage.runUntil(() -> !stage.member(heir.info.id()).live());
         stage.run(1000);
         stage.bookiesAnswer = true;
         stage.runUntil(
