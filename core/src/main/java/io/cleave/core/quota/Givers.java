@@ -30,7 +30,8 @@ final class Givers {
         }
         stillGiving.forEach(node -> gaveBy.put(node, table.version()));
         stillGiving.clear();
-        table.partitions().forEach(partition -> partition.lineage().forEach(tenure -> stillGiving.add(tenure.holder())));
+        table.partitions()
+                .forEach(partition -> partition.lineage().forEach(tenure -> stillGiving.add(tenure.holder())));
         // What happened before a node was first seen is unknown.
         table.members().forEach(member -> gaveBy.putIfAbsent(member.incarnation(), table.version()));
         gaveBy.keySet().removeIf(node -> !table.isLive(node));

@@ -106,8 +106,8 @@ class TopicQuotaTest {
     void topicsThatBothEndsOfAMoveReportAreNoReasonToRefuse(boolean settled) {
         start(1, 45);
         List<Partition> ring = IntStream.range(0, NODES)
-                .mapToObj(node ->
-                        new Partition(10 + node, HashRange.evenShare(node, NODES), new Incarnation(node, 1), 2, List.of()))
+                .mapToObj(node -> new Partition(
+                        10 + node, HashRange.evenShare(node, NODES), new Incarnation(node, 1), 2, List.of()))
                 .toList();
         cluster.put(ring);
         owners.forEach(owner -> owner.tableChanged(cluster.table));

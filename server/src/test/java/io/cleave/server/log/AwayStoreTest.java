@@ -60,7 +60,8 @@ class AwayStoreTest {
 
             eventually()
                     .ignoreExceptions()
-                    .untilAsserted(() -> assertThat(reader.readEntry(log.id, 0).join()).isEqualTo(log.entry(0)));
+                    .untilAsserted(
+                            () -> assertThat(reader.readEntry(log.id, 0).join()).isEqualTo(log.entry(0)));
         }
     }
 }

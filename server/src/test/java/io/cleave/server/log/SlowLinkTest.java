@@ -22,7 +22,9 @@ class SlowLinkTest {
             WrittenLog log = cluster.write(0).save(ENTRIES, ENTRY_BYTES);
             log.abandon();
             BookieLogs heir = cluster.newLogs();
-            LogCluster.eventually().ignoreExceptions().until(() -> heir.close(log.id).join() == ENTRIES);
+            LogCluster.eventually()
+                    .ignoreExceptions()
+                    .until(() -> heir.close(log.id).join() == ENTRIES);
             RateLimiter link = RateLimiter.create(ENTRIES * ENTRY_BYTES / 7.0);
             for (int node = 0; node < 3; node++) {
                 cluster.gate(node).slowBy(link::acquire);
