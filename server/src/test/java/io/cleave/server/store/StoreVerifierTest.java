@@ -30,6 +30,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,9 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -334,6 +338,15 @@ class StoreVerifierTest {
                                 .limit(40)
                                 .anyMatch(confirmed -> confirmed))
                         .isFalse());
+    }
+
+    @Test
+    void aStoreThatWasWrittenWithOtherKeysIsNamedAsSuch() throws Exception {
+        List<ACL> others = Arrays.asList(new ACL(ZooDefs.Perms.ALL, new Id("digest", "old:keys")));
+        keep(tool(store)).call(client -> client.setACL("/cleave", others, -1));
+        clusterId = "staging";
+
+        start(0, store.address(), false).awaitRefusal("written with other keys");
     }
 
     @Test

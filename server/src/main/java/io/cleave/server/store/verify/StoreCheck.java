@@ -69,6 +69,7 @@ final class StoreCheck {
         StoreRecord.Stored found =
                 StoreRecord.read(session, clusterId, onChange).orElse(null);
         if (found == null) {
+            session.clustersInStore(); // Throws if the root was written with other keys, which has a better message.
             return Optional.of(Refusals.foreign(here, clusterId));
         }
         StoreRecord record = found.value();

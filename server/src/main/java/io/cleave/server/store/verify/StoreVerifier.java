@@ -181,6 +181,7 @@ public final class StoreVerifier implements AutoCloseable {
                     LOG.debug("can't check the store", e);
                     if (e instanceof StoreException failure && failure.isForWantOfRights()) {
                         refuse(trust.round(), Refusals.otherKeys(session.location()));
+                        Thread.sleep(LOOK_AGAIN.toMillis());
                     }
                     checkDue.set(true);
                     Thread.sleep(AFTER_STORE_ERROR.toMillis());
