@@ -20,3 +20,88 @@ the rejected designs that they held are gone.
 | speed | [the baseline](baseline.md), [the comparison with Kafka and Pulsar](comparison.md), [what made writers wait](tail-latency.md), [untidy traffic and owners short of CPU](untidy-traffic.md), [appends that travel alone](lone-appends.md), [higher rates](higher-rates.md), [half a million a second](half-a-million-a-second.md), [400 nodes on many machines](scale.md) and [on one](crowded-machine.md), [a cutover among them](cutover-at-scale.md), [and one with no core to spare](cold-destination.md) |
 | timed runs | [on one machine](runs-on-one-machine.md), [on many](runs-at-scale.md) |
 | checking | [the simulator](simulator.md), [the log in the simulator](log-simulator.md), [the checker](checker.md), [the lab's faults](lab-faults.md), [whether the checks can fail](safeguards.md), [the audit](audit.md), [hostile input](fuzzing.md), [steady tests](steady-tests.md), [the build's time and its failures](build-time.md) |
+
+## Bugs
+
+One file for each bug: who found it, how it showed, its cause, its fix and its test. Those that aren't wholly fixed come first, and are in
+[the known issues](../README.md#known-issues).
+
+| bug | status |
+| --- | --- |
+| [An exception in a task or a callback leaves work undone in silence](bugs/kb16-swallowed-exceptions.md) | partly fixed |
+| [On stock BookKeeper, one rolled-back bookie dropped acknowledged appends](bugs/kb3-rolled-back-stock-bookie.md) | partly fixed |
+| [Two bad disks of an open ledger can end it early, and nothing notices](bugs/kb6-two-bad-disks-of-a-ledger.md) | open |
+| [A paused coordinator carried out operators' old requests](bugs/late-admin-request.md) | partly fixed |
+| [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | open |
+| [A restore gives up a moved ledger whose holders aren't running](bugs/moved-ledger-of-absent-node.md) | open |
+| [An older store is believed while all who know better are away](bugs/older-store-unnoticed.md) | open |
+| [A commit that waited for its topic's owner landed after the next one](bugs/abandoned-commit-lands-late.md) | fixed |
+| [Abandoned joins stopped a node from reading any request](bugs/abandoned-joins-wedge-node.md) | fixed |
+| [The backup of a retired store succeeded, and replaced the good one](bugs/backup-of-retired-store.md) | fixed |
+| [An acknowledged commit went back after a cut](bugs/commit-goes-back.md) | fixed |
+| [Three copies on one machine counted as three](bugs/copies-on-one-machine-count-as-three.md) | fixed |
+| [A node never noticed that the file it was writing had been cut short](bugs/current-file-cut-unnoticed.md) | fixed |
+| [A split cut over across a link that had long been dead](bugs/cutover-over-dead-link.md) | fixed |
+| [A replaced lease holder confirmed changes that weren't in the table](bugs/deposed-holder-confirms.md) | fixed |
+| [After a move of the store, the cluster waited for drained nodes](bugs/drained-nodes-still-needed.md) | fixed |
+| [A failover made librdkafka renumber its batches and store records twice](bugs/first-batch-renumbering.md) | fixed |
+| [A fork from snapshots in the documented order lost old topics, or never served](bugs/fork-store-last.md) | fixed |
+| [A first start that was interrupted just after the first election never finished](bugs/founding-interrupted.md) | fixed |
+| [Behind a gateway, asynchronous commits fell behind without bound](bugs/gateway-commits-fall-behind.md) | fixed |
+| [A gateway's late copy of a join fenced the member that had sent it](bugs/gateway-fences-static-member.md) | fixed |
+| [A new scope left a token's connections open at a gateway](bugs/gateway-keeps-rescoped-connection.md) | fixed |
+| [A gateway let a leave or a join overtake the same connection's commits](bugs/gateway-leave-overtakes-commits.md) | fixed |
+| [A short pause ended a gateway that had many waiting readers](bugs/gateway-out-of-memory.md) | fixed |
+| [A node that was cut off from the store was made an heir](bugs/heir-without-store.md) | fixed |
+| [After Ctrl-C in the first `cleave up`, that folder never started](bugs/interrupted-first-up.md) | fixed |
+| [A fork whose coordinator was killed could never be finished](bugs/interrupted-fork.md) | fixed |
+| [Records of kafkajs's idempotent producer were acknowledged and never stored](bugs/kafkajs-acked-not-stored.md) | fixed |
+| [A node that had been cut off finished old changes](bugs/kb1-kb10-cut-node-acts-late.md) | fixed |
+| [A paused gateway put a group's offset back](bugs/kb11-paused-gateway-commit.md) | fixed |
+| [A coordinator whose thread was stuck kept the lease](bugs/kb15-stuck-coordinator.md) | fixed |
+| [Appends waited through a coordinator's outage although the new owner served](bugs/kb18-append-waits-for-coordinator.md) | fixed |
+| [A bookie went on working for a moment after a volume was mounted over its folder](bugs/kb5-mounted-over.md) | fixed |
+| [librdkafka stored a record twice when a node had forgotten refusing it](bugs/kb8-rdkafka-stores-twice.md) | fixed |
+| [A split that was repeated with its key started a second split](bugs/key-is-forgotten.md) | fixed |
+| [Each killed node left 14 MiB in the temporary folder](bugs/killed-node-leaves-library.md) | fixed |
+| [Two overlapping revocations left no operator's token](bugs/last-operator-revoked.md) | fixed |
+| [A late DeleteGroups erased a later commit](bugs/late-delete-groups.md) | fixed |
+| [A late DeleteRecords removed records that had been acknowledged since](bugs/late-delete-records.md) | fixed |
+| [A gateway's late copy of an OffsetDelete erased a later commit](bugs/late-offset-delete.md) | fixed |
+| [A search by time returned the first record once a later-stamped record had gone](bugs/lookup-by-time.md) | fixed |
+| [A replaced lease holder answered from its old table](bugs/old-holder-answers.md) | fixed |
+| [A store member with one damaged snapshot voted with a hole in its tree](bugs/one-damaged-snapshot.md) | fixed |
+| [One Fetch of 1 MB ended a node](bugs/one-fetch-kills-node.md) | fixed |
+| [In a slow failover Metadata said that a topic had one partition](bugs/one-partition-metadata.md) | fixed |
+| [One Produce request had a topic's owner evicted](bugs/one-produce-evicts-node.md) | fixed |
+| [One Produce request stopped every append at a gateway](bugs/one-produce-stalls-gateway.md) | fixed |
+| [Damage to an open ledger was neither reported nor repaired](bugs/open-ledger-damage-unreported.md) | fixed |
+| [A stranger exhausted a heap through the HTTP ports](bugs/outsider-exhausts-heap.md) | fixed |
+| [A paused node finished the changes that it had begun](bugs/pause-finishes-old-change.md) | fixed |
+| [A paused gateway created topics for Metadata requests from before the pause](bugs/paused-gateway-creates.md) | fixed |
+| [An ordinary failover stopped librdkafka's idempotent producer for good](bugs/rdkafka-dies-in-failover.md) | fixed |
+| [A refused `cleave node accept-loss` had already given up a disk](bugs/refused-accept-loss-acts.md) | fixed |
+| [After a restore, a topic came back empty if its former owner had made 1,024 more hand-overs](bugs/restore-after-many-hand-overs.md) | fixed |
+| [A restore emptied topics whose records were whole on replaced disks](bugs/restore-after-new-disks.md) | fixed |
+| [A restore didn't notice running nodes that had joined since the backup](bugs/restore-misses-new-nodes.md) | fixed |
+| [A restore brought back a shorter retention and revoked tokens](bugs/restore-undoes-settings.md) | fixed |
+| [A restart waited for ever for retired nodes](bugs/retired-node-gets-ledgers.md) | fixed |
+| [A node that was drained and switched off was put into new ledgers](bugs/retired-node-gets-new-ledgers.md) | fixed |
+| [A coordinator with a new disk seeded a second ring in a wiped store](bugs/second-ring.md) | fixed |
+| [One edit of settings took effect twice](bugs/setting-applied-twice.md) | fixed |
+| [After a disk was replaced, the size limit deleted the youngest records first](bugs/size-limit-after-disk-replacement.md) | fixed |
+| [A size limit deleted young records because reused spare files counted as full](bugs/size-limit-counts-spares.md) | fixed |
+| [On full disks a size limit freed nothing](bugs/size-limit-frees-no-full-disk.md) | fixed |
+| [One quiet node switched the size limit off for up to an hour](bugs/size-limit-held-up-by-quiet-log.md) | fixed |
+| [A slow failover made a Java group rebalance and skip records](bugs/slow-failover-skips.md) | fixed |
+| [A paused `cleave table accept-loss` woke and destroyed the table](bugs/stalled-new-epoch.md) | fixed |
+| [A librdkafka consumer with an instance id couldn't commit for partitions that it assigned itself](bugs/static-assigner-cannot-commit.md) | fixed |
+| [Static members never read added partitions](bugs/static-leader.md) | fixed |
+| [The status was 0 while all copies were on one machine](bugs/status-ignores-machines.md) | fixed |
+| [The status was healthy for a second after a store member had exited](bugs/status-misses-stopped-member.md) | fixed |
+| [The status said "serving" while no append could be acknowledged](bugs/status-serving-without-appends.md) | fixed |
+| [A tenant could see when another tenant's topic was written](bugs/tenant-watches-foreign-topic.md) | fixed |
+| [A change of a token's quota undid an overlapping change of its scope](bugs/token-limit-lost-update.md) | fixed |
+| [A store with about 70,000 logs could not be checked](bugs/too-many-logs.md) | fixed |
+| [An undrained node stayed empty if a partition had once been moved off it](bugs/undrained-stays-empty.md) | fixed |
+| [Batches that stock readers can't parse were stored](bugs/unreadable-batches.md) | fixed |

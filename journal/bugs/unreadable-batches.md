@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** A gzip batch is decompressed twice when it is checked.
 
-**Test.** Three tests in `BatchCheckerTest`, which failed before the fix and pass with it.
+**Test.** Three tests in `BatchCheckerTest`, which failed before the fix and pass with it. The tester's script could never see a refusal, because it read the error code four bytes too early. With that one number corrected, it shows the bug on b7274e2, and not after the fix.
