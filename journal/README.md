@@ -35,6 +35,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | open |
 | [A restore gives up a moved ledger whose holders aren't running](bugs/moved-ledger-of-absent-node.md) | open |
 | [An older store is believed while all who know better are away](bugs/older-store-unnoticed.md) | open |
+| [A store member that restarts with a replaced member's old address stays out](bugs/restart-during-member-move.md) | partly fixed |
 | [A commit that waited for its topic's owner landed after the next one](bugs/abandoned-commit-lands-late.md) | fixed |
 | [Abandoned joins stopped a node from reading any request](bugs/abandoned-joins-wedge-node.md) | fixed |
 | [The backup of a retired store succeeded, and replaced the good one](bugs/backup-of-retired-store.md) | fixed |
@@ -69,7 +70,11 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A late DeleteRecords removed records that had been acknowledged since](bugs/late-delete-records.md) | fixed |
 | [A gateway's late copy of an OffsetDelete erased a later commit](bugs/late-offset-delete.md) | fixed |
 | [A search by time returned the first record once a later-stamped record had gone](bugs/lookup-by-time.md) | fixed |
+| [After a move to another root, a restarted store member refused for good](bugs/member-refuses-after-root-move.md) | fixed |
+| [The documented way to replace stolen keys could not be followed](bugs/new-keys-block-restore.md) | fixed |
+| [While one topic had no owner, a new producer couldn't write its healthy topics](bugs/new-producer-held-up.md) | fixed |
 | [A replaced lease holder answered from its old table](bugs/old-holder-answers.md) | fixed |
+| [A restore asked the wrong store, so it neither retired the old one nor refused an outdated backup](bugs/old-store-not-retired.md) | fixed |
 | [A store member with one damaged snapshot voted with a hole in its tree](bugs/one-damaged-snapshot.md) | fixed |
 | [One Fetch of 1 MB ended a node](bugs/one-fetch-kills-node.md) | fixed |
 | [In a slow failover Metadata said that a topic had one partition](bugs/one-partition-metadata.md) | fixed |
@@ -77,6 +82,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [One Produce request stopped every append at a gateway](bugs/one-produce-stalls-gateway.md) | fixed |
 | [Damage to an open ledger was neither reported nor repaired](bugs/open-ledger-damage-unreported.md) | fixed |
 | [A stranger exhausted a heap through the HTTP ports](bugs/outsider-exhausts-heap.md) | fixed |
+| [A passing fault at a start exited with 2, so the process was never started again](bugs/passing-fault-exits-2.md) | fixed |
 | [A paused node finished the changes that it had begun](bugs/pause-finishes-old-change.md) | fixed |
 | [A paused gateway created topics for Metadata requests from before the pause](bugs/paused-gateway-creates.md) | fixed |
 | [An ordinary failover stopped librdkafka's idempotent producer for good](bugs/rdkafka-dies-in-failover.md) | fixed |
@@ -84,6 +90,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [After a restore, a topic came back empty if its former owner had made 1,024 more hand-overs](bugs/restore-after-many-hand-overs.md) | fixed |
 | [A restore emptied topics whose records were whole on replaced disks](bugs/restore-after-new-disks.md) | fixed |
 | [A restore didn't notice running nodes that had joined since the backup](bugs/restore-misses-new-nodes.md) | fixed |
+| [After a restore, acknowledged appends went into another life of the topic](bugs/restore-mixes-topic-lives.md) | fixed |
+| [After a restore, a topic's partitions expired records by settings that it didn't show](bugs/restore-mixes-topic-settings.md) | fixed |
 | [A restore brought back a shorter retention and revoked tokens](bugs/restore-undoes-settings.md) | fixed |
 | [A restart waited for ever for retired nodes](bugs/retired-node-gets-ledgers.md) | fixed |
 | [A node that was drained and switched off was put into new ledgers](bugs/retired-node-gets-new-ledgers.md) | fixed |
@@ -105,3 +113,4 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A store with about 70,000 logs could not be checked](bugs/too-many-logs.md) | fixed |
 | [An undrained node stayed empty if a partition had once been moved off it](bugs/undrained-stays-empty.md) | fixed |
 | [Batches that stock readers can't parse were stored](bugs/unreadable-batches.md) | fixed |
+| [Three more kinds of compressed batch were stored although librdkafka can't read them](bugs/unreadable-frames-remain.md) | fixed |

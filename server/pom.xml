@@ -26,6 +26,12 @@
       <type>test-jar</type>
       <scope>test</scope>
     </dependency>
+    <!-- Kafka's client brings this version along. Batches are checked with its hash. -->
+    <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+      <version>1.11.2</version>
+    </dependency>
     <!-- Only for its file system that wraps another, under which the tests put a faulty disk. -->
     <dependency>
       <groupId>org.apache.lucene</groupId>

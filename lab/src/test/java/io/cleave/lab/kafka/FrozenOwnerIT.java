@@ -18,8 +18,6 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
-import org.apache.kafka.common.message.InitProducerIdRequestData;
-import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -111,9 +109,6 @@ class FrozenOwnerIT {
                     .toList();
             try (RawClient other =
                     new RawClient(stock.cluster().kafkaAddresses().get((owner + 1) % 4))) {
-                // Only a producer is told that nobody can say. Others lose their connection.
-                other.send(RawClient.frame(new InitProducerIdRequestData().setTransactionalId(null), (short) 4));
-                other.receive(new InitProducerIdResponseData(), (short) 4);
                 // Never "no such topic": either the heir has answered, or nobody can say.
                 assertThat(errorOfTopic(other)).isIn(Errors.NONE, Errors.LEADER_NOT_AVAILABLE);
                 await().atMost(Stock.TIMEOUT).until(() -> errorOfTopic(other) == Errors.NONE);

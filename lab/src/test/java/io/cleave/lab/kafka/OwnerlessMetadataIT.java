@@ -1,5 +1,7 @@
 package io.cleave.lab.kafka;
 
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,9 +29,10 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class OwnerlessMetadataIT {
     private static final String TOPIC = "orders";
+    private static final String JAVA = "apache-kafka-java";
 
     @Test
-    void aProducerIsToldOfNoPartitionAndAPossibleConsumerOfNothing(
+    void javasConsumerLosesItsConnectionAndOthersAreToldOfNoPartition(
             @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
         ClusterSpec spec =
                 ClusterSpec.ofNodes(4).withMachines(4).withStoreMembers(1).with(Setting.NODE_TIMEOUT, "10m");
@@ -42,23 +45,32 @@ class OwnerlessMetadataIT {
             stock.cluster().node(owner).freeze();
 
             for (Address door : List.of(stock.cluster().kafkaAddresses().get((owner + 1) % 4), gateway)) {
-                try (RawClient producer = new RawClient(door)) {
+                try (RawClient producer = client(door, JAVA);
+                        RawClient other = client(door, "librdkafka");
+                        RawClient consumer = client(door, JAVA)) {
                     producer.send(RawClient.frame(new InitProducerIdRequestData().setTransactionalId(null), (short) 4));
                     producer.receive(new InitProducerIdResponseData(), (short) 4);
-                    var topic = producer.call(question(), new MetadataResponseData())
-                            .topics()
-                            .find(TOPIC);
+                    for (RawClient each : List.of(producer, other, consumer)) {
+                        each.send(RawClient.frame(question()));
+                    }
 
-                    assertThat(topic.errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
-                    assertThat(topic.partitions()).isEmpty();
-                }
-                try (RawClient consumer = new RawClient(door)) {
-                    assertThatThrownBy(() -> consumer.call(question(), new MetadataResponseData()))
-                            .isInstanceOf(IOException.class);
+                    for (RawClient told : List.of(producer, other)) {
+                        var topic = told.receive(new MetadataResponseData()).topics().find(TOPIC);
+                        assertThat(topic.errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
+                        assertThat(topic.partitions()).isEmpty();
+                    }
                     assertThat(consumer.isClosedByNode()).isTrue();
                 }
             }
         }
+    }
+
+    private static RawClient client(Address door, String software) throws IOException {
+        RawClient client = new RawClient(door);
+        client.call(
+                new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("1"),
+                new ApiVersionsResponseData());
+        return client;
     }
 
     private static MetadataRequestData question() {

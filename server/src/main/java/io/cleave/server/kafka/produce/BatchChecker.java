@@ -64,7 +64,7 @@ public final class BatchChecker {
             if (records == null) {
                 return INFLATES_TOO_FAR;
             }
-            CompressedFrames.requireOne(batch);
+            CompressedFrames.requireOne(batch, records);
             accepted.add(describe(partition, createsTopic, batch, records));
             return null;
         } catch (MalformedException e) {

@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.produce;
 
+import net.jpountz.xxhash.XXHashFactory;
 import io.cleave.server.kafka.common.Batches;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -16,7 +17,10 @@ import org.apache.kafka.common.record.internal.CompressionType;
  */
 final class CompressedFrames {
     private static final int GZIP_TRAILER_BYTES = 8;
+    private static final int GZIP_FLAGS_AT = 3;
+    private static final int GZIP_RESERVED_FLAGS = 0xe0;
     private static final int LZ4_FLAGS_AT = 4;
+    private static final int LZ4_CONTENT_SIZE_AT = 6;
     private static final int LZ4_HEADER_BYTES = 7;
     private static final int LZ4_CONTENT_CHECKSUM = 0x04;
     private static final int LZ4_CONTENT_SIZE = 0x08;
@@ -24,19 +28,19 @@ final class CompressedFrames {
 
     private CompressedFrames() {}
 
-    /** For a batch that has been decompressed within the limits. */
-    static void requireOne(ByteBuffer batch) {
+    /** For a batch that has been decompressed within the limits, to these records. */
+    static void requireOne(ByteBuffer batch, ByteBuffer records) {
         if (!Batches.isCompressed(batch)) {
             return;
         }
         ByteBuffer compressed = batch.slice(Batches.RECORDS, batch.limit() - Batches.RECORDS);
         boolean isOne = switch (CompressionType.forId(batch.getShort(Batches.ATTRIBUTES) & Batches.CODEC_BITS)) {
-            case GZIP -> isOneGzipMember(compressed);
-            case LZ4 -> isOneLz4Frame(compressed.order(ByteOrder.LITTLE_ENDIAN));
+            case GZIP -> (compressed.get(GZIP_FLAGS_AT) & GZIP_RESERVED_FLAGS) == 0 && isOneGzipMember(compressed);
+            case LZ4 -> isOneLz4Frame(compressed.order(ByteOrder.LITTLE_ENDIAN), records);
             case SNAPPY -> isOneSnappyStream(compressed);
             default -> true;
         };
-        Batches.require(isOne, "the compressed records must be one frame, with nothing after it");
+        Batches.require(isOne, "the compressed records must be one sound frame, with nothing after it");
     }
 
     private static boolean isOneGzipMember(ByteBuffer compressed) {
@@ -50,14 +54,22 @@ final class CompressedFrames {
         }
     }
 
-    private static boolean isOneLz4Frame(ByteBuffer frame) {
+    private static boolean isOneLz4Frame(ByteBuffer frame, ByteBuffer records) {
         int flags = frame.get(LZ4_FLAGS_AT);
         frame.position(LZ4_HEADER_BYTES + ((flags & LZ4_CONTENT_SIZE) != 0 ? Long.BYTES : 0));
         for (int block = frame.getInt(); block != 0; block = frame.getInt()) {
             int checksum = (flags & LZ4_BLOCK_CHECKSUM) != 0 ? Integer.BYTES : 0;
             frame.position(frame.position() + (block & Integer.MAX_VALUE) + checksum);
         }
-        return frame.remaining() == ((flags & LZ4_CONTENT_CHECKSUM) != 0 ? Integer.BYTES : 0);
+        // Kafka's decompressor checks neither of these, and liblz4 checks both.
+        if ((flags & LZ4_CONTENT_SIZE) != 0 && frame.getLong(LZ4_CONTENT_SIZE_AT) != records.limit()) {
+            return false;
+        }
+        if ((flags & LZ4_CONTENT_CHECKSUM) != 0
+                && frame.getInt() != XXHashFactory.safeInstance().hash32().hash(records, 0, records.limit(), 0)) {
+            return false;
+        }
+        return !frame.hasRemaining();
     }
 
     private static boolean isOneSnappyStream(ByteBuffer stream) {

@@ -14,7 +14,7 @@ import org.apache.kafka.common.protocol.Errors;
  * for metadata, which corrects its addresses even if every one of them is wrong.
  */
 public final class ApiVersionsApi {
-    private static final short FIRST_VERSION_WITH_IDS = 5;
+    private static final short FIRST_VERSION_WITH_NAMES = 3;
     private static final String KAFKAS_JAVA_CLIENT = "apache-kafka-java";
 
     /** What a client may ask of any node. A producer won't wait for metadata until it has its id. */
@@ -44,11 +44,15 @@ public final class ApiVersionsApi {
     }
 
     public void answer(KafkaRequest request, String clusterId, int node) {
-        if (request.version() < FIRST_VERSION_WITH_IDS || !Api.API_VERSIONS.speaks(request.version())) {
+        if (request.version() < FIRST_VERSION_WITH_NAMES || !Api.API_VERSIONS.speaks(request.version())) {
             request.answerWithVersions();
             return;
         }
         ApiVersionsRequestData wanted = request.parse(new ApiVersionsRequestData());
+        if (wanted.clientSoftwareName().equals(KAFKAS_JAVA_CLIENT)) {
+            request.noteJavaClient();
+        }
+        // Before version 5 it names neither.
         boolean otherCluster = wanted.clusterId() != null && !wanted.clusterId().equals(clusterId);
         boolean otherNode = wanted.nodeId() >= 0 && wanted.nodeId() != node;
         if (!otherCluster && !otherNode) {

@@ -76,6 +76,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** While this is set, the client is over its quota, and no request of its is begun. */
     private @Nullable ScheduledFuture<?> throttled;
 
+    private volatile boolean javaClient;
     private volatile boolean producers;
     private boolean flushDue;
     private boolean closed;
@@ -180,8 +181,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return wrongNode;
     }
 
-    boolean isProducers() {
-        return producers;
+    boolean mayBeJavaConsumer() {
+        return javaClient && !producers;
+    }
+
+    void noteJavaClient() {
+        javaClient = true;
     }
 
     Principal principal() {

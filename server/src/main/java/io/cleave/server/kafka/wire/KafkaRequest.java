@@ -153,9 +153,13 @@ public final class KafkaRequest {
         return !connection.isOpen();
     }
 
-    /** Whether its connection has carried a request that only producers send. */
-    public boolean isFromProducer() {
-        return connection.isProducers();
+    /** Whether its client has called itself Kafka's Java client, and has sent no request that only producers send. */
+    public boolean mayBeFromJavaConsumer() {
+        return connection.mayBeJavaConsumer();
+    }
+
+    void noteJavaClient() {
+        connection.noteJavaClient();
     }
 
     public String clientHost() {

@@ -1,5 +1,8 @@
 package io.cleave.server.kafka.produce;
 
+import net.jpountz.lz4.LZ4FrameOutputStream.FLG.Bits;
+import net.jpountz.lz4.LZ4FrameOutputStream.BLOCKSIZE;
+import net.jpountz.lz4.LZ4FrameOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.ring.PartitionRef;
@@ -113,6 +116,31 @@ class BatchCheckerTest {
         }
 
         assertRefused(batch, Errors.INVALID_RECORD);
+    }
+
+    @Test
+    void refusesAGzipMemberWithAReservedFlag() {
+        assertRefused(resealed(batch(CompressionType.GZIP, stamped(1)).put(Batches.RECORDS + 3, (byte) 0x20)), Errors.INVALID_RECORD);
+    }
+
+    @Test
+    void refusesAnLz4FrameThatMisstatesItsContents() throws IOException {
+        ByteBuffer plain = plain();
+        int size = plain.limit() - Batches.RECORDS;
+        for (int fault = 0; fault < 3; fault++) {
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            try (var out = new LZ4FrameOutputStream(
+                    bytes, BLOCKSIZE.SIZE_64KB, size + (fault == 1 ? 1 : 0), Bits.BLOCK_INDEPENDENCE, Bits.CONTENT_SIZE, Bits.CONTENT_CHECKSUM)) {
+                out.write(plain.array(), Batches.RECORDS, size);
+            }
+            byte[] frame = bytes.toByteArray();
+            frame[frame.length - 1] ^= (byte) (fault == 2 ? 1 : 0);
+            ByteBuffer batch = extended(batch(CompressionType.LZ4, stamped(1), stamped(2)).limit(Batches.RECORDS), frame);
+
+            assertThat(new BatchChecker(1).check(PartitionRef.named("a"), true, batch) != null)
+                    .as("refused with fault %d", fault)
+                    .isEqualTo(fault > 0);
+        }
     }
 
     @Test

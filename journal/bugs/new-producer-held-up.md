@@ -1,0 +1,15 @@
+# While one topic had no owner, a new producer couldn't write its healthy topics
+
+Status: fixed.
+
+**Found by** an independent tester of [the fix that caused it](slow-failover-skips.md).
+
+**How it showed.** A new librdkafka producer asked about both topics in one Metadata request. Every node hung up, and nothing was acknowledged in 25 s.
+
+**Cause.** A connection was closed unless it had produced, and a producer without idempotence can't produce before it has metadata.
+
+**Fix.** Only Kafka's Java client has its connection closed, and not if its `client.id` is a producer's default. A new Java producer that has both its own `client.id` and `enable.idempotence=false` can't be told from a consumer. It still waits until the topic has an owner, which is the price of the other fix.
+
+**Cost.** None.
+
+**Test.** `OwnerlessMetadataIT`.
