@@ -1,9 +1,6 @@
 package io.cleave.lab.kafka;
 
-import org.apache.kafka.common.message.ApiVersionsResponseData;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.core.ring.Address;
 import io.cleave.lab.cluster.ClusterSpec;
@@ -14,6 +11,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -55,7 +54,9 @@ class OwnerlessMetadataIT {
                     }
 
                     for (RawClient told : List.of(producer, other)) {
-                        var topic = told.receive(new MetadataResponseData()).topics().find(TOPIC);
+                        var topic = told.receive(new MetadataResponseData())
+                                .topics()
+                                .find(TOPIC);
                         assertThat(topic.errorCode()).isEqualTo(Errors.LEADER_NOT_AVAILABLE.code());
                         assertThat(topic.partitions()).isEmpty();
                     }

@@ -1,6 +1,5 @@
 package io.cleave.server.kafka.produce;
 
-import net.jpountz.xxhash.XXHashFactory;
 import io.cleave.server.kafka.common.Batches;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.zip.GZIPInputStream;
+import net.jpountz.xxhash.XXHashFactory;
 import org.apache.kafka.common.record.internal.CompressionType;
 
 /**

@@ -1,8 +1,5 @@
 package io.cleave.server.kafka.produce;
 
-import net.jpountz.lz4.LZ4FrameOutputStream.FLG.Bits;
-import net.jpountz.lz4.LZ4FrameOutputStream.BLOCKSIZE;
-import net.jpountz.lz4.LZ4FrameOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.ring.PartitionRef;
@@ -20,6 +17,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.zip.CRC32C;
 import java.util.zip.GZIPOutputStream;
+import net.jpountz.lz4.LZ4FrameOutputStream;
+import net.jpountz.lz4.LZ4FrameOutputStream.BLOCKSIZE;
+import net.jpountz.lz4.LZ4FrameOutputStream.FLG.Bits;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -120,7 +120,9 @@ class BatchCheckerTest {
 
     @Test
     void refusesAGzipMemberWithAReservedFlag() {
-        assertRefused(resealed(batch(CompressionType.GZIP, stamped(1)).put(Batches.RECORDS + 3, (byte) 0x20)), Errors.INVALID_RECORD);
+        assertRefused(
+                resealed(batch(CompressionType.GZIP, stamped(1)).put(Batches.RECORDS + 3, (byte) 0x20)),
+                Errors.INVALID_RECORD);
     }
 
     @Test
@@ -130,12 +132,18 @@ class BatchCheckerTest {
         for (int fault = 0; fault < 3; fault++) {
             ByteArrayOutputStream bytes = new ByteArrayOutputStream();
             try (var out = new LZ4FrameOutputStream(
-                    bytes, BLOCKSIZE.SIZE_64KB, size + (fault == 1 ? 1 : 0), Bits.BLOCK_INDEPENDENCE, Bits.CONTENT_SIZE, Bits.CONTENT_CHECKSUM)) {
+                    bytes,
+                    BLOCKSIZE.SIZE_64KB,
+                    size + (fault == 1 ? 1 : 0),
+                    Bits.BLOCK_INDEPENDENCE,
+                    Bits.CONTENT_SIZE,
+                    Bits.CONTENT_CHECKSUM)) {
                 out.write(plain.array(), Batches.RECORDS, size);
             }
             byte[] frame = bytes.toByteArray();
             frame[frame.length - 1] ^= (byte) (fault == 2 ? 1 : 0);
-            ByteBuffer batch = extended(batch(CompressionType.LZ4, stamped(1), stamped(2)).limit(Batches.RECORDS), frame);
+            ByteBuffer batch =
+                    extended(batch(CompressionType.LZ4, stamped(1), stamped(2)).limit(Batches.RECORDS), frame);
 
             assertThat(new BatchChecker(1).check(PartitionRef.named("a"), true, batch) != null)
                     .as("refused with fault %d", fault)
