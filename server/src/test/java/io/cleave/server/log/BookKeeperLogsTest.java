@@ -85,6 +85,22 @@ class BookKeeperLogsTest {
     }
 
     @Test
+    void withoutTheMetadataStoreOnlyTheNewestLedgersAreRead() throws Exception {
+        try (StockCluster cluster = new StockCluster(folder, 3)) {
+            WrittenLog older = write(cluster, cluster.newLogs()).save(1);
+            cluster.members().rejoin(0);
+            WrittenLog newer = write(cluster, cluster.newLogs()).save(1);
+            Logs reader = cluster.newLogsThatKeepOpen(1);
+
+            cluster.storeGate().hold();
+            newer.checkReadable(reader, 1);
+            KnownBug.stillShows(
+                    "bookkeeper-reads-need-the-store",
+                    () -> assertThat(reader.readEntry(older.id, 0)).succeedsWithin(Duration.ofSeconds(2)));
+        }
+    }
+
+    @Test
     void onlyThisClustersExpiredLedgersAreDeleted() throws Exception {
         try (StockCluster cluster = new StockCluster(folder, 3)) {
             WrittenLog log = write(cluster, cluster.newExpiringLogs()).save(10);
