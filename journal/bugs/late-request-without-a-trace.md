@@ -4,8 +4,8 @@ Status: open.
 
 Known issue: A stock Kafka client's change can be held up in the network and act after later ones. An old `retention.ms` or a deletion to the end can then hide acknowledged records,
 a deleted topic can come back empty, or a group's offset can go back. Cleave refuses such a request if it can tell that the client has given it up. So this takes a delay on the way to a server that stays healthy,
-during which the client's hang-up doesn't arrive either. In addition, the client must never have repeated the request, or have repeated it under another host or `client.id`, or the request must create a topic
-and reach another node than the deletion or come as Metadata, or the topic must not have existed until after the repeat. To avoid it, repeat a change that timed out from the same client until it is answered; delete records
+during which the client's hang-up doesn't arrive either. In addition, the client must never have repeated the request, or have repeated it under another host or `client.id`, or the request must be Metadata
+that creates a topic, or the topic must not have existed until after the repeat. To avoid it, repeat a change that timed out from the same client until it is answered; delete records
 up to an offset rather than to the end; and don't empty a topic by shortening its retention for a moment.
 
 **Who found it.** It is what was left of two known bugs, about late changes and about a deletion that nobody repeats, after [late requests were ordered](../../docs/internals/late-requests.md).

@@ -22,7 +22,7 @@ public sealed interface Directory extends Message {
      *
      * @param settings each a hash of a topic and one of its settings
      * @param edits for each of those, a hash of the client and what it asked for
-     * @param others such hashes for deletions of records and for growth
+     * @param others such hashes for creations, growth and deletions of records
      * @param source an id of the client's connection
      */
     record Edited(List<Long> settings, List<Long> edits, List<Long> others, long source) implements Directory {}

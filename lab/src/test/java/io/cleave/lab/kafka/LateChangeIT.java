@@ -223,6 +223,18 @@ class LateChangeIT {
         assertThat(List.<Number>of(startOf(topic), retentionOf(topic), partitions)).containsExactly(0L, DAY_MS, 1);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aCreationThatWasRepeatedRevivesNoTopicThatAnotherClientDeleted(Way way) throws Exception {
+        String topic = "revived-" + way;
+        try (RawClient old = connect(at(way, TopicNames.CONTROLLER))) {
+            ask(at(way, topic), Changes.creation(topic));
+            admin.deleteTopics(List.of(topic)).all().get();
+            sendLate(old, Changes.creation(topic));
+        }
+        assertThat(admin.listTopics().names().get()).doesNotContain(topic);
+    }
+
     @Test
     void aChangeMayBeMadeAgainOverItsOwnConnectionInATopicsNextLife() throws Exception {
         String topic = created("set-up-twice");

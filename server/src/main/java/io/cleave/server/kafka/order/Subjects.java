@@ -124,8 +124,9 @@ final class Subjects {
             for (Struct topic : SchemaReader.structs(asked, "topics")) {
                 String name = topic.getString("name");
                 yieldsOn.add(topicDeletion(name));
-                if (request.api() == Api.CREATE_PARTITIONS && request.scope().permits(Permission.MANAGE, name)) {
-                    addChange(name, key(client, "growth", name, topic.getInt("count")), others);
+                Permission needed = request.api() == Api.CREATE_TOPICS ? Permission.WRITE : Permission.MANAGE;
+                if (request.scope().permits(needed, name)) {
+                    addChange(name, key(client, request.api(), name), others);
                 }
             }
         }

@@ -48,9 +48,9 @@ class ControllerTest implements Broker {
     private final List<TopicAction> done = new ArrayList<>();
     private Table table = Table.UNSEEDED;
     private final TopicDirectory directory =
-            new TopicDirectory(DESTINATION.node(), this, this::loopBack, () -> table, names -> {}, thread.eventLoop());
+            new TopicDirectory(DESTINATION.node(), this, this::loopBack, () -> table, thread.eventLoop());
     private final Controller controller =
-            new Controller(DESTINATION.node(), this, directory, () -> table, thread.eventLoop());
+            new Controller(DESTINATION.node(), this, directory, () -> table, names -> {}, thread.eventLoop());
 
     /** Until it seals, the source may confirm a retry of the very deletion that is stuck on this connection. */
     @Test
