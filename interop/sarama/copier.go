@@ -51,8 +51,6 @@ func main() {
 	config := sarama.NewConfig()
 	config.Version = sarama.V2_2_0_0
 	config.Producer.Return.Successes = true
-	// Without a retention this release commits in version 1, which neither Kafka 4 nor Cleave speaks, and hides the error.
-	config.Consumer.Offsets.Retention = 7 * 24 * time.Hour
 
 	producer, err := sarama.NewSyncProducer(servers, config)
 	if err != nil {

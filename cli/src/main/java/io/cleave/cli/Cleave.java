@@ -72,6 +72,8 @@ public final class Cleave {
               10  status: serving, but something is wrong
               11  status: some partitions aren't being served""".split("\n");
 
+    private static final int REPLACEMENT = 0xFFFD;
+
     private Cleave() {}
 
     public static void main(String[] args) {
@@ -89,7 +91,23 @@ public final class Cleave {
                 .description("Prints completion for bash and zsh: source <(cleave completion)");
         cleave.addSubcommand("completion", completion);
         cleave.getCommandSpec().usageMessage().footer(FOOTER);
-        return cleave.setCaseInsensitiveEnumValuesAllowed(true).setExecutionExceptionHandler(Cleave::explain);
+        return cleave.setCaseInsensitiveEnumValuesAllowed(true)
+                .setExpandAtFiles(false)
+                .setExecutionStrategy(Cleave::runUnlessDamaged)
+                .setExecutionExceptionHandler(Cleave::explain);
+    }
+
+    /** Java replaces the bytes of an argument that the locale can't decode. */
+    private static int runUnlessDamaged(CommandLine.ParseResult parsed) {
+        if (parsed.originalArgs().stream().anyMatch(argument -> argument.indexOf(REPLACEMENT) >= 0)) {
+            parsed.commandSpec()
+                    .commandLine()
+                    .getErr()
+                    .println(
+                            "cleave: an argument has bytes that the locale can't represent. Set LC_ALL=C.UTF-8, or give a record's value on the input.");
+            return CommandLine.ExitCode.USAGE;
+        }
+        return new CommandLine.RunLast().execute(parsed);
     }
 
     private static int explain(Exception thrown, CommandLine command, CommandLine.ParseResult parsed) throws Exception {

@@ -11,6 +11,7 @@ import io.cleave.client.internal.read.Deletions;
 import io.cleave.client.internal.read.EndOffsets;
 import io.cleave.client.internal.read.Fetches;
 import io.cleave.client.internal.read.GroupOffsets;
+import io.cleave.client.internal.read.GroupTurns;
 import io.cleave.client.internal.read.Listings;
 import io.cleave.client.internal.read.Names;
 import io.cleave.client.internal.read.Page;
@@ -37,7 +38,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -72,10 +72,7 @@ public final class CleaveClient implements AutoCloseable {
     private final Supplier<TopicRequests<TopicQuery<Integer>>> partitionCounts;
     private final Supplier<TopicRequests<TopicQuery<Boolean>>> deletions;
     private final Supplier<TopicRequests<Listings.PageRequest>> listings;
-    private final Supplier<TopicRequests<GroupOffsets.Operation<?>>> groupOffsets;
-
-    /** By group. Each waits for the one before it, so that a retried commit can't overwrite a later one. */
-    private final Map<String, CompletableFuture<?>> lastGroupOperations = new ConcurrentHashMap<>();
+    private final Supplier<GroupTurns> groupOffsets;
 
     private CleaveClient(List<Address> nodes, ClientOptions options) {
         Login login = options.credentials() == null ? null : new Login(options.credentials());
@@ -106,8 +103,7 @@ public final class CleaveClient implements AutoCloseable {
                 new TopicRequests<>(transport, SystemClock.INSTANCE, new Deletions(appender::deleted), timeout));
         listings = engine.startOnFirstUse(
                 transport -> new TopicRequests<>(transport, SystemClock.INSTANCE, new Listings(), timeout));
-        groupOffsets = engine.startOnFirstUse(
-                transport -> new TopicRequests<>(transport, SystemClock.INSTANCE, new GroupOffsets(), timeout));
+        groupOffsets = engine.startOnFirstUse(transport -> new GroupTurns(transport, SystemClock.INSTANCE, timeout));
         engine.stepSoon();
     }
 
@@ -365,23 +361,18 @@ public final class CleaveClient implements AutoCloseable {
         if (!GroupIds.isLegal(group)) {
             throw new IllegalArgumentException("a group's id has 1 to " + GroupIds.MAX_LENGTH + " characters");
         }
-        CompletableFuture<T> result = operation.result();
-        CompletableFuture<?> previous = Objects.requireNonNullElse(
-                lastGroupOperations.put(group, result), CompletableFuture.completedFuture(null));
-        result.whenComplete((value, failure) -> lastGroupOperations.remove(group, result));
-        previous.whenComplete((value, failure) -> engine.submit(
-                () -> groupOffsets.get().add(operation), () -> operation.fail(new CleaveException(CLOSED))));
+        engine.submit(() -> groupOffsets.get().add(operation), () -> operation.fail(new CleaveException(CLOSED)));
         // A copy, so that a caller who cancels it doesn't let the next one start early.
-        return result.copy();
+        return operation.result().copy();
     }
 
     private static int checkedSize(byte[] value, RecordFields fields) {
-        long size = (long) value.length + fields.size();
+        long size = (long) value.length + fields.countedSize();
         if (size > MAX_VALUE_BYTES) {
             throw new IllegalArgumentException(
                     "a record has " + MAX_VALUE_BYTES + " bytes at most, with its key and headers, not " + size);
         }
-        return (int) size;
+        return value.length + fields.size();
     }
 
     static PartitionRef checkedPlace(String topic, int partition, long offset) {

@@ -21,6 +21,9 @@ public record ClientOptions(
         ClientListener listener,
         @Nullable ClientThreads threads,
         @Nullable Credentials credentials) {
+    /** As good as for ever, and a deadline in nanoseconds still can't overflow. */
+    private static final int LONGEST_TIMEOUT_DAYS = 36_500;
+
     public static final ClientOptions DEFAULTS =
             new ClientOptions(Duration.ofMillis(2), 64 << 20, Duration.ofMinutes(2), ClientListener.NONE, null, null);
 
@@ -28,6 +31,9 @@ public record ClientOptions(
         if (linger.isNegative() || bufferBytes <= 0 || timeout.isNegative() || timeout.isZero()) {
             throw new IllegalArgumentException("the buffer and the timeout must be positive, and linger not negative");
         }
+        timeout = timeout.compareTo(Duration.ofDays(LONGEST_TIMEOUT_DAYS)) < 0
+                ? timeout
+                : Duration.ofDays(LONGEST_TIMEOUT_DAYS);
     }
 
     public ClientOptions withLinger(Duration linger) {

@@ -9,8 +9,10 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -73,5 +75,44 @@ class CleaveClientTest {
             assertThatThrownBy(() -> half.withTimestamp(-1)).hasMessageContaining("negative");
             assertThatThrownBy(() -> client.read("a", -1)).hasMessageContaining("offsets start at 0");
         }
+    }
+
+    @Test
+    void closingFailsThousandsOfCommitsThatWaitForTheirTurn() {
+        CleaveClient client = connect(ClientOptions.DEFAULTS);
+        List<CompletableFuture<Void>> commits = commit(client, 20_000);
+
+        client.close();
+
+        assertThat(commits.get(commits.size() - 1))
+                .failsWithin(Duration.ofSeconds(10))
+                .withThrowableThat()
+                .withMessageContaining("closed");
+    }
+
+    @Test
+    void commitsThatWaitForTheirTurnTimeOutTogether() {
+        try (CleaveClient client = connect(ClientOptions.DEFAULTS.withTimeout(Duration.ofMillis(100)))) {
+            List<CompletableFuture<Void>> commits = commit(client, 1000);
+
+            assertThat(commits.get(commits.size() - 1))
+                    .failsWithin(Duration.ofSeconds(20))
+                    .withThrowableThat()
+                    .withMessageContaining("timed out");
+        }
+    }
+
+    @Test
+    void theLargestRecordAndTheLongestTimeoutAreAccepted() {
+        try (CleaveClient client = connect(ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(Long.MAX_VALUE)))) {
+            assertThat(client.append("a", NewRecord.of(new byte[CleaveClient.MAX_VALUE_BYTES])))
+                    .isNotDone();
+        }
+    }
+
+    private static List<CompletableFuture<Void>> commit(CleaveClient client, int count) {
+        return LongStream.range(0, count)
+                .mapToObj(offset -> client.commit("group", Map.of("a", offset)))
+                .toList();
     }
 }

@@ -63,6 +63,18 @@ public final class Tags {
     public static final int TOPIC_ID = 10_021;
 
     /**
+     * In the response to a gateway's Fetch, and empty: the node hasn't checked the session's other topics since the request
+     * came, so their absence says nothing.
+     */
+    public static final int PARTIAL_FETCH = 10_025;
+
+    /**
+     * In a gateway's ListGroups request, and empty. In the response: the ranges of hashes for which the list is whole, each as
+     * its first and its last hash in 8 big-endian bytes.
+     */
+    public static final int LISTED_RANGES = 10_026;
+
+    /**
      * In an ApiVersions request, as 8 bytes: who makes the changes that follow on this connection. It comes with {@link
      * #RING_VERSION}, which then counts for each of them. So a change names both in any version, also as a stock client's bytes.
      */

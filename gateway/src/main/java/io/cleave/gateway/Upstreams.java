@@ -1,6 +1,7 @@
 package io.cleave.gateway;
 
 import io.cleave.core.ring.Address;
+import io.cleave.core.ring.Ring;
 import io.cleave.server.security.Principal;
 import java.time.Duration;
 import java.util.HashMap;
@@ -27,6 +28,9 @@ final class Upstreams {
 
     private final Upstream.Shared shared;
     private final Map<Optional<String>, Entry> byToken = new HashMap<>();
+
+    /** It outlasts the upstream that learned it, since a secure gateway without clients has none. */
+    private Ring newestRing = Ring.UNKNOWN;
 
     Upstreams(Upstream.Shared shared) {
         this.shared = shared;
@@ -61,12 +65,16 @@ final class Upstreams {
 
     /** Where a new token can log in, even after the nodes that the gateway was started with have gone. */
     synchronized List<Address> knownNodes() {
-        Stream<Address> learned = byToken.values().stream()
-                .limit(1)
-                .flatMap(entry -> entry.upstream.queryEngine.ring().endpoints().values().stream());
-        return Stream.concat(shared.options().bootstrap().stream(), learned)
+        byToken.values().forEach(this::learnFrom);
+        return Stream.concat(shared.options().bootstrap().stream(), newestRing.endpoints().values().stream())
                 .distinct()
                 .toList();
+    }
+
+    private void learnFrom(Entry entry) {
+        for (Ring ring : List.of(entry.upstream.queryEngine.ring(), entry.upstream.appendEngine.ring())) {
+            newestRing = ring.version() > newestRing.version() ? ring : newestRing;
+        }
     }
 
     private Entry entryOf(Optional<String> token) {
@@ -97,6 +105,7 @@ final class Upstreams {
 
     private synchronized void close(Optional<String> token, Entry entry) {
         if (byToken.remove(token, entry)) {
+            learnFrom(entry);
             entry.upstream.close();
         }
     }

@@ -3,8 +3,6 @@ package io.cleave.cli.topic;
 import io.cleave.cli.terminal.Columns;
 import io.cleave.cli.terminal.ExitCodes;
 import io.cleave.cli.terminal.KafkaAccess;
-import java.io.BufferedReader;
-import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
@@ -33,6 +31,9 @@ import picocli.CommandLine.Parameters;
 final class ProduceCommand implements Callable<Integer> {
     /** It maps bytes to characters one to one, so lines pass through unchanged whatever their encoding. */
     private static final Charset BYTES = StandardCharsets.ISO_8859_1;
+
+    /** The one with which Java has decoded the command line. */
+    private static final Charset ARGUMENTS = Charset.forName(System.getProperty("sun.jnu.encoding", "UTF-8"));
 
     public record Produced(String topic, long records) {}
 
@@ -63,9 +64,7 @@ final class ProduceCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         Iterator<String> lines = values.isEmpty()
-                ? new BufferedReader(new InputStreamReader(System.in, BYTES))
-                        .lines()
-                        .iterator()
+                ? new InputLines(System.in)
                 : values.stream().map(ProduceCommand::asBytes).iterator();
         try (var producer = kafka.producer()) {
             checkPartition(producer);
@@ -113,6 +112,6 @@ final class ProduceCommand implements Callable<Integer> {
     }
 
     private static String asBytes(String argument) {
-        return new String(argument.getBytes(StandardCharsets.UTF_8), BYTES);
+        return new String(argument.getBytes(ARGUMENTS), BYTES);
     }
 }

@@ -25,6 +25,7 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import org.apache.kafka.common.record.internal.Records;
 
 /**
@@ -154,6 +155,7 @@ public final class ModelCluster implements Clock {
     }
 
     private FetchResponseData fetch(int node, FetchRequestData request) {
+        assertThat(request.size(new ObjectSerializationCache(), (short) 12)).isLessThan(8 << 20);
         int id = request.sessionEpoch() > 0 ? request.sessionId() : ++sessionIds;
         Map<String, Long> offsets = request.sessionEpoch() > 0 ? sessions.get(id) : new TreeMap<>();
         if (offsets == null) {

@@ -1,6 +1,5 @@
 package io.cleave.core.group;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -20,5 +19,5 @@ public interface GroupBroker {
     }
 
     /** The groups that this node serves, or empty while some are on their way to it. */
-    void listGroups(Consumer<Optional<List<GroupResponse.Summary>>> answer);
+    void listGroups(Consumer<Optional<GroupList>> answer);
 }

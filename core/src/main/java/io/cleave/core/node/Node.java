@@ -2,8 +2,8 @@ package io.cleave.core.node;
 
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
+import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
-import io.cleave.core.group.GroupResponse;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.metrics.NodeStatus;
@@ -333,7 +333,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     }
 
     @Override
-    public void listGroups(Consumer<Optional<List<GroupResponse.Summary>>> answer) {
+    public void listGroups(Consumer<Optional<GroupList>> answer) {
         Owner current = owner();
         if (current == null) {
             answer.accept(Optional.empty());

@@ -4,7 +4,10 @@ import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.group.GroupBroker;
-import io.cleave.core.group.GroupResponse.Summary;
+import io.cleave.core.group.GroupList;
+import io.cleave.core.knownbugs.KnownBug;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Incarnation;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +23,7 @@ class GroupListingTest {
             String topic = s.cluster.traffic.topics().get(0);
             NodeHost node = s.ownerOf(topic);
             Incarnation earlier = s.partitionOf(topic).owner();
-            List<Optional<List<Summary>>> answers = new ArrayList<>();
+            List<Optional<GroupList>> answers = new ArrayList<>();
 
             node.crash();
             node.start();
@@ -32,12 +35,72 @@ class GroupListingTest {
             s.awaitRest();
 
             assertThat(answers).isNotEmpty().allMatch(Optional::isEmpty);
-            assertThat(s.<Optional<List<Summary>>>awaitAnswer(answer -> list(node, answer)))
+            assertThat(s.<Optional<GroupList>>awaitAnswer(answer -> list(node, answer)))
                     .isPresent();
         });
     }
 
-    private static void list(NodeHost node, Consumer<Optional<List<Summary>>> answer) {
+    /** Metadata doesn't name an evicted node, so nobody would be asked about its groups. */
+    @Test
+    void aNodeSaysThatTheListsCannotBeWholeWhileAnEvictedNodesPartitionsHaveNoHeirs() {
+        Scenario.idle(s -> {
+            String topic = s.cluster.traffic.topics().get(0);
+            NodeHost node = s.ownerOf(topic);
+            Incarnation earlier = s.partitionOf(topic).owner();
+            NodeHost other = othersThan(node, s).get(0);
+            List<Optional<GroupList>> answers = new ArrayList<>();
+            assertThat(listOf(other, s).othersHaveOwners()).isTrue();
+
+            node.crash();
+            s.await("it is evicted", () -> !s.table().isLive(earlier));
+            while (s.partitionOf(topic).owner().equals(earlier)) {
+                list(other, answers::add);
+                s.world.runFor(SECOND / 1000);
+            }
+            s.awaitRest();
+
+            assertThat(answers.stream().flatMap(Optional::stream)).anyMatch(list -> !list.othersHaveOwners());
+            assertThat(listOf(other, s).othersHaveOwners()).isTrue();
+        });
+    }
+
+    /** A stock client asks again only the node that didn't answer. */
+    @Test
+    void listsFromBeforeAndAfterAFailoverCoverEveryGroupBetweenThem() {
+        Scenario.idle(s -> {
+            String topic = s.cluster.traffic.topics().get(0);
+            NodeHost node = s.ownerOf(topic);
+            Incarnation earlier = s.partitionOf(topic).owner();
+            List<HashRange> listed = new ArrayList<>();
+            List<NodeHost> others = othersThan(node, s);
+
+            node.crash();
+            others.forEach(other -> listed.addAll(listOf(other, s).served()));
+            s.await("it has heirs", () -> !s.partitionOf(topic).owner().equals(earlier));
+            node.start();
+            s.await("it serves again", node::isServing);
+            s.awaitRest();
+            listed.addAll(listOf(node, s).served());
+
+            KnownBug.stillShows(
+                    "kb12-group-list-misses",
+                    () -> assertThat(listed).anyMatch(range -> range.contains(TopicNames.hash(topic))));
+        });
+    }
+
+    private static List<NodeHost> othersThan(NodeHost node, Scenario s) {
+        return s.cluster.traffic.topics().stream()
+                .map(s::ownerOf)
+                .distinct()
+                .filter(other -> !other.equals(node))
+                .toList();
+    }
+
+    private static GroupList listOf(NodeHost node, Scenario s) {
+        return s.<Optional<GroupList>>awaitAnswer(answer -> list(node, answer)).orElseThrow();
+    }
+
+    private static void list(NodeHost node, Consumer<Optional<GroupList>> answer) {
         node.call(broker -> ((GroupBroker) broker).listGroups(answer));
     }
 }

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves one connection's fetches, one at a time. While a fetch is open it keeps a long poll at each owner of the
  * reader's topics, and it answers as soon as any of them has something, so a stalled owner delays only its own topics.
+ *
+ * <p>An answer to an earlier fetch's poll is too old to be served, and only shows that its owner has news. The next fetch asks
+ * that owner again and waits a moment for it, or else the quickest owner would be the only one that is ever read.
  */
 public final class FetchRouter implements Activity {
     private static final int NO_SESSION = 0;
@@ -43,7 +46,7 @@ public final class FetchRouter implements Activity {
     /** While results fall short of a fetch's min_bytes, each poll brings them again, so polls are this far apart. */
     private static final long REREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    private static final long UNCLAIMED_NANOS = TimeUnit.SECONDS.toNanos(5);
+    private static final long MAX_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int MIN_POLL_BYTES = 64 << 10;
 
     private final Transport transport;
@@ -59,7 +62,6 @@ public final class FetchRouter implements Activity {
     private @Nullable OpenFetch current;
     private int sessionId = NO_SESSION;
     private int nextEpoch;
-    private long lastAnsweredNanos;
 
     /** @param thread the one that polls this activity */
     public FetchRouter(Transport transport, Clock clock, FetchMemory memory, MemoryPool responses, Executor thread) {
@@ -89,20 +91,16 @@ public final class FetchRouter implements Activity {
         for (startNext(); current != null && !current.isAnswering; startNext()) {
             long now = clock.nanos();
             long next = subscription.wakeRested(now);
-            if (!isDue(current, now)) {
-                long limit = now < current.deadlineNanos ? current.deadlineNanos : current.deadlineNanos + GRACE_NANOS;
+            long awaitedUntil = awaitNews(current, now);
+            boolean awaits = now < awaitedUntil && (subscription.ready().isEmpty() || memory.hasRoomForResults());
+            if (awaits || !isDue(current, now)) {
+                long due = now < current.deadlineNanos ? current.deadlineNanos : current.deadlineNanos + GRACE_NANOS;
+                long limit = awaits ? awaitedUntil : due;
                 return Math.min(Math.min(next, limit), pollOwners(current, now));
             }
             answerInTurn(current);
         }
-        if (current != null || subscription.ready().isEmpty()) {
-            return NEVER;
-        }
-        if (clock.nanos() - lastAnsweredNanos >= UNCLAIMED_NANOS) {
-            subscription.dropResults();
-            return NEVER;
-        }
-        return lastAnsweredNanos + UNCLAIMED_NANOS;
+        return NEVER;
     }
 
     @Override
@@ -166,6 +164,20 @@ public final class FetchRouter implements Activity {
         }
     }
 
+    /** Returns until when the fetch waits for the owners that have news. One that has stalled holds up a single fetch. */
+    private long awaitNews(OpenFetch fetch, long now) {
+        long until = Long.MIN_VALUE;
+        for (OwnerSession session : subscription.sessions()) {
+            if (session.hasNews && session.answeredAtNanos < fetch.startedAtNanos) {
+                session.hasNews = false;
+                session.awaitedUntilNanos =
+                        now + Math.min(MAX_PATIENCE_NANOS, SILENCE_TIMEOUT_NANOS + 2 * session.slownessNanos);
+            }
+            until = Math.max(until, session.awaitedUntilNanos);
+        }
+        return until;
+    }
+
     private boolean isDue(OpenFetch fetch, long now) {
         if (fetch.hasRefusals() || now >= fetch.deadlineNanos + GRACE_NANOS) {
             return true;
@@ -194,21 +206,24 @@ public final class FetchRouter implements Activity {
         int minBytes = Math.max(1, fetch.minBytes / Math.max(1, sessions.size()));
         long next = NEVER;
         for (OwnerSession session : sessions) {
+            boolean isAwaited = now < session.awaitedUntilNanos;
             if (session.isPolling) {
-                boolean isOutdated =
-                        session.hasChanges() || (waitNanos == 0 && session.sentAtNanos < fetch.startedAtNanos);
+                boolean isOutdated = session.hasChanges()
+                        || ((isAwaited || waitNanos == 0) && session.sentAtNanos < fetch.startedAtNanos);
                 if (isOutdated && !session.isHurried && transport.isReady(session.node)) {
                     // Any request behind a poll makes the node end it.
                     session.isHurried = true;
                     transport.send(
                             session.node, new ApiVersionsRequestData(), SILENCE_TIMEOUT_NANOS, Transport.Reply.IGNORED);
                 }
-            } else if (!subscription.ready().isEmpty() && now < session.sentAtNanos + REREAD_NANOS) {
+            } else if (!subscription.ready().isEmpty()
+                    && session.sentAtNanos >= fetch.startedAtNanos
+                    && now < session.sentAtNanos + REREAD_NANOS) {
                 next = Math.min(next, session.sentAtNanos + REREAD_NANOS);
             } else if (now < session.notBeforeNanos) {
                 next = Math.min(next, session.notBeforeNanos);
             } else if ((waitNanos > 0 || !isHeard(session, fetch)) && transport.isReady(session.node)) {
-                send(session, waitNanos, minBytes, maxBytes, now);
+                send(session, isAwaited ? 0 : waitNanos, minBytes, maxBytes, now);
             }
         }
         return next;
@@ -231,14 +246,20 @@ public final class FetchRouter implements Activity {
                 }
                 session.isPolling = false;
                 session.retries = 0;
-                session.confirmedAtNanos = session.sentAtNanos;
-                session.accepted(response.sessionId());
-                subscription.take(session, response, ringVersion, current != null && !current.isAnswering);
+                session.slownessNanos = Math.max(0, clock.nanos() - now - waitNanos);
+                session.accepted(response);
+                boolean isFresh = current != null && !current.isAnswering && now >= current.startedAtNanos;
+                if (isFresh) {
+                    session.awaitedUntilNanos = Long.MIN_VALUE;
+                }
+                session.hasNews = false;
+                subscription.take(session, response, ringVersion, isFresh);
             }
 
             @Override
             public void lost() {
                 session.isPolling = false;
+                session.awaitedUntilNanos = Long.MIN_VALUE;
                 session.reset();
                 session.notBeforeNanos = clock.nanos() + Backoff.nanos(session.retries++);
             }
@@ -258,8 +279,8 @@ public final class FetchRouter implements Activity {
     private void answer(OpenFetch fetch) {
         if (fetch.equals(current)) {
             current = null;
-            lastAnsweredNanos = clock.nanos();
             fetch.request.guarded(() -> fetch.request.answer(fetch.respond(subscription)));
+            subscription.dropResults();
             if (!memory.hasRoomForTopics()) {
                 sessionId = NO_SESSION;
                 subscription.keepOnly(Set.of());

@@ -3,6 +3,7 @@ package io.cleave.gateway.fetch;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.server.kafka.fetch.FetchMessages;
 import io.cleave.server.kafka.wire.KafkaRequest;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -62,11 +63,14 @@ final class OpenFetch {
         return false;
     }
 
-    /** Takes the oldest results that fit. A response that isn't incremental must name all the other topics too. */
+    /** Takes the results that fit, first those of the topics that have waited longest. A response that isn't incremental must name all the other topics too. */
     FetchResponseData respond(Subscription subscription) {
         Set<ReaderCursor> others = new LinkedHashSet<>(incremental ? subscription.moved() : subscription.cursors());
         int bytes = 0;
-        for (ReaderCursor cursor : List.copyOf(subscription.ready())) {
+        List<ReaderCursor> inTurn = subscription.ready().stream()
+                .sorted(Comparator.comparingLong(cursor -> cursor.servedAtNanos))
+                .toList();
+        for (ReaderCursor cursor : inTurn) {
             if (bytes > 0 && bytes + cursor.resultBytes() > maxBytes) {
                 break;
             }
@@ -77,6 +81,7 @@ final class OpenFetch {
                 result.setErrorCode(Errors.NOT_LEADER_OR_FOLLOWER.code());
             }
             cursor.isServed = true;
+            cursor.servedAtNanos = startedAtNanos;
             others.remove(cursor);
             report(cursor, result, subscription);
         }
@@ -96,7 +101,10 @@ final class OpenFetch {
     /** A high watermark without records tells a reader that it has reached the end, so it must be newer than the fetch. */
     private boolean isConfirmed(ReaderCursor cursor) {
         OwnerSession session = cursor.session;
-        return session != null && session.confirmedAtNanos >= startedAtNanos && session.isCurrent(cursor);
+        return session != null
+                && session.isCurrent(cursor)
+                && cursor.highWatermark >= 0
+                && Math.max(session.confirmedAtNanos, cursor.confirmedAtNanos) >= startedAtNanos;
     }
 
     private void report(ReaderCursor cursor, PartitionData data, Subscription subscription) {

@@ -1,6 +1,8 @@
 package io.cleave.gateway.fetch;
 
+import io.cleave.client.internal.read.FetchShares;
 import io.cleave.common.CustomRequest;
+import io.cleave.common.Tags;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.server.kafka.common.TopicIds;
 import java.util.HashMap;
@@ -24,6 +26,9 @@ final class OwnerSession {
     private final Set<PartitionRef> removed = new LinkedHashSet<>();
     private int id;
     private int epoch;
+    private boolean leftSomeOut;
+    private boolean namedAll;
+    private boolean startsOver;
 
     boolean isPolling;
     boolean isHurried;
@@ -31,8 +36,20 @@ final class OwnerSession {
     int retries;
     long notBeforeNanos = Long.MIN_VALUE;
 
-    /** When the latest poll that was answered had been sent. What it said, or left unsaid, was true after that. */
+    /** When the latest poll that was answered had been sent. What it said was true after that. */
+    long answeredAtNanos = Long.MIN_VALUE;
+
+    /** The same for the latest poll that covered every topic, so that what it left unsaid was true too. */
     long confirmedAtNanos = Long.MIN_VALUE;
+
+    /** The owner is known to have something that the reader hasn't been given. */
+    boolean hasNews;
+
+    /** Until then the open fetch waits for that news, unless it comes sooner. */
+    long awaitedUntilNanos = Long.MIN_VALUE;
+
+    /** How long the latest answer took, beyond the wait that its poll allowed. */
+    long slownessNanos;
 
     OwnerSession(int node) {
         this.node = node;
@@ -67,22 +84,28 @@ final class OwnerSession {
         return !changed.contains(cursor);
     }
 
-    /** The member that an answer about the topic is for. One that has changed since the request wasn't asked about. */
     @Nullable
-    ReaderCursor askedAbout(PartitionRef name) {
-        ReaderCursor cursor = members.get(name);
-        return cursor == null || changed.contains(cursor) ? null : cursor;
+    ReaderCursor member(PartitionRef name) {
+        return members.get(name);
     }
 
     FetchRequestData nextRequest(int maxWaitMillis, int minBytes, int maxBytes) {
+        if (startsOver) {
+            changed.addAll(members.values());
+            startsOver = false;
+        }
+        List<ReaderCursor> named = FetchShares.take(changed, cursor -> cursor.name);
+        leftSomeOut = !changed.isEmpty();
+        namedAll = named.size() == members.size();
         boolean byId = members.keySet().stream().limit(1).anyMatch(name -> !name.hasName());
         FetchRequestData request = (byId ? new FetchById() : new FetchRequestData())
-                .setMaxWaitMs(maxWaitMillis)
+                .setMaxWaitMs(leftSomeOut ? 0 : maxWaitMillis)
                 .setMinBytes(minBytes)
                 .setMaxBytes(maxBytes)
                 .setSessionId(id)
                 .setSessionEpoch(epoch);
-        for (ReaderCursor cursor : epoch == 0 ? members.values() : changed) {
+        for (ReaderCursor cursor : named) {
+            cursor.highWatermark = -1;
             FetchPartition partition = new FetchPartition()
                     .setPartition(cursor.name.index())
                     .setFetchOffset(cursor.offset)
@@ -93,25 +116,33 @@ final class OwnerSession {
                             .setTopicId(TopicIds.uuidOf(cursor.name))
                             .setPartitions(List.of(partition)));
         }
-        if (epoch != 0) {
-            removed.forEach(name -> request.forgottenTopicsData()
-                    .add(new ForgottenTopic()
-                            .setTopic(name.topic())
-                            .setTopicId(TopicIds.uuidOf(name))
-                            .setPartitions(List.of(name.index()))));
+        if (epoch == 0) {
+            removed.clear();
+        } else {
+            FetchShares.take(removed, name -> name)
+                    .forEach(name -> request.forgottenTopicsData()
+                            .add(new ForgottenTopic()
+                                    .setTopic(name.topic())
+                                    .setTopicId(TopicIds.uuidOf(name))
+                                    .setPartitions(List.of(name.index()))));
         }
-        changed.clear();
-        removed.clear();
         return request;
     }
 
-    /** @param grantedId 0 if the owner keeps no session */
-    void accepted(int grantedId) {
-        id = grantedId;
+    void accepted(FetchResponseData response) {
+        // It is 0 if the owner keeps no session.
+        id = response.sessionId();
+        startsOver = id == 0 && !leftSomeOut;
+        answeredAtNanos = sentAtNanos;
+        boolean isPartial =
+                response.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.PARTIAL_FETCH);
+        if (id == 0 ? namedAll : !isPartial) {
+            confirmedAtNanos = sentAtNanos;
+        }
         epoch = id == 0 ? 0 : epoch % Integer.MAX_VALUE + 1;
     }
 
-    /** The next request names every topic again. */
+    /** The next requests name every topic again. */
     void reset() {
         epoch = 0;
         changed.addAll(members.values());

@@ -22,6 +22,10 @@ final class ReaderCursor {
     /** The end of the topic, as its present owner last gave it. */
     long highWatermark = -1;
 
+    /** When the poll had been sent whose answer gave it. */
+    long confirmedAtNanos = Long.MIN_VALUE;
+
+    long servedAtNanos = Long.MIN_VALUE;
     long reportedHighWatermark = -1;
     long lowWatermark = -1;
 
@@ -39,14 +43,18 @@ final class ReaderCursor {
 
     /** Whether waiting can't make the result any larger, because it is an error or stops short of the end. */
     boolean hasFinalResult() {
-        if (result == null || result.errorCode() != Errors.NONE.code()) {
-            return result != null;
-        }
+        return result != null && (result.errorCode() != Errors.NONE.code() || stopsShort(result));
+    }
+
+    /** Whether the topic has more records than the answer holds. */
+    boolean stopsShort(PartitionData answer) {
         long next = offset;
-        for (var batch : ((MemoryRecords) result.records()).batches()) {
-            next = batch.nextOffset();
+        if (next < answer.highWatermark() && answer.records() instanceof MemoryRecords records) {
+            for (var batch : records.batches()) {
+                next = batch.nextOffset();
+            }
         }
-        return next < result.highWatermark();
+        return next < answer.highWatermark();
     }
 
     int resultBytes() {

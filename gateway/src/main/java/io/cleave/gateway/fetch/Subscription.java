@@ -23,8 +23,9 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The topics that one connection reads, each in a session at its owner. Polls at different owners end at different
- * times, so results wait here for the reader's next fetch. They are only a cache: one that is dropped is fetched again.
+ * The topics that one connection reads, each in a session at its owner. A result is kept only for the fetch that was open
+ * when it was asked for: before the next one, its records may be deleted or its missing topic created. One that is dropped
+ * is fetched again.
  */
 final class Subscription {
     private final Transport transport;
@@ -34,7 +35,7 @@ final class Subscription {
     private final Map<Integer, OwnerSession> sessions = new HashMap<>();
     private final BackoffQueue<ReaderCursor> resting = new BackoffQueue<>();
 
-    /** Those with a result, oldest first. */
+    /** Those with a result. */
     private final Set<ReaderCursor> ready = new LinkedHashSet<>();
 
     /** Those whose high watermark has changed without records. */
@@ -109,11 +110,11 @@ final class Subscription {
         return result;
     }
 
-    /** Frees the results that the reader hasn't come for. */
+    /** Frees the results that the reader hasn't been given. */
     void dropResults() {
         for (ReaderCursor cursor : List.copyOf(ready)) {
             takeResult(cursor);
-            route(cursor);
+            route(cursor).hasNews = true;
         }
     }
 
@@ -142,30 +143,41 @@ final class Subscription {
     /**
      * Takes in an owner's response.
      *
-     * @param isAwaited whether a fetch is waiting for it
+     * @param isAwaited whether a fetch is waiting for it, and was already when the poll was sent
      */
     void take(OwnerSession session, FetchResponseData response, long ringVersionAsked, boolean isAwaited) {
-        boolean mayKeep = isAwaited && ready.isEmpty() ? memory.hasRoomForAwaitedResults() : memory.hasRoomForResults();
+        boolean mayKeep =
+                isAwaited && (ready.isEmpty() ? memory.hasRoomForAwaitedResults() : memory.hasRoomForResults());
         for (FetchableTopicResponse topic : response.responses()) {
             for (PartitionData answer : topic.partitions()) {
                 ReaderCursor cursor =
-                        session.askedAbout(TopicIds.partition(topic.topic(), topic.topicId(), answer.partitionIndex()));
-                if (cursor == null) {
+                        session.member(TopicIds.partition(topic.topic(), topic.topicId(), answer.partitionIndex()));
+                if (cursor == null || !session.isCurrent(cursor)) {
+                    // This isn't what the reader now asks. The owner answers afresh when it is told.
                     continue;
                 }
                 if (answer.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code()) {
                     leave(cursor);
                     long wait = transport.ring().version() > ringVersionAsked ? 0 : Backoff.nanos(cursor.retries++);
                     resting.add(cursor, clock.nanos() + wait);
-                } else if (mayKeep
-                        || answer.records() == null
-                        || answer.records().sizeInBytes() == 0) {
+                } else if (mayKeep || !(hasRecords(answer) || (hasError(answer) && !isAwaited))) {
+                    cursor.confirmedAtNanos = session.sentAtNanos;
+                    session.hasNews |= cursor.stopsShort(answer);
                     keep(cursor, answer);
                 } else {
                     session.put(cursor);
+                    session.hasNews = true;
                 }
             }
         }
+    }
+
+    private static boolean hasRecords(PartitionData answer) {
+        return answer.records() != null && answer.records().sizeInBytes() > 0;
+    }
+
+    private static boolean hasError(PartitionData answer) {
+        return answer.errorCode() != Errors.NONE.code();
     }
 
     private void keep(ReaderCursor cursor, PartitionData answer) {
@@ -174,7 +186,7 @@ final class Subscription {
         cursor.lowWatermark = answer.logStartOffset();
         // The records point into a buffer that the connection is about to use again.
         ByteBuffer records = answer.records() instanceof MemoryRecords read ? read.buffer() : ByteBuffer.allocate(0);
-        if (records.hasRemaining() || answer.errorCode() != Errors.NONE.code()) {
+        if (records.hasRemaining() || hasError(answer)) {
             takeResult(cursor);
             cursor.result = answer.setRecords(MemoryRecords.readableRecords(
                     ByteBuffer.allocate(records.remaining()).put(records).flip()));
@@ -191,12 +203,14 @@ final class Subscription {
         }
     }
 
-    private void route(ReaderCursor cursor) {
+    private OwnerSession route(ReaderCursor cursor) {
         int owner = ownerOf(cursor);
         if (cursor.session != null && cursor.session.node != owner) {
             leave(cursor);
         }
-        sessions.computeIfAbsent(owner, OwnerSession::new).put(cursor);
+        OwnerSession session = sessions.computeIfAbsent(owner, OwnerSession::new);
+        session.put(cursor);
+        return session;
     }
 
     private void leave(ReaderCursor cursor) {

@@ -25,6 +25,7 @@ import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
@@ -114,8 +115,12 @@ public final class GroupRouter {
             case LIST_GROUPS ->
                 forwarder.forward(
                         request,
-                        new RingRefresh(
-                                () -> forwarder.forward(request, new ListGroupsCall(request, forwarder.ring()))));
+                        new RingRefresh(() -> forwarder.forward(
+                                request,
+                                new ListGroupsCall(
+                                        request.parse(new ListGroupsRequestData()),
+                                        forwarder.ring(),
+                                        request::answer))));
             case DESCRIBE_GROUPS -> forwarder.forward(request, ManyGroupsCall.describe(request));
             case DELETE_GROUPS -> forwarder.forward(request, ManyGroupsCall.delete(request));
             default -> throw new IllegalArgumentException(request.api() + " isn't about groups");

@@ -1,43 +1,55 @@
 package io.cleave.gateway.group;
 
+import io.cleave.common.RangeTags;
+import io.cleave.core.group.GroupIds;
+import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.Ring;
+import io.cleave.core.ring.Route;
 import io.cleave.gateway.forward.Call;
 import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.forward.RetryPolicy;
-import io.cleave.server.kafka.wire.KafkaRequest;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
-/** Gathers every node's groups. Its items are the ring's partitions, so each one's owner is asked even if it changes. */
-final class ListGroupsCall implements Call<Long> {
-    private final KafkaRequest request;
-    private final List<Long> firstHashes;
+/** Gathers every node's groups. Each node says for which hashes it speaks, and the rest are asked for again. */
+final class ListGroupsCall implements Call<HashRange> {
+    /** The client's own version may be too old for tags. */
+    static final short VERSION = 5;
+
+    private final RawMessage question;
+    private final Consumer<ListGroupsResponseData> answer;
+    private final List<HashRange> ranges;
     private final Map<String, ListedGroup> groups = new TreeMap<>();
     private boolean whole;
 
-    ListGroupsCall(KafkaRequest request, Ring ring) {
-        this.request = request;
-        // Only to refuse a malformed one here.
-        request.parse(new ListGroupsRequestData());
-        firstHashes = ring.routes().stream().map(route -> route.range().first()).toList();
+    ListGroupsCall(ListGroupsRequestData asked, Ring ring, Consumer<ListGroupsResponseData> answer) {
+        this.answer = answer;
+        ListGroupsRequestData tagged = new ListGroupsRequestData()
+                .setStatesFilter(asked.statesFilter())
+                .setTypesFilter(asked.typesFilter());
+        tagged.unknownTaggedFields().add(RangeTags.of(List.of()));
+        question = RawMessage.of(tagged, VERSION);
+        ranges = ring.routes().stream().map(Route::range).toList();
         whole = ring.version() > 0;
     }
 
     @Override
-    public List<Long> items() {
-        return firstHashes;
+    public List<HashRange> items() {
+        return ranges;
     }
 
     @Override
-    public OptionalLong hashOf(Long hash) {
-        return OptionalLong.of(hash);
+    public OptionalLong hashOf(HashRange range) {
+        return OptionalLong.of(range.first());
     }
 
     @Override
@@ -46,26 +58,45 @@ final class ListGroupsCall implements Call<Long> {
     }
 
     @Override
-    public ApiMessage request(List<Long> hashes) {
-        return RawMessage.of(request);
+    public ApiMessage request(List<HashRange> asked) {
+        return question;
     }
 
     @Override
-    public List<Long> answered(List<Long> hashes, ApiMessage response) {
+    public List<HashRange> answered(List<HashRange> asked, ApiMessage response) {
         ListGroupsResponseData listed = ((RawMessage) response).parse(new ListGroupsResponseData());
-        listed.groups().forEach(group -> groups.put(group.groupId(), group));
-        return listed.errorCode() == Errors.NONE.code() ? List.of() : hashes;
+        if (listed.errorCode() != Errors.NONE.code()) {
+            return asked;
+        }
+        // A node of an earlier release doesn't say.
+        List<HashRange> served = RangeTags.rangesIn(listed).orElse(asked).stream()
+                .sorted(Comparator.comparingLong(HashRange::first))
+                .toList();
+        for (ListedGroup group : listed.groups()) {
+            long hash = GroupIds.hash(group.groupId());
+            int place = HashRange.floorIndex(served, range -> range, hash);
+            if (place >= 0 && served.get(place).contains(hash)) {
+                groups.put(group.groupId(), group);
+            }
+        }
+        List<HashRange> left = asked;
+        for (HashRange covered : served) {
+            left = left.stream()
+                    .flatMap(range -> range.without(covered).stream())
+                    .toList();
+        }
+        return left;
     }
 
     @Override
-    public void failed(List<Long> hashes, boolean inDoubt) {
+    public void failed(List<HashRange> asked, boolean inDoubt) {
         whole = false;
     }
 
     @Override
     public void finish() {
         ListGroupsResponseData response = new ListGroupsResponseData();
-        request.answer(
+        answer.accept(
                 whole
                         ? response.setGroups(List.copyOf(groups.values()))
                         : response.setErrorCode(Errors.COORDINATOR_LOAD_IN_PROGRESS.code()));

@@ -4,6 +4,7 @@ import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupLag;
+import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse;
 import io.cleave.core.group.OffsetKey;
@@ -91,14 +92,14 @@ final class GroupLagMonitor {
 
     private Measurement measure() {
         long beganAtNanos = System.nanoTime();
-        Optional<List<GroupResponse.Summary>> listed = GroupLagMonitor.<Optional<List<GroupResponse.Summary>>>ask(
-                        groups::listGroups)
-                .join();
+        Optional<GroupList> listed =
+                GroupLagMonitor.<Optional<GroupList>>ask(groups::listGroups).join();
         if (listed.isEmpty()) {
             // Partitions are on their way here. That passes, and the last figures are better than none meanwhile.
             return last;
         }
-        List<String> ids = listed.get().stream().map(GroupResponse.Summary::id).toList();
+        List<String> ids =
+                listed.get().groups().stream().map(GroupResponse.Summary::id).toList();
         Map<String, Long> lags = new HashMap<>();
         long lookUps = 0;
         for (int from = 0; from < ids.size(); from += GROUPS_PER_BATCH) {
@@ -112,7 +113,7 @@ final class GroupLagMonitor {
         }
         return new Measurement(
                 ids.size(),
-                listed.get().stream()
+                listed.get().groups().stream()
                         .map(group -> new GroupLag(
                                 group.id(),
                                 group.state(),

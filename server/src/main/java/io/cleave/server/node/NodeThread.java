@@ -1,8 +1,8 @@
 package io.cleave.server.node;
 
 import io.cleave.core.group.GroupBroker;
+import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
-import io.cleave.core.group.GroupResponse;
 import io.cleave.core.log.WriteSchedule;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
@@ -172,7 +172,7 @@ final class NodeThread implements Broker, GroupBroker, Relaying, AutoCloseable {
     }
 
     @Override
-    public void listGroups(Consumer<Optional<List<GroupResponse.Summary>>> answer) {
+    public void listGroups(Consumer<Optional<GroupList>> answer) {
         postForClient(node -> node.listGroups(answer), 0);
     }
 

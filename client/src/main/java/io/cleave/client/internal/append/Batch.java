@@ -47,6 +47,7 @@ final class Batch {
     /** Whether that was so long before the latest attempt that the topic may have forgotten this producer since. */
     private boolean late;
 
+    private boolean isPartOfDoubtedFirst;
     private long doubtedSinceNanos;
     private long doubtedSinceMillis;
 
@@ -76,6 +77,26 @@ final class Batch {
     }
 
     /**
+     * For a batch that a node has refused as too large, or one behind it. Its records keep their sequence numbers. So if
+     * an earlier attempt at the whole still arrives after the limit was raised, no record is stored twice.
+     */
+    List<Batch> cutInto(int limitBytes) {
+        List<Batch> parts = new ArrayList<>();
+        for (int taken = 0; taken < appends.size(); ) {
+            Batch part = new Batch(queue, position.after(taken), timestamp);
+            part.doubted = doubted;
+            part.doubtedSinceNanos = doubtedSinceNanos;
+            part.doubtedSinceMillis = doubtedSinceMillis;
+            part.isPartOfDoubtedFirst = isPartOfDoubtedFirst || (doubted && position.sequence() == 0);
+            while (taken < appends.size() && part.offer(appends.get(taken), limitBytes)) {
+                taken++;
+            }
+            parts.add(part);
+        }
+        return parts;
+    }
+
+    /**
      * Call it as each attempt begins, and as a doubted batch's is answered. The wall clock is asked too, since the other
      * stops while a machine sleeps.
      */
@@ -92,7 +113,7 @@ final class Batch {
      * because a straggler of one would be welcome in the topic's next life.
      */
     boolean needsAKnownProducer() {
-        return !late && position.sequence() > 0;
+        return !late && position.sequence() > 0 && !isPartOfDoubtedFirst;
     }
 
     boolean isStored() {

@@ -8,12 +8,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** One partition's unanswered appends: their order, their sequence numbers, and which batch may be sent next. */
 final class PartitionQueue {
-    /** Nodes remember the offsets of this many batches, so any batch in the window can be repeated. */
+    /** Nodes remember the offsets of this many batches, so only the window's first so many are sent, and any of them can be repeated. */
     static final int WINDOW = 5;
 
     final PartitionRef partition;
@@ -100,7 +101,7 @@ final class PartitionQueue {
             return -1;
         }
         long newestFlight = -1;
-        for (int i = 0; i < window.size(); i++) {
+        for (int i = 0; i < Math.min(window.size(), WINDOW); i++) {
             Batch batch = window.get(i);
             if (batch.flight != null) {
                 if (batch.flight.number() < newestFlight) {
@@ -156,13 +157,26 @@ final class PartitionQueue {
 
     private void refusedForSize(Batch batch, String reason) {
         if (batch.appends.size() > 1) {
-            batchLimitBytes = Math.min(batchLimitBytes, batch.maxBytes() / 2);
-            broken = true;
+            if (batch.sentAsFirst) {
+                // The refusals of those behind it would halve the limit several times for one mistake.
+                batchLimitBytes = Math.min(batchLimitBytes, batch.maxBytes() / 2);
+            }
+            List<Batch> rest = window.subList(window.indexOf(batch), window.size());
+            List<Batch> parts = rest.stream().flatMap(this::cutIfTooLarge).toList();
+            rest.clear();
+            window.addAll(parts);
         } else {
             // It may have been the only record that was too large.
             batchLimitBytes = Batch.FULL_BYTES;
             giveUp(batch, reason);
         }
+    }
+
+    private Stream<Batch> cutIfTooLarge(Batch batch) {
+        boolean isWaiting = batch.flight == null && !batch.isStored() && batch.failure == null;
+        return isWaiting && batch.maxBytes() > batchLimitBytes
+                ? batch.cutInto(batchLimitBytes).stream()
+                : Stream.of(batch);
     }
 
     boolean hasAttemptUnderWay() {
@@ -223,25 +237,9 @@ final class PartitionQueue {
             }
         }
         noneStored = false;
-        if (window.stream().anyMatch(batch -> batch.appends.size() > 1 && batch.maxBytes() > batchLimitBytes)) {
-            returnWindowToWaiting();
-        }
         for (Batch batch : window) {
             batch.position = next;
             next = next.after(batch.appends.size());
-        }
-    }
-
-    private void returnWindowToWaiting() {
-        PendingAppend first = firstWaiting;
-        PendingAppend last = lastWaiting;
-        firstWaiting = null;
-        lastWaiting = null;
-        window.forEach(batch -> batch.appends.forEach(this::add));
-        window.clear();
-        if (first != null) {
-            add(first);
-            lastWaiting = last;
         }
     }
 

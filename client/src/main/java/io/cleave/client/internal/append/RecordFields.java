@@ -47,6 +47,11 @@ public final class RecordFields {
         return size;
     }
 
+    /** What counts against the limit on a record: all but what a record without a key or headers has too. */
+    public int countedSize() {
+        return key.length + headers.length - NONE.key.length - NONE.headers.length;
+    }
+
     long timestampOr(long whenSent) {
         return timestamp == WHEN_SENT ? whenSent : timestamp;
     }

@@ -25,6 +25,8 @@ final class FetchSession {
     private final Set<PartitionRef> forgotten = new LinkedHashSet<>();
     private int id;
     private int epoch;
+    private boolean startsOver;
+    private boolean leftSomeOut;
 
     boolean polling;
     boolean hurried;
@@ -50,7 +52,10 @@ final class FetchSession {
     }
 
     void advanced(TailCursor follower) {
-        untold.put(follower.partition, follower);
+        // Without a session each is named in its turn anyway.
+        if (id != 0) {
+            untold.put(follower.partition, follower);
+        }
     }
 
     boolean isEmpty() {
@@ -69,23 +74,30 @@ final class FetchSession {
 
     FetchRequestData nextRequest() {
         boolean full = epoch == 0;
+        if (full) {
+            forgotten.clear();
+        }
+        if (startsOver) {
+            // Those that were still waiting go first, so that all get their turn even if no session lasts.
+            untold.putAll(members);
+            startsOver = false;
+        }
+        List<TailCursor> named = FetchShares.take(untold.values(), follower -> follower.partition);
+        leftSomeOut = !untold.isEmpty();
         FetchRequestData request = new FetchRequestData()
-                .setMaxWaitMs(MAX_WAIT_MILLIS)
+                .setMaxWaitMs(leftSomeOut ? 0 : MAX_WAIT_MILLIS)
                 .setMinBytes(1)
                 .setMaxBytes(ReadCursor.MAX_RESPONSE_BYTES)
                 .setSessionId(id)
                 .setSessionEpoch(epoch)
-                .setTopics((full ? members : untold)
-                        .values().stream().map(ReadCursor::asked).toList());
+                .setTopics(named.stream().map(ReadCursor::asked).toList());
         if (full) {
             request.unknownTaggedFields().add(new RawTaggedField(Tags.LIVE, new byte[0]));
         } else {
-            request.setForgottenTopicsData(forgotten.stream()
+            request.setForgottenTopicsData(FetchShares.take(forgotten, gone -> gone).stream()
                     .map(gone -> new ForgottenTopic().setTopic(gone.topic()).setPartitions(List.of(gone.index())))
                     .toList());
         }
-        untold.clear();
-        forgotten.clear();
         return request;
     }
 
@@ -93,10 +105,12 @@ final class FetchSession {
     void accepted(int grantedId) {
         id = grantedId;
         epoch = id == 0 ? 0 : epoch % Integer.MAX_VALUE + 1;
+        startsOver = id == 0 && !leftSomeOut;
     }
 
-    /** The next request names every topic again, and lets the node drop the old session if it still has it. */
+    /** The next requests name every topic again, and let the node drop the old session if it still has it. */
     void reset() {
         epoch = 0;
+        startsOver = true;
     }
 }

@@ -44,7 +44,11 @@ public final class TopicRequests<E extends TopicRequest> implements Activity {
     }
 
     public void add(E request) {
-        request.deadlineNanos = clock.nanos() + timeoutNanos;
+        add(request, clock.nanos() + timeoutNanos);
+    }
+
+    void add(E request, long deadlineNanos) {
+        request.deadlineNanos = deadlineNanos;
         unfinished++;
         route(request);
     }

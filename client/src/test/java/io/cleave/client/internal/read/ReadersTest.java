@@ -111,6 +111,25 @@ class ReadersTest implements RecordHandler {
     }
 
     @Test
+    void aTailFollowsMoreTopicsThanOneRequestCanName() {
+        ModelNetwork network = tail();
+        List<String> topics =
+                IntStream.range(0, 36_000).mapToObj(i -> i + "t".repeat(230)).toList();
+        topics.forEach(topic -> network.activity(Tailer.class).follow(PartitionRef.named(topic), 0));
+        for (int round = 1; round <= 2; round++) {
+            topics.forEach(topic -> write(topic, 1));
+            cluster.forgetSessions();
+            for (int poll = 0; poll < 7; poll++) {
+                cluster.pass(Duration.ofSeconds(1));
+                network.activity(Tailer.class).poll();
+                network.roundTrip(0);
+            }
+
+            assertThat(seen.values().stream().mapToInt(List::size).sum()).isEqualTo(round * topics.size());
+        }
+    }
+
+    @Test
     void aTailDropsADeletedTopicAndKeepsTheRest() {
         ModelNetwork network = tail();
         write("a", 3);

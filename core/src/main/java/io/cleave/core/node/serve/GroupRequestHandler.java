@@ -6,6 +6,7 @@ import io.cleave.core.group.GroupChange;
 import io.cleave.core.group.GroupCoordinator;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupIds;
+import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse.Summary;
 import io.cleave.core.log.RecordKind;
@@ -112,16 +113,20 @@ public final class GroupRequestHandler {
                 now);
     }
 
-    public void list(Consumer<Optional<List<Summary>>> answer) {
+    public void list(Consumer<Optional<GroupList>> answer) {
         if (earlierLifeStillOwnsPartitions()) {
             answer.accept(Optional.empty());
             return;
         }
         List<Summary> groups = new ArrayList<>();
+        List<HashRange> served = new ArrayList<>();
         for (LocalPartition local : state.partitions()) {
             if (local.needsAdopting()) {
                 answer.accept(Optional.empty());
                 return;
+            }
+            if (local.isServing()) {
+                served.add(local.partition().range());
             }
             // A source lists what it has sealed too, so that a move hides no group from a client that asks every node.
             for (Group group : state.topics.groups(local.partition().range())) {
@@ -132,7 +137,10 @@ public final class GroupRequestHandler {
                         group.members().size()));
             }
         }
-        answerWhenSafe(environment.clock().nanos(), Optional.of(groups), Optional.empty(), answer);
+        boolean othersHaveOwners = state.table().partitions().stream()
+                .allMatch(partition -> state.table().isLive(partition.owner()));
+        GroupList list = new GroupList(groups, served, othersHaveOwners);
+        answerWhenSafe(environment.clock().nanos(), Optional.of(list), Optional.empty(), answer);
     }
 
     /** Until those have heirs, no node would list their groups, and a client would take the joined lists for whole. */

@@ -133,6 +133,10 @@ public final class Fetcher {
             Refusal refusal = refusals.apply(partition);
             if (refusal == null) {
                 session.follow(partition, place.fetchOffset(), place.partitionMaxBytes());
+                if (Poll.isForGateway(request, session)) {
+                    // It may have thrown away the last answer about a topic that it names again.
+                    session.reportAgain(partition);
+                }
             } else {
                 FetchMessages.add(response, partition, PollResult.refusal(partition.index(), refusal.error()));
             }

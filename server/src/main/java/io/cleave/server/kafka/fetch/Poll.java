@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.fetch;
 
 import io.cleave.common.SystemClock;
+import io.cleave.common.Tags;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
@@ -17,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.jspecify.annotations.Nullable;
 
 /** One fetch: it looks at the topics that are due, sleeps until there is something to tell, reads, and answers. */
@@ -45,6 +47,8 @@ final class Poll {
     private boolean worthAnswering;
     private boolean outOfTime;
     private boolean looked;
+    private boolean tookAllDue;
+    private boolean provedOwner;
 
     /** @param response already holds the topics that were refused for their names */
     Poll(
@@ -69,6 +73,11 @@ final class Poll {
         worthAnswering = !response.responses().isEmpty();
     }
 
+    /** A gateway tells its readers where the topics end that an answer leaves out. */
+    static boolean isForGateway(KafkaRequest request, Session session) {
+        return request.ringVersion().isPresent() && !session.isLive();
+    }
+
     void start() {
         orFinish(this::advance);
     }
@@ -83,7 +92,7 @@ final class Poll {
         long nanosLeft = request.arrivedAtNanos() + waitNanos - System.nanoTime();
         worthAnswering |= backlogBytes >= (outOfTime || nanosLeft <= 0 ? 1 : minBytes);
         boolean coversEnough = incremental || session.isLive() || findings.size() >= session.size();
-        List<SessionCursor> due = worthAnswering && coversEnough ? List.of() : session.takeDue(TOPICS_PER_LOOK);
+        List<SessionCursor> due = worthAnswering && coversEnough ? List.of() : takeDue();
         if (!due.isEmpty()) {
             attend(due);
         } else if (!worthAnswering && !outOfTime && nanosLeft > 0) {
@@ -95,6 +104,12 @@ final class Poll {
         } else {
             read();
         }
+    }
+
+    private List<SessionCursor> takeDue() {
+        List<SessionCursor> due = session.takeDue(TOPICS_PER_LOOK);
+        tookAllDue |= !session.hasMoreDue();
+        return due;
     }
 
     private void attend(List<SessionCursor> due) {
@@ -140,6 +155,7 @@ final class Poll {
         for (int i = 0; i < cursors.size(); i++) {
             SessionCursor cursor = cursors.get(i);
             PollResult finding = new PollResult(cursor, results.get(i));
+            provedOwner |= finding.view() != null || finding.error() == Errors.UNKNOWN_TOPIC_OR_PARTITION;
             if (cursor.isNews(finding)) {
                 PollResult earlier = findings.put(cursor, finding);
                 backlogBytes += finding.backlogBytes() - (earlier == null ? 0 : earlier.backlogBytes());
@@ -190,6 +206,9 @@ final class Poll {
         requeue(true);
         if (session.isLive()) {
             api.destinations().attach(response);
+        }
+        if (session.id() != 0 && isForGateway(request, session) && !(tookAllDue && provedOwner)) {
+            response.unknownTaggedFields().add(new RawTaggedField(Tags.PARTIAL_FETCH, new byte[0]));
         }
         request.answer(FetchMessages.groupedByTopic(response));
         finish();

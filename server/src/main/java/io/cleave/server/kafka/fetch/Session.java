@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -113,6 +114,16 @@ final class Session {
             }
         }
         return taken;
+    }
+
+    /** Whether {@link #takeDue} left any behind. */
+    boolean hasMoreDue() {
+        return !due.isEmpty();
+    }
+
+    /** The next look at a followed topic is reported, even if it finds the end that was reported last. */
+    void reportAgain(PartitionRef partition) {
+        Objects.requireNonNull(cursors.get(partition)).reportAgain();
     }
 
     List<SessionCursor> anyTopic() {

@@ -22,7 +22,9 @@ final class SessionCursor {
     private int maxBytes;
     private long reportedEnd = UNREPORTED;
     private long bytesAtReportedEnd;
+    private long reportedDeletedBefore;
     private boolean reportedMissing;
+    private boolean owesReport;
     private @Nullable TopicView unread;
     private boolean queued;
     private boolean forgotten;
@@ -86,6 +88,10 @@ final class SessionCursor {
         reportedMissing = false;
     }
 
+    void reportAgain() {
+        owesReport = true;
+    }
+
     void forget() {
         forgotten = true;
     }
@@ -113,7 +119,7 @@ final class SessionCursor {
         }
         boolean upToDate = reportedMissing || (looked && offset == reportedEnd);
         boolean surprising = news != null && (view == null ? UNREPORTED : view.end()) != reportedEnd;
-        boolean needsLook = changed || surprising || !upToDate;
+        boolean needsLook = changed || owesReport || surprising || !upToDate;
         if (needsLook) {
             changed = false;
         }
@@ -133,7 +139,14 @@ final class SessionCursor {
 
     /** Whether the client would learn anything from this. A live reader has no use for the end of a quiet topic. */
     boolean isNews(PollResult finding) {
-        return finding.error() != Errors.NONE || finding.hasBacklog() || (!isLive() && finding.end() != reportedEnd);
+        return finding.error() != Errors.NONE || finding.hasBacklog() || (!isLive() && hasOtherBounds(finding));
+    }
+
+    private boolean hasOtherBounds(PollResult finding) {
+        TopicView view = finding.view();
+        return owesReport
+                || finding.end() != reportedEnd
+                || (view != null && view.deletedBefore() != reportedDeletedBefore);
     }
 
     /**
@@ -144,6 +157,8 @@ final class SessionCursor {
         reportedMissing = finding.error() == Errors.UNKNOWN_TOPIC_OR_PARTITION;
         reportedEnd = finding.error() == Errors.NONE ? finding.end() : UNREPORTED;
         TopicView view = finding.view();
+        owesReport = false;
+        reportedDeletedBefore = view == null ? 0 : view.deletedBefore();
         bytesAtReportedEnd = view == null ? 0 : view.bytesAppended();
         unread = isLive() && finding.hasBacklog() ? finding.view() : null;
     }

@@ -16,6 +16,7 @@ import org.apache.kafka.common.protocol.Errors;
 public final class FindCoordinatorApi {
     private static final short FIRST_BATCHED = 4;
     private static final byte GROUP = 0;
+    private static final byte TRANSACTION = 1;
 
     public record Location(int node, Address address) {}
 
@@ -48,8 +49,9 @@ public final class FindCoordinatorApi {
         Coordinator found =
                 new Coordinator().setKey(key).setNodeId(-1).setPort(-1).setErrorMessage(null);
         if (keyType != GROUP) {
-            // Not COORDINATOR_NOT_AVAILABLE, which clients retry in silence for ever.
-            return found.setErrorCode(Errors.UNSUPPORTED_VERSION.code())
+            // For a transaction, librdkafka retries in silence after any error but a refused authorization.
+            Errors error = keyType == TRANSACTION ? Errors.CLUSTER_AUTHORIZATION_FAILED : Errors.UNSUPPORTED_VERSION;
+            return found.setErrorCode(error.code())
                     .setErrorMessage("Cleave has no transactions or share groups: leave transactional.id unset");
         }
         return locate.apply(key)

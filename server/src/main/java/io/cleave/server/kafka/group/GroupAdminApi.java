@@ -3,9 +3,11 @@ package io.cleave.server.kafka.group;
 import static io.cleave.server.kafka.group.GroupCalls.codeOf;
 import static io.cleave.server.kafka.group.GroupCalls.orNull;
 
+import io.cleave.common.RangeTags;
 import io.cleave.core.access.Permission;
 import io.cleave.core.group.Bytes;
 import io.cleave.core.group.GroupError;
+import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupMember;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse;
@@ -13,6 +15,7 @@ import io.cleave.core.group.GroupState;
 import io.cleave.server.kafka.common.Unkeyed;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.List;
+import java.util.Optional;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
@@ -34,14 +37,21 @@ record GroupAdminApi(GroupCalls calls) {
     /** Subscriptions are only a courtesy in a description, and a group may have a hundred of this size. */
     private static final int MAX_DESCRIBED_SUBSCRIPTION_BYTES = 4096;
 
-    /** As in Kafka, a node lists its own groups, and a client asks every node. */
+    /** As in Kafka, a node lists its own groups, and a client asks every node. A gateway checks for itself that no range is left out. */
     void list(KafkaRequest request) {
         ListGroupsRequestData asked = request.parse(new ListGroupsRequestData());
         calls.broker()
-                .listGroups(groups -> request.on(calls.thread(), () -> {
+                .listGroups(found -> request.on(calls.thread(), () -> {
+                    boolean namesRanges = RangeTags.isIn(asked);
+                    Optional<GroupList> groups = found.filter(list -> namesRanges || list.othersHaveOwners());
                     Errors error = groups.isPresent() ? Errors.NONE : Errors.COORDINATOR_LOAD_IN_PROGRESS;
                     ListGroupsResponseData response = new ListGroupsResponseData().setErrorCode(error.code());
-                    for (GroupResponse.Summary group : groups.orElse(List.of())) {
+                    if (namesRanges) {
+                        response.unknownTaggedFields()
+                                .add(RangeTags.of(groups.map(GroupList::served).orElse(List.of())));
+                    }
+                    for (GroupResponse.Summary group :
+                            groups.map(GroupList::groups).orElse(List.of())) {
                         if (request.scope().permits(Permission.DESCRIBE_GROUP, group.id())
                                 && passes(asked.statesFilter(), nameOf(group.state()))
                                 && passes(asked.typesFilter(), CLASSIC)) {

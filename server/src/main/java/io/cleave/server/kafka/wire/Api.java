@@ -18,7 +18,7 @@ public enum Api {
     SYNC_GROUP(ApiKeys.SYNC_GROUP, 0, 5),
     HEARTBEAT(ApiKeys.HEARTBEAT, 0, 4),
     LEAVE_GROUP(ApiKeys.LEAVE_GROUP, 0, 5),
-    OFFSET_COMMIT(ApiKeys.OFFSET_COMMIT, 2, 8),
+    OFFSET_COMMIT(ApiKeys.OFFSET_COMMIT, 1, 8),
     /** Later versions ask about several groups at once. */
     OFFSET_FETCH(ApiKeys.OFFSET_FETCH, 1, 7),
     OFFSET_DELETE(ApiKeys.OFFSET_DELETE, 0, 0),
@@ -90,6 +90,7 @@ public enum Api {
     }
 
     boolean speaks(short version) {
-        return Math.max(oldest, key.messageType.lowestSupportedVersion()) <= version && version <= newest;
+        int readable = this == OFFSET_COMMIT ? OldCommits.VERSION : key.messageType.lowestSupportedVersion();
+        return Math.max(oldest, readable) <= version && version <= newest;
     }
 }

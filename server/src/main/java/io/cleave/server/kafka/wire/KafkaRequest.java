@@ -22,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -126,7 +127,11 @@ public final class KafkaRequest {
 
     /** Fills in an empty message of this request's kind. */
     public <M extends ApiMessage> M parse(M message) {
-        message.read(body(), version);
+        if (version == OldCommits.VERSION && message instanceof OffsetCommitRequestData commit) {
+            OldCommits.read(body(), commit);
+        } else {
+            message.read(body(), version);
+        }
         noteTags(message.unknownTaggedFields());
         return message;
     }

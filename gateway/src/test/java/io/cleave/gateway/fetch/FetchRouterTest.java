@@ -1,0 +1,203 @@
+package io.cleave.gateway.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.common.Tags;
+import io.cleave.core.Clock;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.ring.TopicNames;
+import io.cleave.server.kafka.fetch.FetchMessages;
+import io.cleave.server.kafka.wire.ClientEnd;
+import io.cleave.server.kafka.wire.Limits;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.Test;
+
+/** One reader without fetch sessions, and two owners that answer when the test says so. */
+class FetchRouterTest implements Clock {
+    private static final short VERSION = 12;
+    private static final String QUICK = topicsOf(0, "t").findFirst().orElseThrow();
+    private static final String SLOW = topicsOf(1, "t").findFirst().orElseThrow();
+
+    private final HeldPolls polls = new HeldPolls();
+    private final ClientEnd reader = new ClientEnd(request -> this.router.handle(request));
+    private final FetchRouter router =
+            new FetchRouter(polls, this, new FetchMemory(Limits.SMALL), reader.budgets.responses(), Runnable::run);
+    private long nanos;
+
+    @Test
+    void recordsThatCameBeforeAFetchAreNotServedOnceTheyAreDeleted() {
+        leaveBehind(withRecord(0));
+
+        fetch(Map.of(QUICK, 1L, SLOW, 0L));
+        assertThat(response()).isEmpty();
+        answer(1, Map.of(SLOW, withError(Errors.OFFSET_OUT_OF_RANGE)));
+
+        assertThat(answers().get(SLOW).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+    }
+
+    @Test
+    void anErrorThatCameBeforeAFetchIsNotServedOnceItIsOver() {
+        leaveBehind(withError(Errors.UNKNOWN_TOPIC_OR_PARTITION));
+
+        fetch(Map.of(QUICK, 1L, SLOW, 0L));
+        assertThat(response()).isEmpty();
+        answer(1, Map.of(SLOW, withRecord(0)));
+
+        assertThat(answers().get(SLOW).records().sizeInBytes()).isPositive();
+    }
+
+    @Test
+    void anOwnerThatIsAlwaysTheSlowerIsReadToo() {
+        leaveBehind(withRecord(0));
+
+        fetch(Map.of(QUICK, 1L, SLOW, 0L));
+        answer(0, Map.of(QUICK, withRecord(1)));
+        if (polls.isOpen(1)) {
+            answer(1, Map.of(SLOW, withRecord(0)));
+        }
+
+        assertThat(answers().get(SLOW).records().sizeInBytes()).isPositive();
+    }
+
+    @Test
+    void anOwnerThatStallsWithNewsHoldsUpOnlyOneFetch() {
+        leaveBehind(withRecord(0));
+
+        fetch(Map.of(QUICK, 1L, SLOW, 0L));
+        answer(0, Map.of(QUICK, withRecord(1)));
+        pass(Duration.ofMillis(310));
+        assertThat(answers().get(SLOW).records().sizeInBytes()).isZero();
+
+        fetch(Map.of(QUICK, 2L, SLOW, 0L));
+        answer(0, Map.of(QUICK, withRecord(2)));
+        assertThat(response()).isPresent();
+    }
+
+    @Test
+    void aTopicThatTheOwnerDidNotLookAtHasNoHighWatermark() {
+        List<String> two = topicsOf(0, "t").limit(2).toList();
+        Map<String, Long> offsets = Map.of(two.get(0), 0L, two.get(1), 0L);
+        fetch(offsets);
+        answer(
+                0,
+                Map.of(
+                        two.get(0),
+                        withError(Errors.NONE).setHighWatermark(0),
+                        two.get(1),
+                        withError(Errors.NONE).setHighWatermark(0)));
+        pass(Duration.ofSeconds(1));
+        assertThat(answers().get(two.get(1)).highWatermark()).isZero();
+        answer(0, Map.of());
+
+        fetch(offsets);
+        answer(0, Map.of(two.get(0), withRecord(0)), new RawTaggedField(Tags.PARTIAL_FETCH, new byte[0]));
+
+        assertThat(answers().get(two.get(1)).highWatermark()).isEqualTo(-1);
+    }
+
+    @Test
+    void aSessionThatStartsAgainNamesItsTopicsInRequestsThatANodeAccepts() {
+        Subscription subscription = new Subscription(polls, this, new FetchMemory(Limits.SMALL));
+        topicsOf(0, "t".repeat(200))
+                .limit(50_000)
+                .forEach(topic -> subscription.follow(PartitionRef.named(topic), 0, 1));
+        OwnerSession session = subscription.sessions().iterator().next();
+
+        int named = 0;
+        while (session.hasChanges()) {
+            FetchRequestData request = session.nextRequest(0, 1, 1);
+            assertThat(request.size(new ObjectSerializationCache(), VERSION)).isLessThan(Limits.MAX_REQUEST_BYTES);
+            named += request.topics().size();
+        }
+
+        assertThat(named).isEqualTo(50_000);
+    }
+
+    /** The slow owner answers after the quick one has ended the fetch. */
+    private void leaveBehind(PartitionData late) {
+        fetch(Map.of(QUICK, 0L, SLOW, 0L));
+        answer(0, Map.of(QUICK, withRecord(0)));
+        assertThat(response()).isPresent();
+        answer(1, Map.of(SLOW, late));
+    }
+
+    private void fetch(Map<String, Long> offsets) {
+        FetchRequestData request = new FetchRequestData().setMinBytes(1).setMaxWaitMs(500);
+        offsets.forEach((topic, offset) -> request.topics()
+                .add(new FetchTopic()
+                        .setTopic(topic)
+                        .setPartitions(List.of(
+                                new FetchPartition().setFetchOffset(offset).setPartitionMaxBytes(1000)))));
+        nanos++;
+        reader.send(request, VERSION);
+        pass(Duration.ZERO);
+    }
+
+    private void answer(int node, Map<String, PartitionData> answers, RawTaggedField... tags) {
+        FetchResponseData response = new FetchResponseData().setSessionId(1);
+        answers.forEach((topic, data) -> FetchMessages.add(response, PartitionRef.named(topic), data));
+        response.unknownTaggedFields().addAll(List.of(tags));
+        polls.take(node).reply().answered(response);
+        pass(Duration.ZERO);
+    }
+
+    private void pass(Duration time) {
+        nanos += time.toNanos() + 1;
+        router.poll();
+    }
+
+    private Optional<FetchResponseData> response() {
+        return reader.receive(new FetchResponseData(), VERSION);
+    }
+
+    private Map<String, PartitionData> answers() {
+        return response().orElseThrow().responses().stream()
+                .collect(Collectors.toMap(
+                        topic -> topic.topic(), topic -> topic.partitions().get(0)));
+    }
+
+    private static PartitionData withRecord(long offset) {
+        return new PartitionData()
+                .setHighWatermark(offset + 1)
+                .setRecords(MemoryRecords.withRecords(offset, Compression.NONE, new SimpleRecord(new byte[1])));
+    }
+
+    private static PartitionData withError(Errors error) {
+        return new PartitionData()
+                .setErrorCode(error.code())
+                .setHighWatermark(-1)
+                .setRecords(MemoryRecords.EMPTY);
+    }
+
+    private static Stream<String> topicsOf(int node, String prefix) {
+        return Stream.iterate(0, i -> i + 1)
+                .map(i -> prefix + i)
+                .filter(topic -> (TopicNames.hash(topic) >= 0) == (node == 1));
+    }
+
+    @Override
+    public long nanos() {
+        return nanos;
+    }
+
+    @Override
+    public long wallMillis() {
+        return 0;
+    }
+}

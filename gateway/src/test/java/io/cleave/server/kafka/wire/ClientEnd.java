@@ -1,0 +1,56 @@
+package io.cleave.server.kafka.wire;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.message.ResponseHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.requests.RequestUtils;
+
+/** A client's end of a real connection without a socket. It is in this package because connections are made only here. */
+public final class ClientEnd {
+    public final MemoryPools budgets = MemoryPools.of(Limits.SMALL);
+    private final EmbeddedChannel channel = new EmbeddedChannel();
+
+    public ClientEnd(Consumer<KafkaRequest> served) {
+        channel.pipeline().addLast(new Connection(channel, Limits.SMALL, budgets, new ConnectionHandler() {
+            @Override
+            public void handle(KafkaRequest request) {
+                served.accept(request);
+            }
+
+            @Override
+            public void end() {}
+        }));
+    }
+
+    public void send(ApiMessage request, short version) {
+        ApiKeys key = ApiKeys.forId(request.apiKey());
+        RequestHeaderData header =
+                new RequestHeaderData().setRequestApiKey(key.id).setRequestApiVersion(version);
+        ByteBuffer body = RequestUtils.serialize(header, key.requestHeaderVersion(version), request, version);
+        channel.writeInbound(Unpooled.buffer().writeInt(body.remaining()).writeBytes(body));
+    }
+
+    /** Fills in the next response, if there is one. */
+    public <M extends ApiMessage> Optional<M> receive(M response, short version) {
+        channel.runPendingTasks();
+        ByteBuf frame = channel.readOutbound();
+        if (frame == null) {
+            return Optional.empty();
+        }
+        ByteBufferAccessor in =
+                new ByteBufferAccessor(ByteBuffer.wrap(ByteBufUtil.getBytes(frame.skipBytes(Integer.BYTES))));
+        frame.release();
+        new ResponseHeaderData(in, ApiKeys.forId(response.apiKey()).responseHeaderVersion(version));
+        response.read(in, version);
+        return Optional.of(response);
+    }
+}

@@ -1,0 +1,79 @@
+package io.cleave.server.kafka.wire;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.primitives.Longs;
+import io.cleave.common.Tags;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
+import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.RequestHeaderData;
+import org.apache.kafka.common.message.ResponseHeaderData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ByteBufferAccessor;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.junit.jupiter.api.Test;
+
+/** A gateway takes an owner's silence about a topic to mean that its end hasn't moved. */
+class GatewayPollTest {
+    private static final short VERSION = 12;
+
+    private final LoneNode node = new LoneNode();
+    private int session;
+    private int epoch;
+
+    @Test
+    void anOwnerSaysWhenItHasNotLookedAtEveryTopicThatIsDue() {
+        assertThat(isPartial(poll(List.of("t")))).isFalse();
+
+        FetchResponseData response =
+                poll(IntStream.range(0, 2000).mapToObj(i -> "missing-" + i).toList());
+
+        assertThat(response.responses()).hasSizeLessThan(2000);
+        assertThat(isPartial(response)).isTrue();
+        assertThat(isPartial(poll(List.of()))).isFalse();
+    }
+
+    @Test
+    void anOwnerRepeatsTheEndOfATopicThatIsNamedAgain() {
+        poll(List.of("t"));
+        assertThat(poll(List.of()).responses()).isEmpty();
+
+        assertThat(poll(List.of("t")).responses()).hasSize(1);
+    }
+
+    private static boolean isPartial(FetchResponseData response) {
+        return response.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.PARTIAL_FETCH);
+    }
+
+    private FetchResponseData poll(List<String> topics) {
+        FetchRequestData request = new FetchRequestData().setSessionId(session).setSessionEpoch(epoch++);
+        topics.forEach(topic ->
+                request.topics().add(new FetchTopic().setTopic(topic).setPartitions(List.of(new FetchPartition()))));
+        request.unknownTaggedFields().add(new RawTaggedField(Tags.RING_VERSION, Longs.toByteArray(2)));
+        RequestHeaderData header =
+                new RequestHeaderData().setRequestApiKey(ApiKeys.FETCH.id).setRequestApiVersion(VERSION);
+        ByteBuffer body = RequestUtils.serialize(header, ApiKeys.FETCH.requestHeaderVersion(VERSION), request, VERSION);
+        node.channel.writeInbound(Unpooled.buffer().writeInt(body.remaining()).writeBytes(body));
+        node.pass(Duration.ZERO);
+        node.pass(Duration.ZERO);
+
+        ByteBuf frame = node.channel.readOutbound();
+        ByteBufferAccessor in =
+                new ByteBufferAccessor(ByteBuffer.wrap(ByteBufUtil.getBytes(frame.skipBytes(Integer.BYTES))));
+        frame.release();
+        new ResponseHeaderData(in, ApiKeys.FETCH.responseHeaderVersion(VERSION));
+        FetchResponseData response = new FetchResponseData(in, VERSION);
+        session = response.sessionId();
+        return response;
+    }
+}
