@@ -19,7 +19,7 @@ since each client reports them differently.
 ## What the clients showed
 
 - **Sarama 1.22 read and wrote everything and committed nothing**, without a word. By default it sends OffsetCommit in version 1, which Kafka 4 has
-  dropped. Cleave parses requests with Kafka 4's classes, so it refuses that version too. We documented the setting that avoids it.
+  dropped. Cleave parses requests with Kafka 4's classes, so it refused that version too. [It now reads it](bugs/kb13-sarama-commits-vanish.md).
 - **kafkajs and Sarama rejoin when their coordinator changes**, and a leader's rejoin is a rebalance by the protocol's rules. So the promise of no
   rebalance holds for them only through a gateway. kafkajs logs this, and Sarama's heartbeat loop ends its session on that error. Neither was run against a
   Kafka whose coordinator moves.

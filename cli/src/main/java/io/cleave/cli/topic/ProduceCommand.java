@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "produce",
         description =
-                "Appends the given values, or else each line of the input. It creates the topic if need be, and exits with 0 once all are saved.",
+                "Appends the given values, or else each line of the input, which only a line feed ends. It creates the topic if need be, and exits with 0 once all are saved.",
         footer = {
             "%nExamples:",
             "  cleave topic produce orders/eu hello",
