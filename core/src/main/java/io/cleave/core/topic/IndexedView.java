@@ -15,6 +15,7 @@ import java.util.function.Function;
 /** Finds a topic's batches by walking down from a copy of its index's right edge. */
 record IndexedView(
         long hash,
+        long life,
         long deletedBefore,
         long end,
         long bytesAppended,

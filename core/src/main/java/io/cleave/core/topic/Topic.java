@@ -236,7 +236,7 @@ public final class Topic implements RingItem {
     }
 
     public TopicView view() {
-        return new IndexedView(hash, deletedBefore, end, bytesAppended, maxTimestamp, index.copyOfPointers());
+        return new IndexedView(hash, life, deletedBefore, end, bytesAppended, maxTimestamp, index.copyOfPointers());
     }
 
     public TopicSettings settings() {

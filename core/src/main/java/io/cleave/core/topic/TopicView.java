@@ -7,6 +7,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** A topic as it durably stood at one moment. It never changes, and any thread may use it. */
 public interface TopicView {
+    /** Tells it from an earlier or a later topic of the same name. */
+    long life();
+
     /** The offset that the next record would get. */
     long end();
 

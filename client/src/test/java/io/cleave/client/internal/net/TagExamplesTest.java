@@ -3,10 +3,12 @@ package io.cleave.client.internal.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.common.ListTags;
+import io.cleave.common.RangeTags;
 import io.cleave.common.RelayTags;
 import io.cleave.common.Tags;
 import io.cleave.core.Examples;
 import io.cleave.core.protocol.Relayed;
+import io.cleave.core.ring.HashRange;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -40,6 +42,8 @@ class TagExamplesTest {
         examples.add(
                 "relay advice",
                 RelayTags.of(new Relayed.Advice(List.of(5, 6), ticket)).data());
+        examples.add(
+                "listed ranges", RangeTags.of(List.of(new HashRange(-2, 3))).data());
         examples.check();
 
         for (Path version : Examples.everyVersionOf(FILE)) {

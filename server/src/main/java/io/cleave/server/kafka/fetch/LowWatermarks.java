@@ -20,10 +20,10 @@ public final class LowWatermarks {
     private static final int ENTRY_BYTES = 160;
     private static final int MAX_SEARCHES = 64;
 
-    /** A partition's end and its deletions never go back, so if they have, its topic has been created anew. */
-    private record Known(long start, long end, long deletedBefore) {
+    /** It says nothing about another topic of that name, or about an earlier moment. */
+    private record Known(long life, long start, long end, long deletedBefore) {
         boolean appliesTo(TopicView view) {
-            return view.end() >= end && view.deletedBefore() >= deletedBefore;
+            return view.life() == life && view.end() >= end && view.deletedBefore() >= deletedBefore;
         }
     }
 
@@ -58,7 +58,7 @@ public final class LowWatermarks {
                     .whenComplete((start, failure) -> {
                         searches.release();
                         if (failure == null) {
-                            known.put(hash, new Known(start, view.end(), view.deletedBefore()));
+                            known.put(hash, new Known(view.life(), start, view.end(), view.deletedBefore()));
                         }
                     });
         }
