@@ -26,8 +26,8 @@ record GatewayFolder(Path path) {
 
     /** It listens on 127.0.0.1, beside its clients. */
     ProcessBuilder command(int port, int metricsPort, List<Address> nodes, @Nullable KeyFolder keys, Sizing sizing) {
-        List<String> arguments =
-                new ArrayList<>(List.of("gateway", "--listen=127.0.0.1:" + port, "--metrics=127.0.0.1:" + metricsPort));
+        List<String> arguments = new ArrayList<>(List.of(
+                "io.cleave.cli.Cleave", "gateway", "--listen=127.0.0.1:" + port, "--metrics=127.0.0.1:" + metricsPort));
         int stride = 1 + nodes.size() / MAX_BOOTSTRAP;
         for (int i = 0; i < nodes.size(); i += stride) {
             arguments.add("--bootstrap=" + nodes.get(i));
@@ -44,7 +44,8 @@ record GatewayFolder(Path path) {
         }
         List<String> command = new ArrayList<>(List.of(Programs.java()));
         command.addAll(sizing.gatewayOptions());
-        command.addAll(List.of("io.cleave.cli.Cleave", "@" + file));
+        // Java's launcher reads the file.
+        command.add("@" + file);
         return new ProcessBuilder(command)
                 .redirectInput(new File("/dev/null"))
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(log().toFile()))
