@@ -46,8 +46,7 @@ public class RawMessage implements CustomRequest {
 
     /** Fills in an empty message of the same kind. */
     public <M extends ApiMessage> M parse(M message) {
-        // Kafka's classes have dropped version 1 of OffsetCommit, whose response is the same as version 2's.
-        message.read(new ByteBufferAccessor(body()), (short) Math.max(version, message.lowestSupportedVersion()));
+        message.read(new ByteBufferAccessor(body()), version);
         return message;
     }
 

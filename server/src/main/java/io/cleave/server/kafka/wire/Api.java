@@ -90,7 +90,6 @@ public enum Api {
     }
 
     boolean speaks(short version) {
-        int readable = this == OFFSET_COMMIT ? OldCommits.VERSION : key.messageType.lowestSupportedVersion();
-        return Math.max(oldest, readable) <= version && version <= newest;
+        return Math.max(oldest, key.messageType.lowestSupportedVersion()) <= version && version <= newest;
     }
 }

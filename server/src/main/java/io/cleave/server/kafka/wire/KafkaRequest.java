@@ -22,7 +22,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
-import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -45,6 +44,7 @@ public final class KafkaRequest {
     private final boolean followsGreeting;
     private final Api api;
     private final short version;
+    private final boolean isOldCommit;
     private final int correlationId;
     private ByteBuffer frame;
     private OptionalLong ringVersion = OptionalLong.empty();
@@ -63,7 +63,8 @@ public final class KafkaRequest {
         this.arrivedAtNanos = arrivedAtNanos;
         this.followsGreeting = followsGreeting;
         api = Api.withKey(frame.getShort(0));
-        version = frame.getShort(2);
+        isOldCommit = api == Api.OFFSET_COMMIT && frame.getShort(2) == OldCommits.VERSION;
+        version = isOldCommit ? OldCommits.SERVED_AS : frame.getShort(2);
         correlationId = frame.getInt(4);
     }
 
@@ -127,11 +128,7 @@ public final class KafkaRequest {
 
     /** Fills in an empty message of this request's kind. */
     public <M extends ApiMessage> M parse(M message) {
-        if (version == OldCommits.VERSION && message instanceof OffsetCommitRequestData commit) {
-            OldCommits.read(body(), commit);
-        } else {
-            message.read(body(), version);
-        }
+        message.read(body(), version);
         noteTags(message.unknownTaggedFields());
         return message;
     }
@@ -143,7 +140,7 @@ public final class KafkaRequest {
         }
         BoundedReader reader = BoundedReader.of(api, frame.duplicate());
         new RequestHeaderData().read(reader, api.key().requestHeaderVersion(version));
-        return reader;
+        return isOldCommit ? BoundedReader.of(api, OldCommits.translate(reader)) : reader;
     }
 
     /** What the client calls itself, or empty. */

@@ -1,21 +1,25 @@
 package io.cleave.server.kafka.wire;
 
 import io.cleave.core.bytes.MalformedException;
+import java.nio.ByteBuffer;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.protocol.MessageUtil;
 import org.apache.kafka.common.protocol.Readable;
 
 /**
- * Reads version 1 of OffsetCommit, which Kafka's classes no longer do. Sarama sends it by default, and hides a refusal. Its
- * response is the same as version 2's.
+ * Turns version 1 of OffsetCommit, which Kafka's classes no longer read, into version 2, which has the same header and
+ * response. Sarama sends it by default, and hides a refusal.
  */
 final class OldCommits {
     static final short VERSION = 1;
+    static final short SERVED_AS = 2;
 
     private OldCommits() {}
 
-    static void read(Readable in, OffsetCommitRequestData request) {
+    static ByteBuffer translate(Readable in) {
+        OffsetCommitRequestData request = new OffsetCommitRequestData();
         request.setGroupId(string(in))
                 .setGenerationIdOrMemberEpoch(in.readInt())
                 .setMemberId(string(in));
@@ -30,6 +34,7 @@ final class OldCommits {
             }
             request.topics().add(topic);
         }
+        return MessageUtil.toByteBufferAccessor(request, SERVED_AS).buffer();
     }
 
     private static int count(Readable in) {
