@@ -48,7 +48,7 @@ class FetchRouterTest implements Clock {
         assertThat(response()).isEmpty();
         answer(1, Map.of(SLOW, withError(Errors.OFFSET_OUT_OF_RANGE)));
 
-        assertThat(answers().get(SLOW).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
+        assertThat(answerAbout(SLOW).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
     }
 
     @Test
@@ -59,7 +59,7 @@ class FetchRouterTest implements Clock {
         assertThat(response()).isEmpty();
         answer(1, Map.of(SLOW, withRecord(0)));
 
-        assertThat(answers().get(SLOW).records().sizeInBytes()).isPositive();
+        assertThat(answerAbout(SLOW).records().sizeInBytes()).isPositive();
     }
 
     @Test
@@ -72,7 +72,7 @@ class FetchRouterTest implements Clock {
             answer(1, Map.of(SLOW, withRecord(0)));
         }
 
-        assertThat(answers().get(SLOW).records().sizeInBytes()).isPositive();
+        assertThat(answerAbout(SLOW).records().sizeInBytes()).isPositive();
     }
 
     @Test
@@ -82,7 +82,7 @@ class FetchRouterTest implements Clock {
         fetch(Map.of(QUICK, 1L, SLOW, 0L));
         answer(0, Map.of(QUICK, withRecord(1)));
         pass(Duration.ofMillis(310));
-        assertThat(answers().get(SLOW).records().sizeInBytes()).isZero();
+        assertThat(answerAbout(SLOW).records().sizeInBytes()).isZero();
 
         fetch(Map.of(QUICK, 2L, SLOW, 0L));
         answer(0, Map.of(QUICK, withRecord(2)));
@@ -102,13 +102,13 @@ class FetchRouterTest implements Clock {
                         two.get(1),
                         withError(Errors.NONE).setHighWatermark(0)));
         pass(Duration.ofSeconds(1));
-        assertThat(answers().get(two.get(1)).highWatermark()).isZero();
+        assertThat(answerAbout(two.get(1)).highWatermark()).isZero();
         answer(0, Map.of());
 
         fetch(offsets);
         answer(0, Map.of(two.get(0), withRecord(0)), new RawTaggedField(Tags.PARTIAL_FETCH, new byte[0]));
 
-        assertThat(answers().get(two.get(1)).highWatermark()).isEqualTo(-1);
+        assertThat(answerAbout(two.get(1)).highWatermark()).isEqualTo(-1);
     }
 
     @Test
@@ -166,10 +166,8 @@ class FetchRouterTest implements Clock {
         return reader.receive(new FetchResponseData(), VERSION);
     }
 
-    private Map<String, PartitionData> answers() {
-        return response().orElseThrow().responses().stream()
-                .collect(Collectors.toMap(
-                        topic -> topic.topic(), topic -> topic.partitions().get(0)));
+    private PartitionData answerAbout(String name) {
+        return response().orElseThrow().responses().stream().filter(topic -> topic.topic().equals(name)).findAny().orElseThrow().partitions().get(0);
     }
 
     private static PartitionData withRecord(long offset) {
