@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -167,7 +166,12 @@ class FetchRouterTest implements Clock {
     }
 
     private PartitionData answerAbout(String name) {
-        return response().orElseThrow().responses().stream().filter(topic -> topic.topic().equals(name)).findAny().orElseThrow().partitions().get(0);
+        return response().orElseThrow().responses().stream()
+                .filter(topic -> topic.topic().equals(name))
+                .findAny()
+                .orElseThrow()
+                .partitions()
+                .get(0);
     }
 
     private static PartitionData withRecord(long offset) {
