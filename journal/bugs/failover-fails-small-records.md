@@ -12,4 +12,4 @@ Status: fixed.
 
 **Cost.** None known. If a single record is too large, the numbering still starts again, and unanswered appends behind it still fail as `UNKNOWN`.
 
-**Test.** `AppenderTest.appendsThatFitTheirTopicsLimitAreStoredAfterAnAnswerWasLost`. It failed before the fix and passes with it. The tester's script no longer shows the bug, with or without its trigger.
+**Test.** `CutBatchTest.appendsThatFitTheirTopicsLimitAreStoredAfterAnAnswerWasLost`. It failed before the fix and passes with it. The tester's script no longer shows the bug, with or without its trigger.

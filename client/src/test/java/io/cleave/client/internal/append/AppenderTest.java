@@ -478,41 +478,4 @@ class AppenderTest {
     private Route routeOf(String topic) {
         return cluster.ring().routeOf(TopicNames.hash(topic));
     }
-
-    @Test
-    void appendsThatFitTheirTopicsLimitAreStoredAfterAnAnswerWasLost() {
-        loseAnAttemptAtABatchThatIsTooLarge();
-
-        network.heal();
-
-        assertThat(writer.written).allMatch(Written::isAcknowledged);
-        assertThat(cluster.topic("a").values())
-                .containsExactlyElementsOf(
-                        writer.written.stream().map(Written::value).toList());
-    }
-
-    @Test
-    void aBatchThatArrivesAfterItWasCutAndTheLimitWasRaisedIsStoredOnce() {
-        loseAnAttemptAtABatchThatIsTooLarge();
-        while (writer.written.get(100).attempts().size() < 2) {
-            writer.pass(Duration.ofMillis(100));
-            network.roundTrip(0);
-            network.roundTrip(ModelNetwork.ASIDE);
-        }
-
-        cluster.topic("a").setMaxBatchBytes(Integer.MAX_VALUE);
-        network.deliverStragglers();
-        network.heal();
-
-        assertThat(cluster.topic("a").values()).doesNotHaveDuplicates().contains("100");
-        assertThat(writer.written).noneMatch(append -> append.fate() == AppendException.Fate.NOT_STORED);
-    }
-
-    private void loseAnAttemptAtABatchThatIsTooLarge() {
-        cluster.topic("a").setMaxBatchBytes(200);
-        IntStream.range(0, 200).forEach(i -> writer.append("a"));
-        network.roundTrip(0);
-        writer.pass(Duration.ofMillis(100));
-        network.disconnect(0);
-    }
 }
