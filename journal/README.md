@@ -28,6 +28,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 
 | bug | status |
 | --- | --- |
+| [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | partly fixed |
 | [An exception in a task or a callback leaves work undone in silence](bugs/kb16-swallowed-exceptions.md) | partly fixed |
 | [On stock BookKeeper, one rolled-back bookie dropped acknowledged appends](bugs/kb3-rolled-back-stock-bookie.md) | partly fixed |
 | [Two bad disks of an open ledger can end it early, and nothing notices](bugs/kb6-two-bad-disks-of-a-ledger.md) | open |
@@ -39,6 +40,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A commit that waited for its topic's owner landed after the next one](bugs/abandoned-commit-lands-late.md) | fixed |
 | [Abandoned joins stopped a node from reading any request](bugs/abandoned-joins-wedge-node.md) | fixed |
 | [The backup of a retired store succeeded, and replaced the good one](bugs/backup-of-retired-store.md) | fixed |
+| [An ignored `dry_run`, a drain that wasn't one, and a refusal that created a topic](bugs/commands-say-the-wrong-thing.md) | fixed |
 | [An acknowledged commit went back after a cut](bugs/commit-goes-back.md) | fixed |
 | [Three copies on one machine counted as three](bugs/copies-on-one-machine-count-as-three.md) | fixed |
 | [A node never noticed that the file it was writing had been cut short](bugs/current-file-cut-unnoticed.md) | fixed |
@@ -53,6 +55,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A new scope left a token's connections open at a gateway](bugs/gateway-keeps-rescoped-connection.md) | fixed |
 | [A gateway let a leave or a join overtake the same connection's commits](bugs/gateway-leave-overtakes-commits.md) | fixed |
 | [A short pause ended a gateway that had many waiting readers](bugs/gateway-out-of-memory.md) | fixed |
+| [An heir that couldn't read the dead log kept the partition for ever](bugs/heir-cannot-read.md) | fixed |
 | [A node that was cut off from the store was made an heir](bugs/heir-without-store.md) | fixed |
 | [After Ctrl-C in the first `cleave up`, that folder never started](bugs/interrupted-first-up.md) | fixed |
 | [A fork whose coordinator was killed could never be finished](bugs/interrupted-fork.md) | fixed |
@@ -85,8 +88,12 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A passing fault at a start exited with 2, so the process was never started again](bugs/passing-fault-exits-2.md) | fixed |
 | [A paused node finished the changes that it had begun](bugs/pause-finishes-old-change.md) | fixed |
 | [A paused gateway created topics for Metadata requests from before the pause](bugs/paused-gateway-creates.md) | fixed |
+| [During a move, a tenant that was under its quota of topics was refused](bugs/quota-counts-moving-topics-twice.md) | fixed |
 | [An ordinary failover stopped librdkafka's idempotent producer for good](bugs/rdkafka-dies-in-failover.md) | fixed |
+| [While the store was away, a new owner couldn't read what earlier owners wrote](bugs/reads-need-store.md) | fixed |
+| [While the store was away, records from before a restart couldn't be read](bugs/reads-need-the-store.md) | fixed |
 | [A refused `cleave node accept-loss` had already given up a disk](bugs/refused-accept-loss-acts.md) | fixed |
+| [On a slow link, an heir's replay started again and again](bugs/replay-never-ends.md) | fixed |
 | [After a restore, a topic came back empty if its former owner had made 1,024 more hand-overs](bugs/restore-after-many-hand-overs.md) | fixed |
 | [A restore emptied topics whose records were whole on replaced disks](bugs/restore-after-new-disks.md) | fixed |
 | [A restore didn't notice running nodes that had joined since the backup](bugs/restore-misses-new-nodes.md) | fixed |
