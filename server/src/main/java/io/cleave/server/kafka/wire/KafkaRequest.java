@@ -44,6 +44,7 @@ public final class KafkaRequest {
     private final boolean followsGreeting;
     private final Api api;
     private final short version;
+    private final boolean isOldCommit;
     private final int correlationId;
     private ByteBuffer frame;
     private OptionalLong ringVersion = OptionalLong.empty();
@@ -62,7 +63,8 @@ public final class KafkaRequest {
         this.arrivedAtNanos = arrivedAtNanos;
         this.followsGreeting = followsGreeting;
         api = Api.withKey(frame.getShort(0));
-        version = frame.getShort(2);
+        isOldCommit = api == Api.OFFSET_COMMIT && frame.getShort(2) == OldCommits.VERSION;
+        version = isOldCommit ? OldCommits.SERVED_AS : frame.getShort(2);
         correlationId = frame.getInt(4);
     }
 
@@ -138,7 +140,7 @@ public final class KafkaRequest {
         }
         BoundedReader reader = BoundedReader.of(api, frame.duplicate());
         new RequestHeaderData().read(reader, api.key().requestHeaderVersion(version));
-        return reader;
+        return isOldCommit ? BoundedReader.of(api, OldCommits.translate(reader)) : reader;
     }
 
     /** What the client calls itself, or empty. */
