@@ -44,7 +44,11 @@ final class DirectoryMapper {
                     .setId(readEnds.id())
                     .addAllPartitions(map(readEnds.partitions(), DirectoryMapper::toProto));
         } else if (directory instanceof Directory.Edited edited) {
-            proto.getEditedBuilder().addAllSettings(edited.settings()).addAllEdits(edited.edits()).addAllOthers(edited.others()).setSource(edited.source());
+            proto.getEditedBuilder()
+                    .addAllSettings(edited.settings())
+                    .addAllEdits(edited.edits())
+                    .addAllOthers(edited.others())
+                    .setSource(edited.source());
         } else if (directory instanceof Directory.Deleted deleted) {
             proto.getDeletedBuilder().addAllTopics(deleted.topics());
         } else if (directory instanceof Directory.Ends ends) {

@@ -59,9 +59,7 @@ public final class DeleteRecordsCall implements Call<RecordDeletions.Item> {
     public ApiMessage request(List<RecordDeletions.Item> items) {
         DeleteRecordsRequestData message = new DeleteRecordsRequestData();
         items.forEach(item -> message.topics()
-                .add(new DeleteRecordsTopic()
-                        .setName(item.topic())
-                        .setPartitions(List.of(partitionOf(item)))));
+                .add(new DeleteRecordsTopic().setName(item.topic()).setPartitions(List.of(partitionOf(item)))));
         return new RawMessage(
                 message.apiKey(),
                 VERSION,
@@ -69,7 +67,8 @@ public final class DeleteRecordsCall implements Call<RecordDeletions.Item> {
     }
 
     private static DeleteRecordsPartition partitionOf(RecordDeletions.Item item) {
-        var partition = new DeleteRecordsPartition().setPartitionIndex(item.index()).setOffset(item.beforeOffset());
+        var partition =
+                new DeleteRecordsPartition().setPartitionIndex(item.index()).setOffset(item.beforeOffset());
         if (item.isFoundEnd()) {
             partition.unknownTaggedFields().add(new RawTaggedField(Tags.FOUND_END, new byte[0]));
         }

@@ -219,8 +219,14 @@ class LateChangeIT {
             sendLate(editor, Changes.retention(topic, HOUR_MS));
             sendLate(grower, Changes.growth(topic));
         }
-        int partitions = admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).partitions().size();
-        assertThat(List.<Number>of(startOf(topic), retentionOf(topic), partitions)).containsExactly(0L, DAY_MS, 1);
+        int partitions = admin.describeTopics(List.of(topic))
+                .allTopicNames()
+                .get()
+                .get(topic)
+                .partitions()
+                .size();
+        assertThat(List.<Number>of(startOf(topic), retentionOf(topic), partitions))
+                .containsExactly(0L, DAY_MS, 1);
     }
 
     @ParameterizedTest
@@ -381,7 +387,10 @@ class LateChangeIT {
 
     private static long startOf(String topic) throws Exception {
         var first = Stock.partition(topic);
-        return admin.listOffsets(Map.of(first, OffsetSpec.earliest())).partitionResult(first).get().offset();
+        return admin.listOffsets(Map.of(first, OffsetSpec.earliest()))
+                .partitionResult(first)
+                .get()
+                .offset();
     }
 
     private static String ownedBy(int node) {

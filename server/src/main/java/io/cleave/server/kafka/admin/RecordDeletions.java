@@ -22,7 +22,8 @@ public final class RecordDeletions {
      *
      * @param isFoundEnd whether a gateway has looked the offset up for a deletion to the end
      */
-    public record Item(String topic, int index, long beforeOffset, boolean isFoundEnd, DeleteRecordsPartitionResult answer) {
+    public record Item(
+            String topic, int index, long beforeOffset, boolean isFoundEnd, DeleteRecordsPartitionResult answer) {
         public RecordDeletion deletion() {
             return new RecordDeletion(PartitionRef.named(topic, index), beforeOffset);
         }

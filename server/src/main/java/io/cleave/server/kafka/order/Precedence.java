@@ -108,7 +108,8 @@ public final class Precedence {
     /** For the controller, as it orders these topics' deletion and before it confirms that. */
     public void deleting(List<String> topics) {
         for (List<String> some : Lists.partition(topics, MAX_TOLD)) {
-            Directory news = new Directory.Deleted(some.stream().map(Subjects::topic).toList());
+            Directory news =
+                    new Directory.Deleted(some.stream().map(Subjects::topic).toList());
             heard(news);
             otherNodes.accept(news);
         }
@@ -127,10 +128,11 @@ public final class Precedence {
 
     private synchronized void note(Repeats.Origin origin, Subjects subjects) {
         if (origin.guestBeganAt() != 0) {
-            subjects.decides.forEach(
-                    (long key) -> put(youngestGuest, key, Math.max(origin.guestBeganAt(), youngestGuest.get(key * scatter))));
+            subjects.decides.forEach((long key) ->
+                    put(youngestGuest, key, Math.max(origin.guestBeganAt(), youngestGuest.get(key * scatter))));
         }
-        subjects.decides.forEach((long key) -> put(youngest, key, Math.max(origin.connection(), youngest.get(key * scatter))));
+        subjects.decides.forEach(
+                (long key) -> put(youngest, key, Math.max(origin.connection(), youngest.get(key * scatter))));
         note(new Directory.Edited(subjects.settings, subjects.edits, subjects.others, origin.source()), false);
     }
 
@@ -259,7 +261,8 @@ public final class Precedence {
                 return OVERTAKEN;
             }
             for (int i = 0; i < changes.length; i++) {
-                // A gateway that repeats a change does so for the same connection of its client, but over a new one of its own.
+                // A gateway that repeats a change does so for the same connection of its client, but over a new one of
+                // its own.
                 boolean wasRepeated = repeats.wasRepeated(changes[i], origin) || isOvertakenOn(changes[i]);
                 if ((wasRepeated && repeats.wasDeleted(topics[i], origin))
                         || repeats.wasRepeatedAndSuperseded(changes[i], origin)) {

@@ -59,7 +59,13 @@ public final class Controller {
      * @param deleting told the names both before and after each order to delete, since a connection may begin in between
      * @param thread one thread, which owns this object's state
      */
-    public Controller(int self, Broker broker, TopicDirectory directory, Supplier<Table> tables, Consumer<List<String>> deleting, Executor thread) {
+    public Controller(
+            int self,
+            Broker broker,
+            TopicDirectory directory,
+            Supplier<Table> tables,
+            Consumer<List<String>> deleting,
+            Executor thread) {
         this.deleting = deleting;
         this.self = self;
         this.broker = broker;
@@ -173,7 +179,8 @@ public final class Controller {
                     .map(life ->
                             TopicOrder.of(TopicAction.DELETE, life.getValue().partition(0)))
                     .toList();
-            List<String> names = lives.stream().map(life -> life.getValue().name()).toList();
+            List<String> names =
+                    lives.stream().map(life -> life.getValue().name()).toList();
             deleting.accept(names);
             // These lives were read while the client still waited, so their deletion is harmless however late.
             directory
