@@ -222,7 +222,7 @@ class LateChangeIT {
         int partitions = admin.describeTopics(List.of(topic))
                 .allTopicNames()
                 .get()
-                .get(topic)
+                .values().iterator().next()
                 .partitions()
                 .size();
         assertThat(List.<Number>of(startOf(topic), retentionOf(topic), partitions))
