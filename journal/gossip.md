@@ -64,4 +64,4 @@ healing until a fresh message arrived, one run for each length of cut.
 
 ## Known limits
 
-Host names are resolved on the links' one thread, so a slow name server delays other peers' messages too.
+Host names were resolved on the links' one thread, so a slow name server delayed other peers' messages too. That [has been fixed](bugs/kb23-slow-name-server.md).

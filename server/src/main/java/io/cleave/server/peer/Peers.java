@@ -6,6 +6,7 @@ import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
 import io.cleave.server.net.Handshake;
 import io.cleave.server.net.Hello;
+import io.cleave.server.net.HostNames;
 import io.cleave.server.net.PendingChannels;
 import io.cleave.server.net.Sockets;
 import io.cleave.server.process.FailStop;
@@ -69,12 +70,16 @@ public final class Peers implements Network, AutoCloseable {
      * @param self the address that others use, with this process's disk if it has one
      */
     public Peers(Address local, Address self, ClusterIdentity identity, Optional<Keys> keys) {
+        this(local, self, identity, keys, HostNames.SYSTEM);
+    }
+
+    Peers(Address local, Address self, ClusterIdentity identity, Optional<Keys> keys, HostNames names) {
         this.keys = keys;
         keys.ifPresent(own ->
                 List.of(Keys.Side.SERVING_MEMBERS, Keys.Side.CALLING_MEMBERS).forEach(own::prepare));
         this.identity = identity;
         this.self = self;
-        dialer = Transport.dialer(thread).localAddress(local.host(), 0);
+        dialer = Transport.dialer(thread).resolver(names.resolver()).localAddress(local.host(), 0);
         ChannelFuture bound = Sockets.listener(thread)
                 .childHandler(initializer(this::accept))
                 .bind(local.host(), local.port())

@@ -12,7 +12,7 @@ import java.util.Random;
  * called free could go to another before the server has started. These lie below those that the kernel and the lab hand
  * out, and this JVM claims each until it exits by holding the UDP port of the same number.
  */
-final class Ports {
+public final class Ports {
     private static final int FIRST = 2_000;
     private static final int COUNT = 7_000;
 
@@ -21,7 +21,7 @@ final class Ports {
 
     private Ports() {}
 
-    static synchronized int claim() throws IOException {
+    public static synchronized int claim() throws IOException {
         for (int tried = 0; tried < COUNT; tried++) {
             int port = FIRST + next++ % COUNT;
             try {

@@ -11,9 +11,11 @@ import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.ring.Address;
+import io.cleave.server.log.Ports;
 import io.cleave.server.net.Hello;
+import io.cleave.server.net.HostNames;
 import java.io.IOException;
-import java.net.ServerSocket;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -23,6 +25,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
@@ -36,6 +39,7 @@ class PeersTest {
     private final Deque<AutoCloseable> opened = new ArrayDeque<>();
     private final List<Message> received = new CopyOnWriteArrayList<>();
     private final Set<Address> senders = ConcurrentHashMap.newKeySet();
+    private HostNames names = HostNames.SYSTEM;
 
     @AfterEach
     void closeAll() throws Exception {
@@ -56,6 +60,28 @@ class PeersTest {
         assertThat(received.get(0)).isEqualTo(new Gossip.Behind(1));
         assertThat(((Handover.Chunk) received.get(1)).topics()).hasSize(12 << 20);
         assertThat(senders).containsExactly(sender.self());
+    }
+
+    @Test
+    void aSlowNameServerHoldsUpOnlyTheMessagesThatNeedIt() throws IOException {
+        CompletableFuture<InetAddress> answer = new CompletableFuture<>();
+        names = new HostNames(host -> answer.join());
+        Peers sender = start("ours");
+        Peers near = start("ours");
+        Address named = new Address("slow.invalid", Ports.claim());
+        ClusterIdentity identity = ClusterIdentity.open(Files.createTempDirectory(folder, "process"));
+        opened.push(identity);
+        identity.adopt("ours");
+        Peers far = new Peers(new Address("127.0.0.1", named.port()), named, identity, Optional.empty());
+        opened.push(far);
+        far.on(Message.class, (from, message) -> received.add(message));
+
+        sender.send(named, new Gossip.Behind(2));
+        sender.send(near.self(), new Gossip.Behind(1));
+
+        await().until(() -> received.equals(List.of(new Gossip.Behind(1))));
+        answer.complete(InetAddress.getByName("127.0.0.1"));
+        await().until(() -> received.contains(new Gossip.Behind(2)));
     }
 
     @Test
@@ -218,7 +244,7 @@ class PeersTest {
         if (!clusterId.isEmpty()) {
             identity.adopt(clusterId);
         }
-        Peers peers = new Peers(address, identity, Optional.empty());
+        Peers peers = new Peers(address, address, identity, Optional.empty(), names);
         opened.push(peers);
         peers.on(Message.class, (from, message) -> {
             senders.add(from);
@@ -228,8 +254,6 @@ class PeersTest {
     }
 
     private static Address freeAddress() throws IOException {
-        try (ServerSocket socket = new ServerSocket(0)) {
-            return new Address("127.0.0.1", socket.getLocalPort());
-        }
+        return new Address("127.0.0.1", Ports.claim());
     }
 }

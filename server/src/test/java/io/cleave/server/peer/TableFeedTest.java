@@ -8,8 +8,8 @@ import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
+import io.cleave.server.log.Ports;
 import java.io.IOException;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -95,10 +95,7 @@ class TableFeedTest {
     }
 
     private Process start(TableFeed.Source store, String contacts) throws IOException {
-        Address address;
-        try (ServerSocket socket = new ServerSocket(0)) {
-            address = new Address("127.0.0.1", socket.getLocalPort());
-        }
+        Address address = new Address("127.0.0.1", Ports.claim());
         ClusterIdentity identity = ClusterIdentity.open(Files.createTempDirectory(folder, "process"));
         Peers peers = new Peers(address, identity, Optional.empty());
         TableFeed feed = TableFeed.start(new Config(Map.of("cluster.peers", contacts)), peers, store, identity);

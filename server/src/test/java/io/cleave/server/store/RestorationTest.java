@@ -2,8 +2,10 @@ package io.cleave.server.store;
 
 import static io.cleave.server.store.LocalEnsemble.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Leader;
 import io.cleave.core.table.Snapshot;
@@ -45,6 +47,29 @@ class RestorationTest {
             assertThat(restored.get(2, TimeUnit.MINUTES).version()).isEqualTo(2 + VERSIONS_SKIPPED);
             assertThat(new TableReader(store.connect(rootedAt("/restored"))).version())
                     .isEqualTo(2 + VERSIONS_SKIPPED);
+        }
+    }
+
+    @Test
+    void aRestoreThatLosesAnAnswerOutsideItsLongStepMustBeRunAgain(@TempDir Path folder) throws Exception {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 1);
+                LossyLink link = new LossyLink(store.address(1))) {
+            StoreSession original = store.connect(rootedAt("/original"));
+            long fence = new Lease(original, "holder").take().orElseThrow();
+            new TableWriter(original).write(Commits.seed(fence, "cluster", 4));
+            Backup backup = Backup.take(original);
+            StoreSession target = store.connect(Map.of("store.root", "/restored", "store.members", link.address()));
+
+            link.loseNextAnswer();
+            KnownBug.stillShows(
+                    "kb26-restore-loses-connection",
+                    () -> assertThatCode(() -> new Restoration(target).restore(backup, false))
+                            .doesNotThrowAnyException());
+
+            assertThat(new Restoration(store.connect(rootedAt("/restored")))
+                            .restore(backup, false)
+                            .version())
+                    .isEqualTo(1);
         }
     }
 

@@ -27,6 +27,10 @@ public final class DiskAdmission {
 
     private record Question(Map<Integer, Long> listedDisks, List<NodeInfo> applicants, Set<Integer> awaited) {}
 
+    /** A node's wish to replace the disk that the table lists. It outlasts restarts, whatever disk each one brings. */
+    private record Replacement(int node, long listedDisk) {}
+
+    private final Map<Replacement, Long> lastSeenAt = new HashMap<>();
     private final TermClock time;
     private final Duration grace;
     private final FailureDetector failureDetector;
@@ -56,13 +60,18 @@ public final class DiskAdmission {
     Optional<NodeInfo> next(Table table, List<NodeInfo> applicants) {
         if (applicants.isEmpty()) {
             asked = null;
+            lastSeenAt.clear();
             objections = Map.of();
             return Optional.empty();
         }
         Map<Integer, Long> disks = new HashMap<>();
         table.members().forEach(member -> disks.put(member.id(), member.info().disk()));
-        if (asked == null || !asked.applicants().containsAll(applicants)) {
-            lastAppliedAt = time.now();
+        lastSeenAt.values().removeIf(then -> time.since(then) > grace.toMillis());
+        for (NodeInfo applicant : applicants) {
+            Replacement replacement = new Replacement(applicant.id(), disks.getOrDefault(applicant.id(), 0L));
+            if (lastSeenAt.put(replacement, time.now()) == null) {
+                lastAppliedAt = time.now();
+            }
         }
         Question question = new Question(disks, applicants, awaited(table));
         if (!question.equals(asked) || time.since(askedAt) > ASK_AGAIN_MS) {

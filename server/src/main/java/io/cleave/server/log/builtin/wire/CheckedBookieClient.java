@@ -2,11 +2,13 @@ package io.cleave.server.log.builtin.wire;
 
 import io.cleave.server.net.Handshake;
 import io.cleave.server.net.Hello;
+import io.cleave.server.net.HostNames;
 import io.cleave.server.security.Keys;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.net.UnknownHostException;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.bookkeeper.auth.AuthProviderFactoryFactory;
@@ -14,6 +16,8 @@ import org.apache.bookkeeper.auth.ClientAuthProvider;
 import org.apache.bookkeeper.common.util.OrderedExecutor;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.net.BookieSocketAddress;
+import org.apache.bookkeeper.proto.BookieAddressResolver.BookieIdNotResolvedException;
 import org.apache.bookkeeper.proto.BookieClientImpl;
 import org.apache.bookkeeper.proto.PerChannelBookieClient;
 import org.apache.bookkeeper.proto.PerChannelBookieClientPool;
@@ -41,7 +45,7 @@ final class CheckedBookieClient extends BookieClientImpl {
             Optional<Keys> keys,
             Supplier<String> clusterId)
             throws IOException {
-        super(settings, group, allocator, answers, group.next(), NullStatsLogger.INSTANCE, Bookies::resolve);
+        super(settings, group, allocator, answers, group.next(), NullStatsLogger.INSTANCE, CheckedBookieClient::resolve);
         this.settings = settings;
         this.group = group;
         this.allocator = allocator;
@@ -65,6 +69,15 @@ final class CheckedBookieClient extends BookieClientImpl {
         super.close();
     }
 
+    /** BookKeeper would look a name up on the thread that carries every other bookie's requests too. */
+    private static BookieSocketAddress resolve(BookieId bookie) {
+        BookieSocketAddress named = Bookies.resolve(bookie);
+        return HostNames.SYSTEM
+                .lastKnown(named.getHostName())
+                .map(address -> new BookieSocketAddress(address.getHostAddress(), named.getPort()))
+                .orElseThrow(() -> new BookieIdNotResolvedException(bookie, new UnknownHostException(named.getHostName())));
+    }
+
     /** Null fails the request, as it does once the client is closed. */
     @Override
     public @Nullable PerChannelBookieClientPool lookupClient(BookieId bookie) {
@@ -86,7 +99,7 @@ final class CheckedBookieClient extends BookieClientImpl {
                 noAuthentication,
                 pool,
                 noTls,
-                Bookies::resolve) {
+                CheckedBookieClient::resolve) {
             /** This object is the last handler of each connection, and is added before it connects. */
             @Override
             public void handlerAdded(ChannelHandlerContext context) {
