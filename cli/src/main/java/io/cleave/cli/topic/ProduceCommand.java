@@ -4,8 +4,6 @@ import io.cleave.cli.terminal.Columns;
 import io.cleave.cli.terminal.ExitCodes;
 import io.cleave.cli.terminal.KafkaAccess;
 import io.cleave.server.admin.api.AdminException;
-import java.io.BufferedReader;
-import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
@@ -24,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "produce",
         description =
-                "Appends the given values, or else each line of the input. It creates the topic if need be, and exits with 0 once all are saved.",
+                "Appends the given values, or else each line of the input, which only a line feed ends. It creates the topic if need be, and exits with 0 once all are saved.",
         footer = {
             "%nExamples:",
             "  cleave topic produce orders/eu hello",
@@ -33,6 +31,9 @@ import picocli.CommandLine.Parameters;
 final class ProduceCommand implements Callable<Integer> {
     /** It maps bytes to characters one to one, so lines pass through unchanged whatever their encoding. */
     private static final Charset BYTES = StandardCharsets.ISO_8859_1;
+
+    /** The one with which Java has decoded the command line. */
+    private static final Charset ARGUMENTS = Charset.forName(System.getProperty("sun.jnu.encoding", "UTF-8"));
 
     public record Produced(String topic, long records) {}
 
@@ -63,9 +64,7 @@ final class ProduceCommand implements Callable<Integer> {
     @Override
     public Integer call() throws Exception {
         Iterator<String> lines = values.isEmpty()
-                ? new BufferedReader(new InputStreamReader(System.in, BYTES))
-                        .lines()
-                        .iterator()
+                ? new InputLines(System.in)
                 : values.stream().map(ProduceCommand::asBytes).iterator();
         checkPartition();
         try (var producer = kafka.producer()) {
@@ -122,6 +121,6 @@ final class ProduceCommand implements Callable<Integer> {
     }
 
     private static String asBytes(String argument) {
-        return new String(argument.getBytes(StandardCharsets.UTF_8), BYTES);
+        return new String(argument.getBytes(ARGUMENTS), BYTES);
     }
 }

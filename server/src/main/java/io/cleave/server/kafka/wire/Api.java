@@ -18,7 +18,7 @@ public enum Api {
     SYNC_GROUP(ApiKeys.SYNC_GROUP, 0, 5),
     HEARTBEAT(ApiKeys.HEARTBEAT, 0, 4),
     LEAVE_GROUP(ApiKeys.LEAVE_GROUP, 0, 5),
-    OFFSET_COMMIT(ApiKeys.OFFSET_COMMIT, 2, 8),
+    OFFSET_COMMIT(ApiKeys.OFFSET_COMMIT, 1, 8),
     /** Later versions ask about several groups at once. */
     OFFSET_FETCH(ApiKeys.OFFSET_FETCH, 1, 7),
     OFFSET_DELETE(ApiKeys.OFFSET_DELETE, 0, 0),
