@@ -16,7 +16,8 @@ class HostNamesTest {
         InetAddress first = InetAddress.getByName("127.0.0.1");
         InetAddress second = InetAddress.getByName("127.0.0.2");
         var answer = new AtomicReference<>(CompletableFuture.completedFuture(first));
-        HostNames names = new HostNames(host -> Objects.requireNonNull(answer.get()).join());
+        HostNames names =
+                new HostNames(host -> Objects.requireNonNull(answer.get()).join());
         assertThat(names.lastKnown("node")).contains(first);
 
         CompletableFuture<InetAddress> slow = new CompletableFuture<>();

@@ -45,7 +45,14 @@ final class CheckedBookieClient extends BookieClientImpl {
             Optional<Keys> keys,
             Supplier<String> clusterId)
             throws IOException {
-        super(settings, group, allocator, answers, group.next(), NullStatsLogger.INSTANCE, CheckedBookieClient::resolve);
+        super(
+                settings,
+                group,
+                allocator,
+                answers,
+                group.next(),
+                NullStatsLogger.INSTANCE,
+                CheckedBookieClient::resolve);
         this.settings = settings;
         this.group = group;
         this.allocator = allocator;
@@ -75,7 +82,8 @@ final class CheckedBookieClient extends BookieClientImpl {
         return HostNames.SYSTEM
                 .lastKnown(named.getHostName())
                 .map(address -> new BookieSocketAddress(address.getHostAddress(), named.getPort()))
-                .orElseThrow(() -> new BookieIdNotResolvedException(bookie, new UnknownHostException(named.getHostName())));
+                .orElseThrow(
+                        () -> new BookieIdNotResolvedException(bookie, new UnknownHostException(named.getHostName())));
     }
 
     /** Null fails the request, as it does once the client is closed. */
