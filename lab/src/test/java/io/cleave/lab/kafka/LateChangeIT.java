@@ -222,7 +222,9 @@ class LateChangeIT {
         int partitions = admin.describeTopics(List.of(topic))
                 .allTopicNames()
                 .get()
-                .values().iterator().next()
+                .values()
+                .iterator()
+                .next()
                 .partitions()
                 .size();
         assertThat(List.<Number>of(startOf(topic), retentionOf(topic), partitions))
