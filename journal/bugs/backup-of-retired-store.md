@@ -8,8 +8,7 @@ move. A restore then lost all that came after.
 **The cause.** The backup never looked at the store's record, or at the file that it replaced.
 
 **The fix.** It refuses a store that is retired or barred, unless `--even-if-barred` is given, and one with an unfinished restore or fork. It won't
-replace a file with a newer table or another cluster's, which covers a store that has gone back before any node has seen it. It can't tell that such a
-store lacks only ledgers.
+replace a file with a newer table or another cluster's, which covers a store that has gone back before any node has seen it. [A later fix](backup-of-older-chains.md) compares the chains too.
 
 **The cost.** To use one file for another cluster, an operator has to move it away first.
 

@@ -4,6 +4,7 @@ import io.cleave.cli.terminal.ExitCodes;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.table.Snapshot;
 import io.cleave.server.config.Config;
+import io.cleave.server.log.LogEngine;
 import io.cleave.server.store.Backup;
 import io.cleave.server.store.BackupFile;
 import io.cleave.server.store.NewEpoch;
@@ -57,7 +58,7 @@ public final class TableCommands {
                                     "Also saves a store that is retired or went back, which the cluster doesn't use.")
                     boolean evenIfBarred) {
         try (StoreSession store = connect(config)) {
-            Backup backup = BackupFile.save(file, () -> Backup.take(store, evenIfBarred));
+            Backup backup = BackupFile.save(file, LogEngine.chainsInBackups(), () -> Backup.take(store, evenIfBarred));
             return done("Saved table version %d of cluster %s. %s"
                     .formatted(
                             backup.table().version(),

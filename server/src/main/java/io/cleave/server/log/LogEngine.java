@@ -4,8 +4,10 @@ import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
 import io.cleave.server.log.bookkeeper.BookKeeperEngine;
 import io.cleave.server.log.builtin.BuiltinEngine;
+import io.cleave.server.log.chain.BackedUpChains;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.peer.ClusterIdentity;
+import io.cleave.server.store.BackupFile;
 import io.cleave.server.store.StoreSession;
 import io.cleave.server.util.ConfigException;
 import java.util.Optional;
@@ -43,6 +45,11 @@ public interface LogEngine extends AutoCloseable {
                 throw new ConfigException("with log.engine=bookkeeper the records aren't in data.dir, so a copy of it"
                         + " would share them with the original and can't be a cluster of its own");
         }
+    }
+
+    /** For both engines, since they keep their chains alike. */
+    static BackupFile.Chains chainsInBackups() {
+        return BackedUpChains::forgottenLedger;
     }
 
     /** Blocks to ask a store, which needn't be trusted yet, whether a ledger ever joined a log there. */

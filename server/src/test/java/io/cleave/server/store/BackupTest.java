@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.core.rollback.TableMark;
+import io.cleave.core.table.Incarnation;
+import io.cleave.server.log.LogEngine;
+import io.cleave.server.log.chain.ChainStore;
+import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.util.Disk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
@@ -18,6 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** A regular job must never replace a good backup with a worse one. */
 class BackupTest {
+    private static final long LOG = new Incarnation(0, 2).logId();
+
     private LocalEnsemble store;
     private Path file;
     private byte[] good;
@@ -27,7 +34,7 @@ class BackupTest {
         store = LocalEnsemble.found(folder, 1);
         file = Files.createDirectory(folder.resolve("backups")).resolve("table.backup");
         StoreSession session = filled("/good", "cluster", 3);
-        BackupFile.save(file, () -> Backup.take(session));
+        BackupFile.save(file, LogEngine.chainsInBackups(), () -> Backup.take(session));
         good = Files.readAllBytes(file);
     }
 
@@ -61,6 +68,24 @@ class BackupTest {
     }
 
     @Test
+    void olderChainsDoNotReplaceNewerOnesButRemovedOnesDo() throws IOException {
+        StoreSession newer = filled("/newer", "cluster", 3);
+        StoreSession older = filled("/older", "cluster", 3);
+        joinLedger(newer, 1);
+        joinLedger(newer, 2);
+        BackupFile.save(file, LogEngine.chainsInBackups(), () -> Backup.take(newer));
+        good = Files.readAllBytes(file);
+
+        assertRefused(older, "knows ledger");
+        joinLedger(older, 1);
+        assertRefused(older, "knows ledger");
+
+        ChainStore chains = new ChainStore(newer);
+        assertThat(chains.remove(LOG, chains.read(LOG).join()).join()).isTrue();
+        BackupFile.save(file, LogEngine.chainsInBackups(), () -> Backup.take(newer));
+    }
+
+    @Test
     void anotherClustersTableDoesNotReplaceThisOnes() {
         assertRefused(filled("/founded-again", "another", 5), "holds cluster another");
     }
@@ -72,8 +97,8 @@ class BackupTest {
         Backup earlier = Backup.take(session);
         session.createPath("/good/logs");
 
-        assertThatThrownBy(() -> BackupFile.save(file, () -> {
-                    assertThatCode(() -> BackupFile.save(file, () -> Backup.take(session)))
+        assertThatThrownBy(() -> BackupFile.save(file, LogEngine.chainsInBackups(), () -> {
+                    assertThatCode(() -> BackupFile.save(file, LogEngine.chainsInBackups(), () -> Backup.take(session)))
                             .doesNotThrowAnyException();
                     return earlier;
                 }))
@@ -83,10 +108,16 @@ class BackupTest {
     }
 
     private void assertRefused(StoreSession session, String why) {
-        assertThatThrownBy(() -> BackupFile.save(file, () -> Backup.take(session)))
+        assertThatThrownBy(() -> BackupFile.save(file, LogEngine.chainsInBackups(), () -> Backup.take(session)))
                 .hasMessageContaining(why);
         assertThat(file).hasBinaryContent(good);
         assertThat(file.resolveSibling("")).isDirectoryNotContaining("glob:**.new");
+    }
+
+    private static void joinLedger(StoreSession session, int serial) {
+        new ChainStore(session)
+                .update(LOG, chain -> chain.join(Ledger.on(Ledger.id(3, 0, serial), List.of(0))))
+                .join();
     }
 
     private static void change(StoreSession session, UnaryOperator<StoreRecord> change) {

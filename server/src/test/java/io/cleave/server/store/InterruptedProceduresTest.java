@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
+import io.cleave.server.log.LogEngine;
 import io.cleave.server.util.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -174,7 +175,7 @@ class InterruptedProceduresTest {
 
     private static void saveBackup(StoreSession session) {
         try {
-            BackupFile.save(folder.resolve(session.root().substring(1)), () -> Backup.take(session));
+            BackupFile.save(folder.resolve(session.root().substring(1)), LogEngine.chainsInBackups(), () -> Backup.take(session));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
