@@ -175,7 +175,10 @@ class InterruptedProceduresTest {
 
     private static void saveBackup(StoreSession session) {
         try {
-            BackupFile.save(folder.resolve(session.root().substring(1)), LogEngine.chainsInBackups(), () -> Backup.take(session));
+            BackupFile.save(
+                    folder.resolve(session.root().substring(1)),
+                    LogEngine.chainsInBackups(),
+                    () -> Backup.take(session));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
