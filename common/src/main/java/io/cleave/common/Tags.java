@@ -74,6 +74,12 @@ public final class Tags {
      */
     public static final int LISTED_RANGES = 10_026;
 
+    /** In a gateway's Fetch, and empty: it holds records from an earlier answer, and wants only errors, ends and lives. */
+    public static final int CHECK_ONLY = 10_027;
+
+    /** In a partition of the response to a gateway's Fetch: its topic's life, as 8 big-endian bytes. */
+    public static final int TOPIC_LIFE = 10_028;
+
     /**
      * In an ApiVersions request, as 8 bytes: who makes the changes that follow on this connection. It comes with {@link
      * #RING_VERSION}, which then counts for each of them. So a change names both in any version, also as a stock client's bytes.

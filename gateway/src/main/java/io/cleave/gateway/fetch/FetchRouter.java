@@ -3,6 +3,7 @@ package io.cleave.gateway.fetch;
 import io.cleave.client.internal.transport.Activity;
 import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.Transport;
+import io.cleave.common.CheckTags;
 import io.cleave.core.Clock;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.server.kafka.common.Refusal;
@@ -28,8 +29,8 @@ import org.jspecify.annotations.Nullable;
  * Serves one connection's fetches, one at a time. While a fetch is open it keeps a long poll at each owner of the
  * reader's topics, and it answers as soon as any of them has something, so a stalled owner delays only its own topics.
  *
- * <p>An answer to an earlier fetch's poll is too old to be served, and only shows that its owner has news. The next fetch asks
- * that owner again and waits a moment for it, or else the quickest owner would be the only one that is ever read.
+ * <p>An answer to an earlier fetch's poll is too old to be served as it is. The next fetch asks that owner to confirm it, in a
+ * poll without records, and waits a moment for that, or else the quickest owner would be the only one that is ever read.
  */
 public final class FetchRouter implements Activity {
     private static final int NO_SESSION = 0;
@@ -46,6 +47,7 @@ public final class FetchRouter implements Activity {
     /** While results fall short of a fetch's min_bytes, each poll brings them again, so polls are this far apart. */
     private static final long REREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    private static final long UNCLAIMED_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long MAX_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int MIN_POLL_BYTES = 64 << 10;
 
@@ -62,6 +64,7 @@ public final class FetchRouter implements Activity {
     private @Nullable OpenFetch current;
     private int sessionId = NO_SESSION;
     private int nextEpoch;
+    private long lastAnsweredNanos;
 
     /** @param thread the one that polls this activity */
     public FetchRouter(Transport transport, Clock clock, FetchMemory memory, MemoryPool responses, Executor thread) {
@@ -100,7 +103,14 @@ public final class FetchRouter implements Activity {
             }
             answerInTurn(current);
         }
-        return NEVER;
+        if (current != null || !subscription.hasHeld()) {
+            return NEVER;
+        }
+        if (clock.nanos() - lastAnsweredNanos >= UNCLAIMED_NANOS) {
+            subscription.dropResults();
+            return NEVER;
+        }
+        return lastAnsweredNanos + UNCLAIMED_NANOS;
     }
 
     @Override
@@ -170,6 +180,7 @@ public final class FetchRouter implements Activity {
         for (OwnerSession session : subscription.sessions()) {
             if (session.hasNews && session.answeredAtNanos < fetch.startedAtNanos) {
                 session.hasNews = false;
+                session.checksNext = true;
                 session.awaitedUntilNanos =
                         now + Math.min(MAX_PATIENCE_NANOS, SILENCE_TIMEOUT_NANOS + 2 * session.slownessNanos);
             }
@@ -223,7 +234,7 @@ public final class FetchRouter implements Activity {
             } else if (now < session.notBeforeNanos) {
                 next = Math.min(next, session.notBeforeNanos);
             } else if ((waitNanos > 0 || !isHeard(session, fetch)) && transport.isReady(session.node)) {
-                send(session, isAwaited ? 0 : waitNanos, minBytes, maxBytes, now);
+                send(session, session.checksNext ? 0 : waitNanos, minBytes, maxBytes, now);
             }
         }
         return next;
@@ -233,6 +244,11 @@ public final class FetchRouter implements Activity {
         long ringVersion = transport.ring().version();
         int waitMillis = (int) TimeUnit.NANOSECONDS.toMillis(waitNanos + TimeUnit.MILLISECONDS.toNanos(1) - 1);
         FetchRequestData request = session.nextRequest(waitMillis, minBytes, maxBytes);
+        boolean isCheck = session.checksNext;
+        if (isCheck) {
+            request.unknownTaggedFields().add(CheckTags.checkOnly());
+        }
+        session.checksNext = false;
         session.isPolling = true;
         session.isHurried = false;
         session.sentAtNanos = now;
@@ -246,7 +262,9 @@ public final class FetchRouter implements Activity {
                 }
                 session.isPolling = false;
                 session.retries = 0;
-                session.slownessNanos = Math.max(0, clock.nanos() - now - waitNanos);
+                if (isCheck) {
+                    session.slownessNanos = clock.nanos() - now;
+                }
                 session.accepted(response);
                 boolean isFresh = current != null && !current.isAnswering && now >= current.startedAtNanos;
                 if (isFresh) {
@@ -280,7 +298,8 @@ public final class FetchRouter implements Activity {
         if (fetch.equals(current)) {
             current = null;
             fetch.request.guarded(() -> fetch.request.answer(fetch.respond(subscription)));
-            subscription.dropResults();
+            subscription.holdResults();
+            lastAnsweredNanos = clock.nanos();
             if (!memory.hasRoomForTopics()) {
                 sessionId = NO_SESSION;
                 subscription.keepOnly(Set.of());

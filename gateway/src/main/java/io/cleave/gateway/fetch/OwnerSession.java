@@ -42,13 +42,16 @@ final class OwnerSession {
     /** The same for the latest poll that covered every topic, so that what it left unsaid was true too. */
     long confirmedAtNanos = Long.MIN_VALUE;
 
-    /** The owner is known to have something that the reader hasn't been given. */
+    /** The owner's last answer had something for the reader, but came too late to be served. */
     boolean hasNews;
 
-    /** Until then the open fetch waits for that news, unless it comes sooner. */
+    /** Until then the open fetch waits for the owner to confirm that news, unless it does so sooner. */
     long awaitedUntilNanos = Long.MIN_VALUE;
 
-    /** How long the latest answer took, beyond the wait that its poll allowed. */
+    /** The next poll asks for no records, only whether the news still holds. */
+    boolean checksNext;
+
+    /** How long the latest such check took. */
     long slownessNanos;
 
     OwnerSession(int node) {

@@ -1,6 +1,7 @@
 package io.cleave.gateway.fetch;
 
 import io.cleave.core.ring.PartitionRef;
+import java.util.OptionalLong;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -33,6 +34,9 @@ final class ReaderCursor {
     @Nullable
     PartitionData result;
 
+    /** The life of the topic that the result's records are from, if the owner said. */
+    OptionalLong resultLife = OptionalLong.empty();
+
     /** Whether the reader has been given a result since it last named an offset. */
     boolean isServed;
 
@@ -47,7 +51,7 @@ final class ReaderCursor {
     }
 
     /** Whether the topic has more records than the answer holds. */
-    boolean stopsShort(PartitionData answer) {
+    private boolean stopsShort(PartitionData answer) {
         long next = offset;
         if (next < answer.highWatermark() && answer.records() instanceof MemoryRecords records) {
             for (var batch : records.batches()) {

@@ -4,6 +4,7 @@ import io.cleave.client.internal.transport.Activity;
 import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.BackoffQueue;
 import io.cleave.client.internal.transport.Transport;
+import io.cleave.common.CheckTags;
 import io.cleave.core.Clock;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.server.kafka.common.TopicIds;
@@ -14,7 +15,10 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -23,9 +27,9 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The topics that one connection reads, each in a session at its owner. A result is kept only for the fetch that was open
- * when it was asked for: before the next one, its records may be deleted or its missing topic created. One that is dropped
- * is fetched again.
+ * The topics that one connection reads, each in a session at its owner. A result is ready only for the fetch that was open
+ * when its owner was asked: before the next one, its records may be deleted or its missing topic created. Records that miss their
+ * fetch are held until the owner confirms them. They are only a cache: what is dropped is fetched again.
  */
 final class Subscription {
     private final Transport transport;
@@ -37,6 +41,9 @@ final class Subscription {
 
     /** Those with a result. */
     private final Set<ReaderCursor> ready = new LinkedHashSet<>();
+
+    /** Those with records that may not be served until their owner has confirmed them. */
+    private final Set<ReaderCursor> held = new LinkedHashSet<>();
 
     /** Those whose high watermark has changed without records. */
     private final Set<ReaderCursor> moved = new LinkedHashSet<>();
@@ -106,15 +113,36 @@ final class Subscription {
             memory.addBytes(-cursor.resultBytes());
             cursor.result = null;
             ready.remove(cursor);
+            held.remove(cursor);
         }
         return result;
     }
 
+    boolean hasHeld() {
+        return !held.isEmpty();
+    }
+
+    /** The fetch is over, and these results didn't fit. */
+    void holdResults() {
+        List.copyOf(ready).forEach(this::hold);
+    }
+
+    /** An error is cheap to ask for again, and so isn't kept. */
+    private void hold(ReaderCursor cursor) {
+        if (cursor.resultBytes() > 0 && cursor.resultLife.isPresent() && cursor.session != null) {
+            ready.remove(cursor);
+            held.add(cursor);
+        } else {
+            takeResult(cursor);
+        }
+        route(cursor).hasNews = true;
+    }
+
     /** Frees the results that the reader hasn't been given. */
     void dropResults() {
-        for (ReaderCursor cursor : List.copyOf(ready)) {
+        for (ReaderCursor cursor : Stream.concat(ready.stream(), held.stream()).toList()) {
             takeResult(cursor);
-            route(cursor).hasNews = true;
+            route(cursor);
         }
     }
 
@@ -146,8 +174,7 @@ final class Subscription {
      * @param isAwaited whether a fetch is waiting for it, and was already when the poll was sent
      */
     void take(OwnerSession session, FetchResponseData response, long ringVersionAsked, boolean isAwaited) {
-        boolean mayKeep =
-                isAwaited && (ready.isEmpty() ? memory.hasRoomForAwaitedResults() : memory.hasRoomForResults());
+        boolean mayKeep = isAwaited && ready.isEmpty() ? memory.hasRoomForAwaitedResults() : memory.hasRoomForResults();
         for (FetchableTopicResponse topic : response.responses()) {
             for (PartitionData answer : topic.partitions()) {
                 ReaderCursor cursor =
@@ -160,13 +187,14 @@ final class Subscription {
                     leave(cursor);
                     long wait = transport.ring().version() > ringVersionAsked ? 0 : Backoff.nanos(cursor.retries++);
                     resting.add(cursor, clock.nanos() + wait);
-                } else if (mayKeep || !(hasRecords(answer) || (hasError(answer) && !isAwaited))) {
+                } else if (mayKeep || !hasRecords(answer)) {
                     cursor.confirmedAtNanos = session.sentAtNanos;
-                    session.hasNews |= cursor.stopsShort(answer);
                     keep(cursor, answer);
+                    if (!isAwaited && ready.contains(cursor)) {
+                        hold(cursor);
+                    }
                 } else {
                     session.put(cursor);
-                    session.hasNews = true;
                 }
             }
         }
@@ -184,12 +212,28 @@ final class Subscription {
         cursor.retries = 0;
         cursor.highWatermark = answer.highWatermark();
         cursor.lowWatermark = answer.logStartOffset();
+        OptionalLong life = CheckTags.lifeIn(answer.unknownTaggedFields());
+        answer.unknownTaggedFields().clear();
+        if (held.contains(cursor)) {
+            // The owner gives an error if they have been deleted, and another life if their topic has.
+            if (!hasError(answer) && !hasRecords(answer) && life.equals(cursor.resultLife)) {
+                Objects.requireNonNull(cursor.result)
+                        .setHighWatermark(answer.highWatermark())
+                        .setLastStableOffset(answer.lastStableOffset())
+                        .setLogStartOffset(answer.logStartOffset());
+                held.remove(cursor);
+                ready.add(cursor);
+                return;
+            }
+            takeResult(cursor);
+        }
         // The records point into a buffer that the connection is about to use again.
         ByteBuffer records = answer.records() instanceof MemoryRecords read ? read.buffer() : ByteBuffer.allocate(0);
         if (records.hasRemaining() || hasError(answer)) {
             takeResult(cursor);
             cursor.result = answer.setRecords(MemoryRecords.readableRecords(
                     ByteBuffer.allocate(records.remaining()).put(records).flip()));
+            cursor.resultLife = life;
             memory.addBytes(cursor.resultBytes());
             ready.add(cursor);
         } else if (cursor.highWatermark != cursor.reportedHighWatermark) {
@@ -215,6 +259,9 @@ final class Subscription {
 
     private void leave(ReaderCursor cursor) {
         cursor.highWatermark = -1;
+        if (held.contains(cursor)) {
+            takeResult(cursor);
+        }
         if (cursor.session != null) {
             cursor.session.remove(cursor);
         }

@@ -2,6 +2,7 @@ package io.cleave.gateway.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.common.CheckTags;
 import io.cleave.common.Tags;
 import io.cleave.core.Clock;
 import io.cleave.core.ring.PartitionRef;
@@ -72,6 +73,41 @@ class FetchRouterTest implements Clock {
         }
 
         assertThat(answerAbout(SLOW).records().sizeInBytes()).isPositive();
+    }
+
+    @Test
+    void aSlowOwnersBacklogIsServedAfterACheckAndTheOtherOwnerDoesNotWaitForMore() {
+        leaveBehind(inLife(1, withRecord(0)));
+
+        fetch(Map.of(QUICK, 1L, SLOW, 0L));
+        answer(0, Map.of(QUICK, withRecord(1)));
+        answer(1, Map.of(SLOW, inLife(1, withError(Errors.NONE))));
+        assertThat(answerAbout(SLOW).records().sizeInBytes()).isPositive();
+
+        fetch(Map.of(QUICK, 2L, SLOW, 1L));
+        answer(0, Map.of(QUICK, withRecord(2)));
+        assertThat(response()).isPresent();
+    }
+
+    @Test
+    void heldRecordsAreNotServedForANewTopicOfThatName() {
+        leaveBehind(inLife(1, withRecord(0)));
+
+        fetch(Map.of(QUICK, 1L, SLOW, 0L));
+        answer(0, Map.of(QUICK, withRecord(1)));
+        answer(1, Map.of(SLOW, inLife(2, withError(Errors.NONE))));
+
+        assertThat(answerAbout(SLOW).records().sizeInBytes()).isZero();
+    }
+
+    @Test
+    void heldRecordsAreNotServedOnceTheyAreDeleted() {
+        leaveBehind(inLife(1, withRecord(0)));
+
+        fetch(Map.of(QUICK, 1L, SLOW, 0L));
+        answer(1, Map.of(SLOW, inLife(1, withError(Errors.OFFSET_OUT_OF_RANGE))));
+
+        assertThat(answerAbout(SLOW).records().sizeInBytes()).isZero();
     }
 
     @Test
@@ -178,6 +214,11 @@ class FetchRouterTest implements Clock {
         return new PartitionData()
                 .setHighWatermark(offset + 1)
                 .setRecords(MemoryRecords.withRecords(offset, Compression.NONE, new SimpleRecord(new byte[1])));
+    }
+
+    private static PartitionData inLife(long life, PartitionData backlog) {
+        backlog.unknownTaggedFields().add(CheckTags.ofLife(life));
+        return backlog.setHighWatermark(100);
     }
 
     private static PartitionData withError(Errors error) {

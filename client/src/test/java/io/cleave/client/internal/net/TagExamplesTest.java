@@ -2,6 +2,7 @@ package io.cleave.client.internal.net;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.common.CheckTags;
 import io.cleave.common.ListTags;
 import io.cleave.common.RangeTags;
 import io.cleave.common.RelayTags;
@@ -44,6 +45,7 @@ class TagExamplesTest {
                 RelayTags.of(new Relayed.Advice(List.of(5, 6), ticket)).data());
         examples.add(
                 "listed ranges", RangeTags.of(List.of(new HashRange(-2, 3))).data());
+        examples.add("a topic's life", CheckTags.ofLife(0x0506).data());
         examples.check();
 
         for (Path version : Examples.everyVersionOf(FILE)) {

@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.fetch;
 
+import io.cleave.common.CheckTags;
 import io.cleave.common.SystemClock;
 import io.cleave.common.Tags;
 import io.cleave.core.ring.PartitionRef;
@@ -17,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +38,14 @@ final class Poll {
     private final Executor thread;
     private final Runnable finished;
     private final boolean incremental;
+    private final boolean checkOnly;
     private final int maxBytes;
     private final int minBytes;
     private final long waitNanos;
     private final Map<SessionCursor, PollResult> findings = new LinkedHashMap<>();
 
     private @Nullable Future<?> timeout;
+    private int taken;
     private int reservedBytes;
     private long backlogBytes;
     private boolean worthAnswering;
@@ -67,6 +71,7 @@ final class Poll {
         this.thread = task -> request.on(thread, () -> orFinish(task));
         this.finished = finished;
         incremental = asked.sessionEpoch() > 0;
+        checkOnly = CheckTags.isCheckOnly(asked.unknownTaggedFields());
         maxBytes = Math.max(0, Math.min(asked.maxBytes(), api.limits().fetchBytes()));
         minBytes = Math.max(1, Math.min(asked.minBytes(), maxBytes));
         waitNanos = asked.minBytes() <= 0 ? 0 : TimeUnit.MILLISECONDS.toNanos(Math.min(asked.maxWaitMs(), MAX_WAIT_MS));
@@ -91,7 +96,9 @@ final class Poll {
     private void advance() {
         long nanosLeft = request.arrivedAtNanos() + waitNanos - System.nanoTime();
         worthAnswering |= backlogBytes >= (outOfTime || nanosLeft <= 0 ? 1 : minBytes);
-        boolean coversEnough = incremental || session.isLive() || findings.size() >= session.size();
+        boolean coversEnough = checkOnly
+                ? tookAllDue || taken >= session.size()
+                : incremental || session.isLive() || findings.size() >= session.size();
         List<SessionCursor> due = worthAnswering && coversEnough ? List.of() : takeDue();
         if (!due.isEmpty()) {
             attend(due);
@@ -108,6 +115,7 @@ final class Poll {
 
     private List<SessionCursor> takeDue() {
         List<SessionCursor> due = session.takeDue(TOPICS_PER_LOOK);
+        taken += due.size();
         tookAllDue |= !session.hasMoreDue();
         return due;
     }
@@ -170,7 +178,8 @@ final class Poll {
     private void read() {
         List<PollResult> backlogs = new ArrayList<>();
         for (PollResult finding : findings.values()) {
-            if (finding.hasBacklog()) {
+            // The read of a reader that is behind the start gives it its error.
+            if (finding.hasBacklog() && (!checkOnly || finding.isBehindStart(api.lowWatermarks()))) {
                 backlogs.add(finding);
             }
         }
@@ -199,7 +208,7 @@ final class Poll {
             RequestMetrics.FETCH_ERRORS.count(finding.error().code());
             // A live reader moves its topics by the new ring, and hundreds of refusals would only delay that.
             if (!(redirected && session.isLive() && finding.isElsewhere())) {
-                FetchMessages.add(response, finding.cursor().partition(), finding.describe(request.version()));
+                FetchMessages.add(response, finding.cursor().partition(), describe(finding));
             }
         }
         requeue(false);
@@ -212,6 +221,20 @@ final class Poll {
         }
         request.answer(FetchMessages.groupedByTopic(response));
         finish();
+    }
+
+    private PartitionData describe(PollResult finding) {
+        PartitionData data = finding.describe(request.version());
+        TopicView view = finding.view();
+        // The life confirms the records that a gateway holds, so it isn't given for deleted ones that there was no time
+        // to read.
+        if (view != null
+                && finding.hasBacklog()
+                && isForGateway(request, session)
+                && (finding.hasRecords() || !finding.isBehindStart(api.lowWatermarks()))) {
+            data.unknownTaggedFields().add(CheckTags.ofLife(view.life()));
+        }
+        return data;
     }
 
     private boolean anyIsElsewhere() {

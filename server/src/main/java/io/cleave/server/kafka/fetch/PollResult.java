@@ -80,6 +80,10 @@ final class PollResult {
         return error == Errors.NONE && cursor.offset() < end();
     }
 
+    boolean isBehindStart(LowWatermarks lowWatermarks) {
+        return view != null && cursor.offset() < Math.max(view.deletedBefore(), lowWatermarks.of(cursor.hash(), view));
+    }
+
     boolean isElsewhere() {
         return error == Errors.NOT_LEADER_OR_FOLLOWER;
     }

@@ -3,6 +3,7 @@ package io.cleave.server.kafka.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Longs;
+import io.cleave.common.CheckTags;
 import io.cleave.common.Tags;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -11,15 +12,22 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
+import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.message.ResponseHeaderData;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.junit.jupiter.api.Test;
 
@@ -51,18 +59,51 @@ class GatewayPollTest {
         assertThat(poll(List.of("t")).responses()).hasSize(1);
     }
 
+    @Test
+    void aCheckGivesTheTopicsLifeButNoRecords() {
+        ProduceRequestData append = new ProduceRequestData().setAcks((short) -1);
+        append.topicData()
+                .add(new TopicProduceData()
+                        .setName("t")
+                        .setPartitionData(List.of(new PartitionProduceData()
+                                .setRecords(
+                                        MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[1]))))));
+        call(append);
+        var read = poll(List.of("t")).responses().get(0).partitions().get(0);
+
+        var checked = poll(List.of("t"), CheckTags.checkOnly())
+                .responses()
+                .get(0)
+                .partitions()
+                .get(0);
+
+        assertThat(read.records().sizeInBytes()).isPositive();
+        assertThat(checked.records().sizeInBytes()).isZero();
+        assertThat(CheckTags.lifeIn(checked.unknownTaggedFields()))
+                .isPresent()
+                .isEqualTo(CheckTags.lifeIn(read.unknownTaggedFields()));
+    }
+
     private static boolean isPartial(FetchResponseData response) {
         return response.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.PARTIAL_FETCH);
     }
 
-    private FetchResponseData poll(List<String> topics) {
+    private FetchResponseData poll(List<String> topics, RawTaggedField... tags) {
         FetchRequestData request = new FetchRequestData().setSessionId(session).setSessionEpoch(epoch++);
         topics.forEach(topic ->
                 request.topics().add(new FetchTopic().setTopic(topic).setPartitions(List.of(new FetchPartition()))));
         request.unknownTaggedFields().add(new RawTaggedField(Tags.RING_VERSION, Longs.toByteArray(2)));
+        request.unknownTaggedFields().addAll(List.of(tags));
+        FetchResponseData response = new FetchResponseData(call(request), VERSION);
+        session = response.sessionId();
+        return response;
+    }
+
+    private ByteBufferAccessor call(ApiMessage request) {
+        ApiKeys key = ApiKeys.forId(request.apiKey());
         RequestHeaderData header =
-                new RequestHeaderData().setRequestApiKey(ApiKeys.FETCH.id).setRequestApiVersion(VERSION);
-        ByteBuffer body = RequestUtils.serialize(header, ApiKeys.FETCH.requestHeaderVersion(VERSION), request, VERSION);
+                new RequestHeaderData().setRequestApiKey(key.id).setRequestApiVersion(VERSION);
+        ByteBuffer body = RequestUtils.serialize(header, key.requestHeaderVersion(VERSION), request, VERSION);
         node.channel.writeInbound(Unpooled.buffer().writeInt(body.remaining()).writeBytes(body));
         node.pass(Duration.ZERO);
         node.pass(Duration.ZERO);
@@ -71,9 +112,7 @@ class GatewayPollTest {
         ByteBufferAccessor in =
                 new ByteBufferAccessor(ByteBuffer.wrap(ByteBufUtil.getBytes(frame.skipBytes(Integer.BYTES))));
         frame.release();
-        new ResponseHeaderData(in, ApiKeys.FETCH.responseHeaderVersion(VERSION));
-        FetchResponseData response = new FetchResponseData(in, VERSION);
-        session = response.sessionId();
-        return response;
+        new ResponseHeaderData(in, key.responseHeaderVersion(VERSION));
+        return in;
     }
 }
