@@ -35,6 +35,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
     private static final int MAX_UNSENT_BYTES = 2 << 20;
+
+    /** While the process is far over its budget for responses. This is what bounds the sum of small ones. */
+    private static final int MAX_UNSENT_BYTES_WHEN_SHORT = 32 << 10;
+
     private static final int MAX_READS_TO_CATCH_UP = 16;
 
     /** A connection with all the open requests that it may have isn't read, but a hang-up may lie behind a few more. */
@@ -61,6 +65,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final Runnable principalEnded = () -> hangUp("its token was revoked, or has another scope now");
     private final Frames frames = new Frames();
     private final OpenRequests open;
+    private final LargeResponses.Account toQueries;
+    private final LargeResponses.Account toAppends;
     private final Future<?> watchdog;
     private final Runnable gateOpened = () -> post(this::resume);
 
@@ -93,6 +99,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         this.budgets = budgets;
         this.handler = handler;
         open = new OpenRequests(limits.requestBytesPerConnection());
+        toQueries = budgets.toQueries().new Account(principal.name());
+        toAppends = budgets.toAppends().new Account(principal.name());
         progressAtNanos = nanos();
         watchdog = channel.eventLoop().scheduleWithFixedDelay(this::dropIfStalled, 1, 1, TimeUnit.SECONDS);
     }
@@ -129,6 +137,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         frames.discard();
         dropArriving();
         open.discard(budgets.responses());
+        toQueries.close();
+        toAppends.close();
         handler.end();
     }
 
@@ -220,8 +230,24 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return channel.remoteAddress() instanceof InetSocketAddress remote ? "/" + remote.getHostString() : "";
     }
 
-    ByteBuf allocate(int bytes) {
+    /** From any thread. Throws {@link MalformedException} if there is no memory for a response so large. */
+    ByteBuf allocate(Slot slot, int bytes) {
+        if (bytes > LargeResponses.SMALL_BYTES) {
+            if (!account(slot).take(bytes)) {
+                throw new MalformedException("too many large responses are waiting for their clients to read them");
+            }
+            slot.largeBytes = bytes;
+        }
+        return allocateInTurn(bytes);
+    }
+
+    /** For a response that has waited for the budget, and may be larger than all of it. */
+    ByteBuf allocateInTurn(int bytes) {
         return channel.alloc().ioBuffer(bytes, bytes);
+    }
+
+    private LargeResponses.Account account(Slot slot) {
+        return slot.isQuery() ? toQueries : toAppends;
     }
 
     void ifClosedBeforeAnswering(Slot slot, Runnable action) {
@@ -285,7 +311,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private boolean hasRoom() {
-        return holds == 0 && throttled == null && !awaitingBudget && unsentBytes < MAX_UNSENT_BYTES && open.hasRoom();
+        return holds == 0 && throttled == null && !awaitingBudget && !isBackedUp() && open.hasRoom();
+    }
+
+    private boolean isBackedUp() {
+        return unsentBytes >= MAX_UNSENT_BYTES
+                || (unsentBytes >= MAX_UNSENT_BYTES_WHEN_SHORT && budgets.responses().isUsedTwiceOver());
     }
 
     private boolean admitNext() {
@@ -385,7 +416,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 greeting = Greeting.AWAITED;
             }
             if (bytes > 0 || next.last) {
-                ChannelFuture written = channel.write(next.response).addListener(done -> sent(bytes));
+                Slot slot = next;
+                ChannelFuture written = channel.write(next.response).addListener(done -> sent(slot, bytes));
                 if (next.last) {
                     written.addListener(ChannelFutureListener.CLOSE);
                 }
@@ -395,12 +427,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
         startRequests();
     }
 
-    private void sent(int bytes) {
-        boolean wasFull = unsentBytes >= MAX_UNSENT_BYTES;
+    private void sent(Slot slot, int bytes) {
+        boolean mayHaveBeenFull = unsentBytes >= MAX_UNSENT_BYTES_WHEN_SHORT;
+        if (slot.largeBytes > 0) {
+            account(slot).giveBack(slot.largeBytes);
+        }
         unsentBytes -= bytes;
         progressAtNanos = nanos();
         budgets.responses().giveBack(bytes);
-        if (wasFull) {
+        if (mayHaveBeenFull) {
             post(this::startRequests);
         }
     }

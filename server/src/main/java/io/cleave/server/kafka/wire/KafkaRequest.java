@@ -296,6 +296,7 @@ public final class KafkaRequest {
         connection.finish(slot, encode(response, version));
     }
 
+    /** The caller must have waited for the budget for responses. */
     public void answer(SharedResponse response) {
         ByteBuffer body = response.body(version);
         ByteBuffer header = MessageUtil.toByteBufferAccessor(
@@ -310,7 +311,7 @@ public final class KafkaRequest {
         connection.finish(
                 slot,
                 connection
-                        .allocate(Integer.BYTES + size)
+                        .allocateInTurn(Integer.BYTES + size)
                         .writeInt(size)
                         .writeBytes(header)
                         .writeBytes(body));
@@ -394,7 +395,7 @@ public final class KafkaRequest {
 
     private ByteBuf encode(ApiMessage response, short layout) {
         try {
-            return encode(connection::allocate, correlationId, response, layout);
+            return encode(bytes -> connection.allocate(slot, bytes), correlationId, response, layout);
         } catch (MalformedException tooLarge) {
             connection.hangUp(api.key().name + " v" + version + " failed: " + tooLarge.getMessage());
             return Unpooled.EMPTY_BUFFER;

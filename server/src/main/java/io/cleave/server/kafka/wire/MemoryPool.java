@@ -51,6 +51,10 @@ public final class MemoryPool {
         return capacity - left;
     }
 
+    synchronized boolean isUsedTwiceOver() {
+        return left <= -capacity;
+    }
+
     synchronized boolean isContended() {
         return !waiters.isEmpty();
     }

@@ -6,8 +6,16 @@ package io.cleave.server.kafka.wire;
  * @param arrived for requests that had come whole when they were admitted
  * @param arriving for those that hadn't. It is apart so that clients who stall in mid-request can't delay the first
  *     kind.
+ * @param toQueries well above {@code responses}, so that those who wait for that pool don't reach it
+ * @param toAppends apart, so that no answer to a query can cost an append its own
  */
-public record MemoryPools(MemoryPool arrived, MemoryPool arriving, MemoryPool responses, AppendGate appends) {
+public record MemoryPools(
+        MemoryPool arrived,
+        MemoryPool arriving,
+        MemoryPool responses,
+        LargeResponses toQueries,
+        LargeResponses toAppends,
+        AppendGate appends) {
     public static MemoryPools of(Limits limits) {
         return of(limits, new AppendGate());
     }
@@ -17,6 +25,8 @@ public record MemoryPools(MemoryPool arrived, MemoryPool arriving, MemoryPool re
                 new MemoryPool(limits.requestBytes() / 2),
                 new MemoryPool(limits.requestBytes() / 2),
                 new MemoryPool(limits.responseBytes()),
+                new LargeResponses(2L * limits.responseBytes()),
+                new LargeResponses(limits.responseBytes()),
                 appends);
     }
 }

@@ -28,6 +28,9 @@ final class OpenRequests {
         @Nullable
         Runnable whenAbandoned;
 
+        /** What its response has taken of the {@link LargeResponses}. */
+        int largeBytes;
+
         private boolean query;
 
         /** What it still has of the budget. */
@@ -37,6 +40,10 @@ final class OpenRequests {
             this.budget = budget;
             cost = requestBytes + OVERHEAD_BYTES;
             held = cost;
+        }
+
+        boolean isQuery() {
+            return query;
         }
 
         void release() {

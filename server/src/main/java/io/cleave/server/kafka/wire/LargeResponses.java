@@ -1,0 +1,65 @@
+package io.cleave.server.kafka.wire;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The ceiling on large responses that are encoded and not yet sent, asked before each is allocated. Most kinds of response
+ * can't wait for memory, since what they say is in memory already, so one that finds none costs its connection. A token
+ * may hold half, and whoever finds any left gets all that they ask for. Thread-safe.
+ */
+public final class LargeResponses {
+    /** Responses up to this size are never refused. */
+    static final int SMALL_BYTES = 4 << 10;
+
+    private final long bytesPerToken;
+    private final Map<String, Long> heldByToken = new HashMap<>();
+    private long heldByAll;
+
+    LargeResponses(long bytesPerToken) {
+        this.bytesPerToken = bytesPerToken;
+    }
+
+    /** What one connection holds. */
+    final class Account {
+        private final String token;
+        private long held;
+        private boolean closed;
+
+        Account(String token) {
+            this.token = token;
+        }
+
+        boolean take(int bytes) {
+            synchronized (LargeResponses.this) {
+                if (closed || heldByAll >= 2 * bytesPerToken || heldByToken.getOrDefault(token, 0L) >= bytesPerToken) {
+                    return false;
+                }
+                add(bytes);
+                return true;
+            }
+        }
+
+        void giveBack(int bytes) {
+            synchronized (LargeResponses.this) {
+                add(-Math.min(bytes, held));
+            }
+        }
+
+        /** Gives everything back, and takes nothing more. */
+        void close() {
+            synchronized (LargeResponses.this) {
+                closed = true;
+                add(-held);
+            }
+        }
+
+        private void add(long bytes) {
+            held += bytes;
+            heldByAll += bytes;
+            if (heldByToken.merge(token, bytes, Long::sum) == 0) {
+                heldByToken.remove(token);
+            }
+        }
+    }
+}
