@@ -29,7 +29,10 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | bug | status |
 | --- | --- |
 | [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | partly fixed |
+| [A list of groups that is asked of the nodes directly can be short](bugs/kb12-group-list-misses.md) | partly fixed |
 | [An exception in a task or a callback leaves work undone in silence](bugs/kb16-swallowed-exceptions.md) | partly fixed |
+| [A restore fails if it loses its connection to the store](bugs/kb26-restore-loses-connection.md) | open |
+| [Ledgers don't age on a node that never runs for three minutes](bugs/kb26-short-runs-age-nothing.md) | open |
 | [On stock BookKeeper, one rolled-back bookie dropped acknowledged appends](bugs/kb3-rolled-back-stock-bookie.md) | partly fixed |
 | [Two bad disks of an open ledger can end it early, and nothing notices](bugs/kb6-two-bad-disks-of-a-ledger.md) | open |
 | [A paused coordinator carried out operators' old requests](bugs/late-admin-request.md) | partly fixed |
@@ -39,7 +42,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A store member that restarts with a replaced member's old address stays out](bugs/restart-during-member-move.md) | partly fixed |
 | [A commit that waited for its topic's owner landed after the next one](bugs/abandoned-commit-lands-late.md) | fixed |
 | [Abandoned joins stopped a node from reading any request](bugs/abandoned-joins-wedge-node.md) | fixed |
+| [The backup of a store that went back replaced the good file if the table's version was the same](bugs/backup-of-older-chains.md) | fixed |
 | [The backup of a retired store succeeded, and replaced the good one](bugs/backup-of-retired-store.md) | fixed |
+| [`close()` left thousands of commits unanswered](bugs/close-leaves-commits-hanging.md) | fixed |
 | [An ignored `dry_run`, a drain that wasn't one, and a refusal that created a topic](bugs/commands-say-the-wrong-thing.md) | fixed |
 | [An acknowledged commit went back after a cut](bugs/commit-goes-back.md) | fixed |
 | [Three copies on one machine counted as three](bugs/copies-on-one-machine-count-as-three.md) | fixed |
@@ -47,6 +52,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A split cut over across a link that had long been dead](bugs/cutover-over-dead-link.md) | fixed |
 | [A replaced lease holder confirmed changes that weren't in the table](bugs/deposed-holder-confirms.md) | fixed |
 | [After a move of the store, the cluster waited for drained nodes](bugs/drained-nodes-still-needed.md) | fixed |
+| [In a failover the Java client failed valid appends to a topic with a small limit](bugs/failover-fails-small-records.md) | fixed |
 | [A failover made librdkafka renumber its batches and store records twice](bugs/first-batch-renumbering.md) | fixed |
 | [A fork from snapshots in the documented order lost old topics, or never served](bugs/fork-store-last.md) | fixed |
 | [A first start that was interrupted just after the first election never finished](bugs/founding-interrupted.md) | fixed |
@@ -54,7 +60,10 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A gateway's late copy of a join fenced the member that had sent it](bugs/gateway-fences-static-member.md) | fixed |
 | [A new scope left a token's connections open at a gateway](bugs/gateway-keeps-rescoped-connection.md) | fixed |
 | [A gateway let a leave or a join overtake the same connection's commits](bugs/gateway-leave-overtakes-commits.md) | fixed |
+| [A gateway's list of groups was short in a failover](bugs/gateway-list-misses-groups.md) | fixed |
 | [A short pause ended a gateway that had many waiting readers](bugs/gateway-out-of-memory.md) | fixed |
+| [A gateway served records after their deletion was confirmed](bugs/gateway-serves-deleted-records.md) | fixed |
+| [A gateway told readers that they were at the end when they weren't](bugs/gateway-stale-end.md) | fixed |
 | [An heir that couldn't read the dead log kept the partition for ever](bugs/heir-cannot-read.md) | fixed |
 | [A node that was cut off from the store was made an heir](bugs/heir-without-store.md) | fixed |
 | [After Ctrl-C in the first `cleave up`, that folder never started](bugs/interrupted-first-up.md) | fixed |
@@ -62,15 +71,22 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Records of kafkajs's idempotent producer were acknowledged and never stored](bugs/kafkajs-acked-not-stored.md) | fixed |
 | [A node that had been cut off finished old changes](bugs/kb1-kb10-cut-node-acts-late.md) | fixed |
 | [A paused gateway put a group's offset back](bugs/kb11-paused-gateway-commit.md) | fixed |
+| [Sarama's default commits vanished in silence](bugs/kb13-sarama-commits-vanish.md) | fixed |
 | [A coordinator whose thread was stuck kept the lease](bugs/kb15-stuck-coordinator.md) | fixed |
 | [Appends waited through a coordinator's outage although the new owner served](bugs/kb18-append-waits-for-coordinator.md) | fixed |
+| [A slow name server held up heartbeats](bugs/kb23-slow-name-server.md) | fixed |
+| [A new disk's wait began again without end](bugs/kb24-new-disk-waits-again.md) | fixed |
+| [Two tests could race for a free port](bugs/kb40-tests-race-for-a-port.md) | fixed |
 | [A bookie went on working for a moment after a volume was mounted over its folder](bugs/kb5-mounted-over.md) | fixed |
 | [librdkafka stored a record twice when a node had forgotten refusing it](bugs/kb8-rdkafka-stores-twice.md) | fixed |
 | [A split that was repeated with its key started a second split](bugs/key-is-forgotten.md) | fixed |
 | [Each killed node left 14 MiB in the temporary folder](bugs/killed-node-leaves-library.md) | fixed |
 | [Two overlapping revocations left no operator's token](bugs/last-operator-revoked.md) | fixed |
+| [A late CreateTopics brought back a topic that another client had deleted](bugs/late-creation-revives-topic.md) | fixed |
 | [A late DeleteGroups erased a later commit](bugs/late-delete-groups.md) | fixed |
 | [A late DeleteRecords removed records that had been acknowledged since](bugs/late-delete-records.md) | fixed |
+| [A late DeleteRecords deleted records of a new topic with the same name](bugs/late-delete-records-hits-new-topic.md) | fixed |
+| [A late edit shortened the retention of a new topic with the same name](bugs/late-edit-hits-new-topic.md) | fixed |
 | [A gateway's late copy of an OffsetDelete erased a later commit](bugs/late-offset-delete.md) | fixed |
 | [A search by time returned the first record once a later-stamped record had gone](bugs/lookup-by-time.md) | fixed |
 | [After a move to another root, a restarted store member refused for good](bugs/member-refuses-after-root-move.md) | fixed |
@@ -78,6 +94,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [While one topic had no owner, a new producer couldn't write its healthy topics](bugs/new-producer-held-up.md) | fixed |
 | [A replaced lease holder answered from its old table](bugs/old-holder-answers.md) | fixed |
 | [A restore asked the wrong store, so it neither retired the old one nor refused an outdated backup](bugs/old-store-not-retired.md) | fixed |
+| [A deleted topic's start could be shown for its successor](bugs/old-topics-start.md) | fixed |
 | [A store member with one damaged snapshot voted with a hole in its tree](bugs/one-damaged-snapshot.md) | fixed |
 | [One Fetch of 1 MB ended a node](bugs/one-fetch-kills-node.md) | fixed |
 | [In a slow failover Metadata said that a topic had one partition](bugs/one-partition-metadata.md) | fixed |
@@ -88,6 +105,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A passing fault at a start exited with 2, so the process was never started again](bugs/passing-fault-exits-2.md) | fixed |
 | [A paused node finished the changes that it had begun](bugs/pause-finishes-old-change.md) | fixed |
 | [A paused gateway created topics for Metadata requests from before the pause](bugs/paused-gateway-creates.md) | fixed |
+| [`cleave topic produce` stored other values than it was given](bugs/produce-changes-values.md) | fixed |
 | [During a move, a tenant that was under its quota of topics was refused](bugs/quota-counts-moving-topics-twice.md) | fixed |
 | [An ordinary failover stopped librdkafka's idempotent producer for good](bugs/rdkafka-dies-in-failover.md) | fixed |
 | [While the store was away, a new owner couldn't read what earlier owners wrote](bugs/reads-need-store.md) | fixed |
@@ -103,6 +121,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A restart waited for ever for retired nodes](bugs/retired-node-gets-ledgers.md) | fixed |
 | [A node that was drained and switched off was put into new ledgers](bugs/retired-node-gets-new-ledgers.md) | fixed |
 | [A coordinator with a new disk seeded a second ring in a wiped store](bugs/second-ring.md) | fixed |
+| [A secure gateway forgot the cluster's nodes while it had no clients](bugs/secure-gateway-forgets-nodes.md) | fixed |
 | [One edit of settings took effect twice](bugs/setting-applied-twice.md) | fixed |
 | [After a disk was replaced, the size limit deleted the youngest records first](bugs/size-limit-after-disk-replacement.md) | fixed |
 | [A size limit deleted young records because reused spare files counted as full](bugs/size-limit-counts-spares.md) | fixed |
@@ -115,9 +134,11 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [The status was 0 while all copies were on one machine](bugs/status-ignores-machines.md) | fixed |
 | [The status was healthy for a second after a store member had exited](bugs/status-misses-stopped-member.md) | fixed |
 | [The status said "serving" while no append could be acknowledged](bugs/status-serving-without-appends.md) | fixed |
+| [A large tail went silent for good after a move](bugs/tail-goes-silent.md) | fixed |
 | [A tenant could see when another tenant's topic was written](bugs/tenant-watches-foreign-topic.md) | fixed |
 | [A change of a token's quota undid an overlapping change of its scope](bugs/token-limit-lost-update.md) | fixed |
 | [A store with about 70,000 logs could not be checked](bugs/too-many-logs.md) | fixed |
+| [librdkafka's transactional producer waited instead of failing](bugs/transactions-time-out.md) | fixed |
 | [An undrained node stayed empty if a partition had once been moved off it](bugs/undrained-stays-empty.md) | fixed |
 | [Batches that stock readers can't parse were stored](bugs/unreadable-batches.md) | fixed |
 | [Three more kinds of compressed batch were stored although librdkafka can't read them](bugs/unreadable-frames-remain.md) | fixed |

@@ -51,11 +51,11 @@ class FirstStepsIT {
                 .toString();
 
         assertThat(run(cleave, "demo")).contains("Every promise was kept");
-        try {
+        // As a resource, a failure of "down" doesn't hide why "up" failed.
+        AutoCloseable down = () -> run(cleave, "down", "--dir", dir);
+        try (down) {
             run(cleave, "up", "--dir", dir, "--nodes", "3", "--partitions", "4");
             assertThat(run(Programs.java(), "-cp", folder + "/lib/*", example)).contains("0 placed\n1 shipped\n");
-        } finally {
-            run(cleave, "down", "--dir", dir);
         }
         assertThat(Invocation.runningIn(dir)).isEmpty();
     }
