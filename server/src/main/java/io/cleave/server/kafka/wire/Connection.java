@@ -316,7 +316,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private boolean isBackedUp() {
         return unsentBytes >= MAX_UNSENT_BYTES
-                || (unsentBytes >= MAX_UNSENT_BYTES_WHEN_SHORT && budgets.responses().isUsedTwiceOver());
+                || (unsentBytes >= MAX_UNSENT_BYTES_WHEN_SHORT
+                        && budgets.responses().isUsedTwiceOver());
     }
 
     private boolean admitNext() {

@@ -34,7 +34,8 @@ class UnreadResponsesTest {
         flood("a", Api.SYNC_GROUP);
 
         assertThat(budgets.responses().used()).isBetween(2L * BUDGET, 2L * BUDGET + LARGE);
-        assertThat(new Client("b", true).isAnswered(Api.SYNC_GROUP, 10 * BUDGET)).isTrue();
+        assertThat(new Client("b", true).isAnswered(Api.SYNC_GROUP, 10 * BUDGET))
+                .isTrue();
     }
 
     @Test
