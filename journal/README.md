@@ -88,6 +88,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A late DeleteRecords deleted records of a new topic with the same name](bugs/late-delete-records-hits-new-topic.md) | fixed |
 | [A late edit shortened the retention of a new topic with the same name](bugs/late-edit-hits-new-topic.md) | fixed |
 | [A gateway's late copy of an OffsetDelete erased a later commit](bugs/late-offset-delete.md) | fixed |
+| [One ListGroups stopped every fetch at a node for a minute](bugs/list-groups-stalls-node.md) | fixed |
 | [A search by time returned the first record once a later-stamped record had gone](bugs/lookup-by-time.md) | fixed |
 | [After a move to another root, a restarted store member refused for good](bugs/member-refuses-after-root-move.md) | fixed |
 | [The documented way to replace stolen keys could not be followed](bugs/new-keys-block-restore.md) | fixed |

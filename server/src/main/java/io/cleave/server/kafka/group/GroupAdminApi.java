@@ -50,11 +50,13 @@ record GroupAdminApi(GroupCalls calls) {
                         response.unknownTaggedFields()
                                 .add(RangeTags.of(groups.map(GroupList::served).orElse(List.of())));
                     }
+                    ListFilter states = new ListFilter(asked.statesFilter());
+                    ListFilter types = new ListFilter(asked.typesFilter());
                     for (GroupResponse.Summary group :
                             groups.map(GroupList::groups).orElse(List.of())) {
                         if (request.scope().permits(Permission.DESCRIBE_GROUP, group.id())
-                                && passes(asked.statesFilter(), nameOf(group.state()))
-                                && passes(asked.typesFilter(), CLASSIC)) {
+                                && states.passes(nameOf(group.state()))
+                                && types.passes(CLASSIC)) {
                             response.groups()
                                     .add(new ListedGroup()
                                             .setGroupId(group.id())
@@ -65,10 +67,6 @@ record GroupAdminApi(GroupCalls calls) {
                     }
                     request.answer(response);
                 }));
-    }
-
-    private static boolean passes(List<String> filter, String value) {
-        return filter.isEmpty() || filter.stream().anyMatch(value::equalsIgnoreCase);
     }
 
     void describe(KafkaRequest request) {
