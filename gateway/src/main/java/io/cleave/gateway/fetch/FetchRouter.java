@@ -96,10 +96,11 @@ public final class FetchRouter implements Activity {
             long next = subscription.wakeRested(now);
             long awaitedUntil = awaitNews(current, now);
             boolean awaits = now < awaitedUntil && (subscription.ready().isEmpty() || memory.hasRoomForResults());
-            if (awaits || !isDue(current, now)) {
+            boolean isDue = isDue(current, now);
+            if (awaits || !isDue) {
                 long due = now < current.deadlineNanos ? current.deadlineNanos : current.deadlineNanos + GRACE_NANOS;
                 long limit = awaits ? awaitedUntil : due;
-                return Math.min(Math.min(next, limit), pollOwners(current, now));
+                return Math.min(Math.min(next, limit), pollOwners(current, isDue, now));
             }
             answerInTurn(current);
         }
@@ -178,7 +179,10 @@ public final class FetchRouter implements Activity {
     private long awaitNews(OpenFetch fetch, long now) {
         long until = Long.MIN_VALUE;
         for (OwnerSession session : subscription.sessions()) {
-            if (session.hasNews && session.answeredAtNanos < fetch.startedAtNanos) {
+            // A check would sit out the pause that a quota has imposed, so it is sent after that.
+            if (session.hasNews
+                    && session.answeredAtNanos < fetch.startedAtNanos
+                    && !transport.isThrottled(session.node)) {
                 session.hasNews = false;
                 session.checksNext = true;
                 session.awaitedUntilNanos =
@@ -207,8 +211,12 @@ public final class FetchRouter implements Activity {
         return session.isEmpty() || (session.confirmedAtNanos >= fetch.startedAtNanos && !session.hasChanges());
     }
 
-    /** Returns when to look again if no event comes first. */
-    private long pollOwners(OpenFetch fetch, long now) {
+    /**
+     * Returns when to look again if no event comes first.
+     *
+     * @param onlyAwaited the fetch has enough, so other owners would only send their records again
+     */
+    private long pollOwners(OpenFetch fetch, boolean onlyAwaited, long now) {
         Collection<OwnerSession> sessions = subscription.sessions();
         long waitNanos = Math.max(0, Math.min(MAX_POLL_NANOS, fetch.deadlineNanos - now));
         int maxBytes =
@@ -218,6 +226,9 @@ public final class FetchRouter implements Activity {
         long next = NEVER;
         for (OwnerSession session : sessions) {
             boolean isAwaited = now < session.awaitedUntilNanos;
+            if (!isAwaited && (onlyAwaited || (session.hasNews && transport.isThrottled(session.node)))) {
+                continue;
+            }
             if (session.isPolling) {
                 boolean isOutdated = session.hasChanges()
                         || ((isAwaited || waitNanos == 0) && session.sentAtNanos < fetch.startedAtNanos);

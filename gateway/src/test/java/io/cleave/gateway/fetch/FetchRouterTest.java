@@ -90,6 +90,17 @@ class FetchRouterTest implements Clock {
     }
 
     @Test
+    void recordsAreNotReadAgainWhileTheirFetchWaitsForACheck() {
+        leaveBehind(inLife(1, withRecord(0)));
+
+        fetch(Map.of(QUICK, 1L, SLOW, 0L));
+        answer(0, Map.of(QUICK, withRecord(1)));
+        pass(Duration.ofMillis(100));
+
+        assertThat(polls.isOpen(0)).isFalse();
+    }
+
+    @Test
     void heldRecordsAreNotServedForANewTopicOfThatName() {
         leaveBehind(inLife(1, withRecord(0)));
 
