@@ -264,6 +264,7 @@ final class ClientSession implements ConnectionHandler {
 
     @Override
     public void end() {
+        sender.end();
         Upstream upstream = acquired;
         if (upstream == null) {
             return;

@@ -32,7 +32,6 @@ public final class DeleteRecordsCall implements Call<RecordDeletions.Item> {
     private final RecordDeletions deletions;
 
     private final List<RecordDeletions.Item> open;
-    private boolean wasRefused;
 
     public DeleteRecordsCall(KafkaRequest request, RecordDeletions deletions, List<RecordDeletions.Item> open) {
         this.request = request;
@@ -87,18 +86,16 @@ public final class DeleteRecordsCall implements Call<RecordDeletions.Item> {
             items.get(i).answer(error, (Long) answer.get("low_watermark"));
             if (error == Errors.NOT_LEADER_OR_FOLLOWER) {
                 refused.add(items.get(i));
+            } else if (error == RecordDeletions.CLIENT_MUST_RECONNECT) {
+                items.get(i).refuse(Errors.NOT_LEADER_OR_FOLLOWER);
+                request.closeAfterAnswer();
             }
         }
-        wasRefused |= !refused.isEmpty();
         return refused;
     }
 
     @Override
     public void failed(List<RecordDeletions.Item> items, boolean inDoubt) {
-        if (wasRefused) {
-            // The owner may take the client's connection for one that was given up, and would refuse it for good.
-            request.closeAfterAnswer();
-        }
         items.forEach(item -> item.refuse(inDoubt ? Errors.REQUEST_TIMED_OUT : Errors.NOT_LEADER_OR_FOLLOWER));
     }
 

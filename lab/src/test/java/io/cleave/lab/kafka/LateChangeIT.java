@@ -138,6 +138,34 @@ class LateChangeIT {
         assertThat(retentionOf(topic)).isEqualTo(HOUR_MS);
     }
 
+    /** To the nodes this is {@link #anEditThatWasRepeatedAtAnotherNodeUndoesNoLaterOne}, but the client gave nothing up. */
+    @Test
+    void aHealthyClientMaySetAValueBackAtAnotherNode() throws Exception {
+        String topic = created("set-back");
+        try (RawClient first = connect(node(0));
+                RawClient second = connect(node(1))) {
+            call(second, Changes.retention(topic, HOUR_MS));
+            call(second, Changes.retention(topic, DAY_MS));
+            // It goes over the same link as the news of those edits.
+            call(second, Changes.creation(IntStream.range(0, 1000).mapToObj(i -> "flush-" + i).filter(name -> stock.ownerOf(name) == 0).findFirst().orElse("flush")));
+            sendLate(first, Changes.retention(topic, HOUR_MS));
+        }
+        long retention = retentionOf(topic);
+        KnownBug.stillShows("healthy-edit-refused", () -> assertThat(retention).isEqualTo(HOUR_MS));
+    }
+
+    /** To the node this is {@link #aLateEditUndoesNoLaterOne}, but there are two clients. */
+    @Test
+    void clientsWithOneIdMayEditOneTopic() throws Exception {
+        String topic = created("one-id");
+        try (RawClient service = connect(node(0))) {
+            ask(node(0), Changes.retention(topic, DAY_MS));
+            sendLate(service, Changes.retention(topic, HOUR_MS));
+        }
+        long retention = retentionOf(topic);
+        KnownBug.stillShows("same-id-admin-refused", () -> assertThat(retention).isEqualTo(HOUR_MS));
+    }
+
     /** The pause is too short to be noticed as one. */
     @Test
     @Order(LAST)

@@ -278,6 +278,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
 
         @Override
         public void end() {
+            sender.end();
             thread.execute(fetcher::end);
         }
     }

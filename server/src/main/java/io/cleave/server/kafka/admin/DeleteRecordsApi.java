@@ -4,13 +4,12 @@ import com.google.common.collect.Lists;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.ring.PartitionRef;
-import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
 import io.cleave.server.kafka.common.Refusal;
+import io.cleave.server.kafka.wire.ChangeClaim;
 import io.cleave.server.kafka.wire.KafkaRequest;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -42,11 +41,13 @@ record DeleteRecordsApi(Broker broker, LogReader logs) {
                     () -> broker.deleteRecords(request.senderRing(), deletions, stored::complete));
             if (doubt != null) {
                 request.closeAfterAnswer();
-                stored.complete(Collections.nCopies(items.size(), new TopicStateResult(Outcome.NOT_OWNER, null)));
+                Errors error = doubt.equals(ChangeClaim.GUEST_OVERTAKEN) ? RecordDeletions.CLIENT_MUST_RECONNECT : Errors.NOT_LEADER_OR_FOLLOWER;
+                items.forEach(item -> item.refuse(error));
+                stored.complete(List.of());
             }
         });
         return stored.thenComposeAsync(
-                results -> CompletableFuture.allOf(IntStream.range(0, items.size())
+                results -> CompletableFuture.allOf(IntStream.range(0, results.size())
                         .mapToObj(i -> answer(request, items.get(i), results.get(i)))
                         .toArray(CompletableFuture[]::new)),
                 thread);

@@ -17,6 +17,9 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** A DeleteRecords request, partition by partition, and the response that is being filled in for it. */
 public final class RecordDeletions {
+    /** Only a gateway gets it: the owner takes its client's connection for one that was given up. */
+    public static final Errors CLIENT_MUST_RECONNECT = Errors.FENCED_LEADER_EPOCH;
+
     /**
      * One partition. Until it is answered, it has the error that sends a client to another node.
      *

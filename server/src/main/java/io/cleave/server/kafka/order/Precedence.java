@@ -8,6 +8,7 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ChangeClaim;
 import io.cleave.server.kafka.wire.KafkaRequest;
+import io.cleave.server.kafka.wire.Retirable;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
@@ -68,6 +69,7 @@ public final class Precedence {
     private final long scatter = ThreadLocalRandom.current().nextLong() | 1;
 
     private final Repeats repeats = new Repeats();
+    private final IdleAdmins admins = new IdleAdmins();
     private final Consumer<Directory> otherNodes;
     private final Deque<Loss> handOvers = new ArrayDeque<>();
     private Loss eviction = new Loss(HashRange.ALL, 0, 0);
@@ -86,6 +88,7 @@ public final class Precedence {
     public synchronized void evicted(long ringVersion) {
         eviction = new Loss(HashRange.ALL, connections, ringVersion);
         handOvers.clear();
+        admins.retireAll();
     }
 
     public synchronized void gaveAway(HashRange range, long ringVersion) {
@@ -167,6 +170,7 @@ public final class Precedence {
 
         private long source = ThreadLocalRandom.current().nextLong();
         private long ring;
+        private boolean isListed;
 
         private Sender(long number) {
             this.number = number;
@@ -204,8 +208,20 @@ public final class Precedence {
             token = shown;
         }
 
+        /** The connection has closed. */
+        public void end() {
+            if (isListed) {
+                admins.remove(number);
+            }
+        }
+
         /** Gives a request that may change something its claim, on the thread that is about to be given the request. */
         public void admit(KafkaRequest request, Executor queryThread) {
+            Retirable retirable = isListed ? null : request.retirable();
+            if (retirable != null) {
+                isListed = true;
+                admins.add(number, clientKey(request), retirable);
+            }
             if (Ordering.of(request.api()).takesClaim()) {
                 long client = clientKey(request);
                 long namedRing = ring;
@@ -213,6 +229,12 @@ public final class Precedence {
                 queryThread.execute(() -> {
                     Subjects subjects = new Subjects(request, client);
                     note(origin, subjects);
+                    if (!subjects.touched.isEmpty()) {
+                        admins.changed(number, subjects.touched);
+                        if (!subjects.decides.isEmpty() && request.api() != Api.DELETE_RECORDS) {
+                            admins.overtake(number, client, subjects.touched);
+                        }
+                    }
                     if (!subjects.changes.isEmpty()) {
                         otherNodes.accept(new Directory.Edited(
                                 told(subjects.settings), told(subjects.edits), told(subjects.others), origin.source()));
@@ -258,7 +280,7 @@ public final class Precedence {
 
         private @Nullable String doubt() {
             if (Arrays.stream(yieldsOn).anyMatch(this::isOvertakenOn)) {
-                return OVERTAKEN;
+                return origin.guestBeganAt() == 0 ? OVERTAKEN : GUEST_OVERTAKEN;
             }
             for (int i = 0; i < changes.length; i++) {
                 // A gateway that repeats a change does so for the same connection of its client, but over a new one of
@@ -266,7 +288,7 @@ public final class Precedence {
                 boolean wasRepeated = repeats.wasRepeated(changes[i], origin) || isOvertakenOn(changes[i]);
                 if ((wasRepeated && repeats.wasDeleted(topics[i], origin))
                         || repeats.wasRepeatedAndSuperseded(changes[i], origin)) {
-                    return REPEATED;
+                    return origin.guestBeganAt() == 0 ? REPEATED : GUEST_OVERTAKEN;
                 }
             }
             // The owner compares a named ring with the range's epoch, which is exact.

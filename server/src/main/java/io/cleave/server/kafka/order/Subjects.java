@@ -59,6 +59,9 @@ final class Subjects {
     /** For each of those, its topic. */
     final LongList topics = new LongArrayList();
 
+    /** Those topics, and the ones that it deletes. */
+    final LongList touched = new LongArrayList();
+
     private final KafkaRequest request;
     private final long client;
 
@@ -99,6 +102,7 @@ final class Subjects {
         kind.add(change);
         changes.add(change);
         topics.add(topic(topic));
+        touched.add(topic(topic));
     }
 
     private void contest(long key) {
@@ -135,10 +139,15 @@ final class Subjects {
     /** The controller orders deletions among themselves. */
     private void addDeletions() {
         DeleteTopicsRequestData asked = request.parse(new DeleteTopicsRequestData());
-        asked.topicNames().forEach(name -> decides.add(topicDeletion(name)));
+        asked.topicNames().forEach(this::addDeletion);
         asked.topics().stream()
                 .filter(topic -> topic.name() != null)
-                .forEach(topic -> decides.add(topicDeletion(topic.name())));
+                .forEach(topic -> addDeletion(topic.name()));
+    }
+
+    private void addDeletion(String name) {
+        decides.add(topicDeletion(name));
+        touched.add(topic(name));
     }
 
     private void addRecordDeletions() {

@@ -51,6 +51,8 @@ public final class ApiVersionsApi {
         ApiVersionsRequestData wanted = request.parse(new ApiVersionsRequestData());
         if (wanted.clientSoftwareName().equals(KAFKAS_JAVA_CLIENT)) {
             request.noteJavaClient();
+        } else if (wanted.clientSoftwareName().contains("rdkafka") || wanted.clientSoftwareName().startsWith("confluent-kafka")) {
+            request.noteLibrdkafka();
         }
         // Before version 5 it names neither.
         boolean otherCluster = wanted.clusterId() != null && !wanted.clusterId().equals(clusterId);

@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 /** What decides whether a request that changes something may still do so. Thread-safe. */
 public interface ChangeClaim {
 
+    /** The doubt that a gateway can't remove by asking again. Its client must connect again. */
+    String GUEST_OVERTAKEN = "the gateway's client has since changed the same thing over another connection";
+
     /** For a request that nothing can overtake. */
     ChangeClaim UNCONTESTED = new ChangeClaim() {
         @Override

@@ -16,7 +16,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -31,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * One client's socket. It starts requests as they come, sends their responses in the same order, and stops reading
  * while it, or the whole node, has too much in flight. Its state belongs to its I/O thread.
  */
-final class Connection extends ChannelInboundHandlerAdapter {
+final class Connection extends ChannelInboundHandlerAdapter implements Retirable {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
     private static final int MAX_UNSENT_BYTES = 2 << 20;
@@ -41,6 +43,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private static final int MAX_BYTES_READ_AHEAD = 16 << 10;
 
     private static final Duration IDLE = Duration.ofMinutes(10);
+    private static final Duration QUIET = Duration.ofSeconds(1);
+    private static final Set<Api> NOT_FOR_ADMINS =
+            EnumSet.of(Api.PRODUCE, Api.INIT_PRODUCER_ID, Api.FETCH, Api.JOIN_GROUP, Api.HEARTBEAT, Api.OFFSET_COMMIT);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final Duration TIMEOUT_WHILE_OTHERS_WAIT = Duration.ofSeconds(2);
 
@@ -78,6 +83,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private volatile boolean javaClient;
     private volatile boolean producers;
+    private boolean librdkafka;
+    private boolean onlyAdministers = true;
+    private boolean retiring;
     private boolean flushDue;
     private boolean closed;
     private long reads;
@@ -187,6 +195,34 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     void noteJavaClient() {
         javaClient = true;
+    }
+
+    void noteLibrdkafka() {
+        librdkafka = true;
+    }
+
+    boolean isRetirable() {
+        return librdkafka && onlyAdministers;
+    }
+
+    @Override
+    public void retireWhenQuiet() {
+        post(() -> retire(isOlder(progressAtNanos, QUIET)));
+    }
+
+    @Override
+    public void retireNow() {
+        post(() -> retire(true));
+    }
+
+    private void retire(boolean isDue) {
+        retiring = isRetirable();
+        if (retiring && isDue) {
+            readWhatHasArrived();
+            if (open.isEmpty() && frames.isEmpty() && unsentBytes == 0) {
+                hangUp("it is idle, and its next change could be taken for a late one");
+            }
+        }
     }
 
     Principal principal() {
@@ -351,6 +387,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (!producers && (request.api() == Api.PRODUCE || request.api() == Api.INIT_PRODUCER_ID)) {
             producers = true;
         }
+        onlyAdministers = onlyAdministers && !NOT_FOR_ADMINS.contains(request.api());
         boolean isOpenToIt = !principal.isLimited() || LimitedApis.includes(request.api());
         request.guarded(isOpenToIt ? () -> handler.handle(request) : () -> LimitedApis.refuse(request));
     }
@@ -412,6 +449,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
             hangUp("it isn't taking its responses");
         } else if (open.isEmpty() && !awaitingBudget && isOlder(progressAtNanos, IDLE)) {
             channel.close();
+        } else if (retiring) {
+            retire(isOlder(progressAtNanos, QUIET));
         }
     }
 

@@ -164,6 +164,15 @@ public final class KafkaRequest {
         connection.noteJavaClient();
     }
 
+    void noteLibrdkafka() {
+        connection.noteLibrdkafka();
+    }
+
+    /** Its connection, if closing that in time spares its client an error. I/O thread only. */
+    public @Nullable Retirable retirable() {
+        return connection.isRetirable() ? connection : null;
+    }
+
     public String clientHost() {
         return connection.remoteHost();
     }
