@@ -13,7 +13,7 @@ The first attempt then arrived, and eight of them were gone.
 to any node, and anybody has deleted the topic.
 
 Reading the code showed a second loss. A gateway turns the end into an offset, so the owner didn't know that a request which had reached one gateway late was a deletion to the end,
-and let it act after its repeat through another gateway. The gateway now marks such an offset with a tag. If the owner refuses a deletion until the gateway gives up, the gateway also closes its client's connection, so that the next attempt is a new one.
+and let it act after its repeat through another gateway. The gateway now marks such an offset with a tag. If the owner takes the client's connection for one that was given up, it says so, and the gateway closes that connection, so that the next attempt is a new one.
 
 **What it costs.** Each DeleteRecords sends one small message to every other node.
 

@@ -2,6 +2,7 @@ package io.cleave.server.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.server.kafka.order.Precedence;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -34,6 +35,15 @@ class IdleAdminsTest {
     }
 
     @Test
+    void anEvictionCostsNoOtherClientAChange() {
+        Client other = new Client("kafka-python", "one");
+        precedence.evicted(1);
+        other.send(deletion("t"));
+
+        KnownBug.stillShows("admin-refused-after-failover", () -> assertThat(other.refusals).isZero());
+    }
+
+    @Test
     void aChangeClosesOlderAdminConnectionsWithTheSameId() {
         Client sameTopic = new Client("confluent-kafka-python", "rdkafka").send(deletion("t"));
         Client otherId = new Client("librdkafka", "own").send(deletion("t"));
@@ -60,6 +70,7 @@ class IdleAdminsTest {
         final EmbeddedChannel channel = new EmbeddedChannel();
         private final Precedence.Sender sender = precedence.connected();
         private final String id;
+        int refusals;
 
         Client(String software, String id) {
             this.id = id;
@@ -86,6 +97,7 @@ class IdleAdminsTest {
         @Override
         public void handle(KafkaRequest request) {
             sender.admit(request, Runnable::run);
+            refusals += request.actUnlessLate(() -> {}) == null ? 0 : 1;
             if (request.api() == Api.API_VERSIONS) {
                 new ApiVersionsApi().answer(request, "cluster", 0);
             } else {

@@ -1,0 +1,18 @@
+# After a failover had ended, an idle librdkafka admin client's next call failed
+
+Status: partly fixed.
+
+Known issue: After a node has been evicted and has come back, it refuses changes on the connections that it had before, and closes them. An admin client that neither repeats calls nor notices a closed connection while idle, such as kafka-python's,
+then reports one error. The refused change does nothing, and a second call succeeds. librdkafka's idle admin connections are closed in time, and Java's AdminClient asks again by itself.
+
+**Who found it.** An independent tester of [the ordering of late requests](../../docs/internals/late-requests.md), which caused it. The controller was paused for 3 s, and six seconds after the cluster was healthy again, `create_topics` failed with `_TRANSPORT`.
+
+**The cause.** A change on a connection from before the eviction may have been given up during it, so it is refused however much later it comes.
+
+**The fix.** A node that learns of its eviction closes librdkafka's connections that have carried no records and no group member's requests, as soon as they have no request open (`IdleAdmins`). The client connects again before its next call.
+
+**What it costs.** librdkafka may log the disconnection, or pass it to an error callback.
+
+**Why the rest is open.** Serving such a change would bring back the loss of records after a cut. Closing other clients' connections early would make their next call fail even if it only reads.
+
+**The tests.** `IdleAdminsTest.anEvictionClosesOnlyLibrdkafkasAdminConnections` shows the fix, and `anEvictionCostsNoOtherClientAChange` is expected to fail. The tester's script is clean.

@@ -1,0 +1,21 @@
+# An admin client failed after another one with the same id had touched the topic
+
+Status: partly fixed.
+
+Known issue: Admin clients on one host that have the same `client.id` and token count as one, as do such clients behind one NAT or proxy. After one of them has changed a topic, another whose connection is older can have its change
+of the same thing refused, and its connection closed. A refused change does nothing, and a second call succeeds. Java's AdminClient asks again by itself. librdkafka is usually spared, but not on the first change over a connection that has long been open,
+when the two work at the same time or use different gateways, or when they delete records or a group's offsets. To avoid it, give each admin client its own `client.id`.
+
+**Who found it.** An independent tester of [the ordering of late requests](../../docs/internals/late-requests.md), which caused it. A tool edited a topic and exited, and a service's next edit failed with `_TRANSPORT`. Both had the default id, `rdkafka`.
+
+**The cause.** The tool's younger connection looks like the service going on after giving its own up.
+
+**The fix.** When a client edits or deletes a topic, the node or gateway closes librdkafka's older connections with the same id that have changed a topic, and have carried no records and no group member's requests (`IdleAdmins`).
+It does so at once if one has changed the same topic and has no request open, and otherwise when it has been quiet for a second. A late request then finds no connection, and a healthy client connects again before its next call.
+
+**What it costs.** librdkafka may log the disconnection, or pass it to an error callback. A call that is sent in the moment of the closing fails with `_TRANSPORT`, even if it is about another topic.
+
+**Why the rest is open.** Two clients with one id send the same bytes as one client that gave a request up, and asked for another value instead. Serving both would let an abandoned short retention hide acknowledged records.
+Closing connections early doesn't help a client such as kafka-python, which notices that only when its next call fails.
+
+**The tests.** `IdleAdminsTest` shows the fix, and `LateChangeIT.clientsWithOneIdMayEditOneTopic` is expected to fail. The tester's script is clean, directly and through a gateway, and without its trigger.
