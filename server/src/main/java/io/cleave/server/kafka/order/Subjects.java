@@ -5,7 +5,7 @@ import com.google.common.hash.Hashing;
 import io.cleave.common.Tags;
 import io.cleave.core.access.Permission;
 import io.cleave.core.group.GroupIds;
-import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.ring.TopicNames;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.server.kafka.common.SchemaReader;
@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one request changes, as hashed keys. Each key includes who asks: a group's member, or else the client. So it is only
  * ever a client's own later request that overtakes its earlier one, and clients that share a topic don't disturb each other.
+ * A long name is hashed once, however many partitions or settings follow it.
  */
 final class Subjects {
 
@@ -98,11 +99,17 @@ final class Subjects {
         return key("life", name);
     }
 
-    private void addChange(String topic, long change, LongList kind) {
+    /** What is refused anyway changes nothing, and takes no room in anybody's memory. */
+    private boolean mayChange(Permission needed, String name) {
+        return (needed.isForGroups() ? GroupIds.isLegal(name) : TopicNames.isLegal(name))
+                && request.scope().permits(needed, name);
+    }
+
+    private void addChange(long topic, long change, LongList kind) {
         kind.add(change);
         changes.add(change);
-        topics.add(topic(topic));
-        touched.add(topic(topic));
+        topics.add(topic);
+        touched.add(topic);
     }
 
     private void contest(long key) {
@@ -118,7 +125,7 @@ final class Subjects {
         return key(client, "group", group);
     }
 
-    private long offset(String group, String topic, int partition) {
+    private long offset(long group, long topic, int partition) {
         return key(client, "offset", group, topic, partition);
     }
 
@@ -127,10 +134,10 @@ final class Subjects {
         if (!(Boolean) asked.get("validate_only")) {
             for (Struct topic : SchemaReader.structs(asked, "topics")) {
                 String name = topic.getString("name");
-                yieldsOn.add(topicDeletion(name));
                 Permission needed = request.api() == Api.CREATE_TOPICS ? Permission.WRITE : Permission.MANAGE;
-                if (request.scope().permits(needed, name)) {
-                    addChange(name, key(client, request.api(), name), others);
+                if (mayChange(needed, name)) {
+                    yieldsOn.add(topicDeletion(name));
+                    addChange(topic(name), key(client, request.api(), name), others);
                 }
             }
         }
@@ -146,27 +153,31 @@ final class Subjects {
     }
 
     private void addDeletion(String name) {
-        decides.add(topicDeletion(name));
-        touched.add(topic(name));
+        if (mayChange(Permission.MANAGE, name)) {
+            decides.add(topicDeletion(name));
+            touched.add(topic(name));
+        }
     }
 
     private void addRecordDeletions() {
         for (var topic : request.parse(new DeleteRecordsRequestData()).topics()) {
+            if (!mayChange(Permission.MANAGE, topic.name())) {
+                continue;
+            }
             yieldsOn.add(topicDeletion(topic.name()));
+            long name = topic(topic.name());
+            long place = TopicNames.hash(topic.name());
             for (var partition : topic.partitions()) {
-                long key = key(client, "records", topic.name(), partition.partitionIndex());
+                long key = key(client, "records", name, partition.partitionIndex());
                 decides.add(key);
-                if (request.scope().permits(Permission.MANAGE, topic.name())) {
-                    addChange(topic.name(), key, others);
-                }
+                addChange(name, key, others);
                 // A gateway may have looked the end up for a request that reached it late.
                 if (partition.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.FOUND_END)) {
                     yieldsOn.add(key);
                 }
                 if (partition.offset() == RecordDeletion.END) {
                     yieldsOn.add(key);
-                    places.add(PartitionRef.named(topic.name(), partition.partitionIndex())
-                            .hash());
+                    places.add(TopicNames.hashOfPartition(place, partition.partitionIndex()));
                 }
             }
         }
@@ -185,14 +196,15 @@ final class Subjects {
             }
             SchemaReader.structs(resource, "configs")
                     .forEach(each -> values.put(each.getString("name"), each.getString("value")));
-            if (request.scope().permits(Permission.MANAGE, topic)) {
+            if (mayChange(Permission.MANAGE, topic)) {
+                long name = topic(topic);
                 yieldsOn.add(topicDeletion(topic));
-                values.forEach((setting, value) -> addEdit(topic, setting, value));
+                values.forEach((setting, value) -> addEdit(name, setting, value));
             }
         }
     }
 
-    private void addEdit(String topic, String setting, @Nullable String value) {
+    private void addEdit(long topic, String setting, @Nullable String value) {
         contest(key(client, "setting", topic, setting));
         settings.add(key(topic, setting));
         addChange(topic, key(client, "edit", topic, setting, String.valueOf(value)), edits);
@@ -200,52 +212,71 @@ final class Subjects {
 
     private void addJoin() {
         JoinGroupRequestData asked = request.parse(new JoinGroupRequestData());
-        places.add(GroupIds.hash(asked.groupId()));
+        if (!mayChange(Permission.USE_GROUP, asked.groupId())) {
+            return;
+        }
+        long group = GroupIds.hash(asked.groupId());
+        places.add(group);
         if (!asked.memberId().isEmpty()) {
-            contest(key("join", asked.groupId(), asked.memberId()));
+            contest(key("join", group, asked.memberId()));
         } else if (asked.groupInstanceId() != null) {
             // Such a join fences whoever has the instance's place.
-            contest(key("join as instance", asked.groupId(), asked.groupInstanceId()));
+            contest(key("join as instance", group, asked.groupInstanceId()));
         }
     }
 
     private void addLeave() {
         LeaveGroupRequestData asked = request.parse(new LeaveGroupRequestData());
-        places.add(GroupIds.hash(asked.groupId()));
+        if (!mayChange(Permission.USE_GROUP, asked.groupId())) {
+            return;
+        }
+        long group = GroupIds.hash(asked.groupId());
+        places.add(group);
         // A member's id is never used again, but an instance's is.
         asked.members().stream()
                 .filter(member -> member.memberId().isEmpty())
-                .forEach(member -> contest(key(client, "leave", asked.groupId(), member.groupInstanceId())));
+                .forEach(member -> contest(key(client, "leave", group, member.groupInstanceId())));
     }
 
     private void addCommit() {
         OffsetCommitRequestData asked = request.parse(new OffsetCommitRequestData());
-        places.add(GroupIds.hash(asked.groupId()));
+        if (!mayChange(Permission.USE_GROUP, asked.groupId())) {
+            return;
+        }
+        long group = GroupIds.hash(asked.groupId());
+        places.add(group);
         if (!asked.memberId().isEmpty()) {
             // Generations order the commits of different members.
-            contest(key("commit", asked.groupId(), asked.memberId()));
+            contest(key("commit", group, asked.memberId()));
             return;
         }
         yieldsOn.add(groupDeletion(asked.groupId()));
         for (var topic : asked.topics()) {
-            topic.partitions().forEach(each -> contest(offset(asked.groupId(), topic.name(), each.partitionIndex())));
+            long name = topic(topic.name());
+            topic.partitions().forEach(each -> contest(offset(group, name, each.partitionIndex())));
         }
     }
 
     private void addOffsetDeletion() {
         Struct asked = SchemaReader.read(request, OffsetDeleteRequestData.SCHEMAS);
-        String group = asked.getString("group_id");
-        places.add(GroupIds.hash(group));
+        if (!mayChange(Permission.USE_GROUP, asked.getString("group_id"))) {
+            return;
+        }
+        long group = GroupIds.hash(asked.getString("group_id"));
+        places.add(group);
         for (Struct topic : SchemaReader.structs(asked, "topics")) {
+            long name = topic(topic.getString("name"));
             SchemaReader.structs(topic, "partitions")
-                    .forEach(each -> contest(offset(group, topic.getString("name"), each.getInt("partition_index"))));
+                    .forEach(each -> contest(offset(group, name, each.getInt("partition_index"))));
         }
     }
 
     private void addGroupDeletions() {
         for (String group : request.parse(new DeleteGroupsRequestData()).groupsNames()) {
-            places.add(GroupIds.hash(group));
-            contest(groupDeletion(group));
+            if (mayChange(Permission.USE_GROUP, group)) {
+                places.add(GroupIds.hash(group));
+                contest(groupDeletion(group));
+            }
         }
     }
 }
