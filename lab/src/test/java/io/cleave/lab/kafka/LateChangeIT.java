@@ -147,7 +147,13 @@ class LateChangeIT {
             call(second, Changes.retention(topic, HOUR_MS));
             call(second, Changes.retention(topic, DAY_MS));
             // It goes over the same link as the news of those edits.
-            call(second, Changes.creation(IntStream.range(0, 1000).mapToObj(i -> "flush-" + i).filter(name -> stock.ownerOf(name) == 0).findFirst().orElse("flush")));
+            call(
+                    second,
+                    Changes.creation(IntStream.range(0, 1000)
+                            .mapToObj(i -> "flush-" + i)
+                            .filter(name -> stock.ownerOf(name) == 0)
+                            .findFirst()
+                            .orElse("flush")));
             sendLate(first, Changes.retention(topic, HOUR_MS));
         }
         long retention = retentionOf(topic);

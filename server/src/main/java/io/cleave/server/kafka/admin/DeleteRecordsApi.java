@@ -41,7 +41,9 @@ record DeleteRecordsApi(Broker broker, LogReader logs) {
                     () -> broker.deleteRecords(request.senderRing(), deletions, stored::complete));
             if (doubt != null) {
                 request.closeAfterAnswer();
-                Errors error = doubt.equals(ChangeClaim.GUEST_OVERTAKEN) ? RecordDeletions.CLIENT_MUST_RECONNECT : Errors.NOT_LEADER_OR_FOLLOWER;
+                Errors error = doubt.equals(ChangeClaim.GUEST_OVERTAKEN)
+                        ? RecordDeletions.CLIENT_MUST_RECONNECT
+                        : Errors.NOT_LEADER_OR_FOLLOWER;
                 items.forEach(item -> item.refuse(error));
                 stored.complete(List.of());
             }

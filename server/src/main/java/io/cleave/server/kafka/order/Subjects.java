@@ -147,9 +147,7 @@ final class Subjects {
     private void addDeletions() {
         DeleteTopicsRequestData asked = request.parse(new DeleteTopicsRequestData());
         asked.topicNames().forEach(this::addDeletion);
-        asked.topics().stream()
-                .filter(topic -> topic.name() != null)
-                .forEach(topic -> addDeletion(topic.name()));
+        asked.topics().stream().filter(topic -> topic.name() != null).forEach(topic -> addDeletion(topic.name()));
     }
 
     private void addDeletion(String name) {

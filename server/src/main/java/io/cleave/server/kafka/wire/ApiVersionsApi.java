@@ -51,7 +51,8 @@ public final class ApiVersionsApi {
         ApiVersionsRequestData wanted = request.parse(new ApiVersionsRequestData());
         if (wanted.clientSoftwareName().equals(KAFKAS_JAVA_CLIENT)) {
             request.noteJavaClient();
-        } else if (wanted.clientSoftwareName().contains("rdkafka") || wanted.clientSoftwareName().startsWith("confluent-kafka")) {
+        } else if (wanted.clientSoftwareName().contains("rdkafka")
+                || wanted.clientSoftwareName().startsWith("confluent-kafka")) {
             request.noteLibrdkafka();
         }
         // Before version 5 it names neither.

@@ -40,7 +40,8 @@ class IdleAdminsTest {
         precedence.evicted(1);
         other.send(deletion("t"));
 
-        KnownBug.stillShows("admin-refused-after-failover", () -> assertThat(other.refusals).isZero());
+        KnownBug.stillShows(
+                "admin-refused-after-failover", () -> assertThat(other.refusals).isZero());
     }
 
     @Test
