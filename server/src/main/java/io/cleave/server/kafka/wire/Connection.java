@@ -16,9 +16,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
@@ -33,7 +31,7 @@ import org.slf4j.LoggerFactory;
  * One client's socket. It starts requests as they come, sends their responses in the same order, and stops reading
  * while it, or the whole node, has too much in flight. Its state belongs to its I/O thread.
  */
-final class Connection extends ChannelInboundHandlerAdapter implements Retirable {
+final class Connection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
     private static final int MAX_UNSENT_BYTES = 2 << 20;
@@ -47,9 +45,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Retirable
     private static final int MAX_BYTES_READ_AHEAD = 16 << 10;
 
     private static final Duration IDLE = Duration.ofMinutes(10);
-    private static final Duration QUIET = Duration.ofSeconds(1);
-    private static final Set<Api> NOT_FOR_ADMINS =
-            EnumSet.of(Api.PRODUCE, Api.INIT_PRODUCER_ID, Api.FETCH, Api.JOIN_GROUP, Api.HEARTBEAT, Api.OFFSET_COMMIT);
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final Duration TIMEOUT_WHILE_OTHERS_WAIT = Duration.ofSeconds(2);
 
@@ -68,6 +63,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Retirable
     private final ConnectionHandler handler;
     private final Principal principal;
     private final Runnable principalEnded = () -> hangUp("its token was revoked, or has another scope now");
+    private final Retirable retirable = new Retirable(this);
     private final Frames frames = new Frames();
     private final OpenRequests open;
     private final LargeResponses.Account toQueries;
@@ -89,9 +85,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Retirable
 
     private volatile boolean javaClient;
     private volatile boolean producers;
-    private boolean librdkafka;
-    private boolean onlyAdministers = true;
-    private boolean retiring;
     private boolean flushDue;
     private boolean closed;
     private long reads;
@@ -207,32 +200,14 @@ final class Connection extends ChannelInboundHandlerAdapter implements Retirable
         javaClient = true;
     }
 
-    void noteLibrdkafka() {
-        librdkafka = true;
+    Retirable retirable() {
+        return retirable;
     }
 
-    boolean isRetirable() {
-        return librdkafka && onlyAdministers;
-    }
-
-    @Override
-    public void retireWhenQuiet() {
-        post(() -> retire(isOlder(progressAtNanos, QUIET)));
-    }
-
-    @Override
-    public void retireNow() {
-        post(() -> retire(true));
-    }
-
-    private void retire(boolean isDue) {
-        retiring = isRetirable();
-        if (retiring && isDue) {
-            readWhatHasArrived();
-            if (open.isEmpty() && frames.isEmpty() && unsentBytes == 0) {
-                hangUp("it is idle, and its next change could be taken for a late one");
-            }
-        }
+    /** Whether nothing is under way, and the last answer left at least so long ago. */
+    boolean isQuiet(Duration time) {
+        readWhatHasArrived();
+        return open.isEmpty() && frames.isEmpty() && unsentBytes == 0 && nanos() - progressAtNanos >= time.toNanos();
     }
 
     Principal principal() {
@@ -419,7 +394,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Retirable
         if (!producers && (request.api() == Api.PRODUCE || request.api() == Api.INIT_PRODUCER_ID)) {
             producers = true;
         }
-        onlyAdministers = onlyAdministers && !NOT_FOR_ADMINS.contains(request.api());
+        retirable.note(request.api());
         boolean isOpenToIt = !principal.isLimited() || LimitedApis.includes(request.api());
         request.guarded(isOpenToIt ? () -> handler.handle(request) : () -> LimitedApis.refuse(request));
     }
@@ -485,8 +460,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Retirable
             hangUp("it isn't taking its responses");
         } else if (open.isEmpty() && !awaitingBudget && isOlder(progressAtNanos, IDLE)) {
             channel.close();
-        } else if (retiring) {
-            retire(isOlder(progressAtNanos, QUIET));
+        } else {
+            retirable.tick();
         }
     }
 
@@ -503,7 +478,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Retirable
     }
 
     /** False if the node is stopping. */
-    private boolean post(Runnable task) {
+    boolean post(Runnable task) {
         try {
             channel.eventLoop().execute(task);
             return true;

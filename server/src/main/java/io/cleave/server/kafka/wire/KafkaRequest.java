@@ -165,12 +165,12 @@ public final class KafkaRequest {
     }
 
     void noteLibrdkafka() {
-        connection.noteLibrdkafka();
+        connection.retirable().noteLibrdkafka();
     }
 
     /** Its connection, if closing that in time spares its client an error. I/O thread only. */
     public @Nullable Retirable retirable() {
-        return connection.isRetirable() ? connection : null;
+        return connection.retirable().applies() ? connection.retirable() : null;
     }
 
     public String clientHost() {

@@ -1,13 +1,60 @@
 package io.cleave.server.kafka.wire;
 
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
+
 /**
- * A connection of librdkafka's, which shows its caller a refused admin call, but connects again by itself if it is closed between
- * two calls. Nothing is done to one that has carried records or a group member's requests. Thread-safe.
+ * Closes a connection of librdkafka's, which shows its caller a refused admin call, but connects again by itself if it is closed
+ * between two calls. Nothing is done to one that has carried records or a group member's requests. The public methods are for
+ * any thread, and the others for the I/O thread.
  */
-public interface Retirable {
+public final class Retirable {
+    private static final Duration QUIET = Duration.ofSeconds(1);
+    private static final Set<Api> NOT_FOR_ADMINS =
+            EnumSet.of(Api.PRODUCE, Api.INIT_PRODUCER_ID, Api.FETCH, Api.JOIN_GROUP, Api.HEARTBEAT, Api.OFFSET_COMMIT);
+
+    private final Connection connection;
+    private boolean librdkafka;
+    private boolean onlyAdministers = true;
+    private boolean retiring;
+
+    Retirable(Connection connection) {
+        this.connection = connection;
+    }
+
     /** Closes it once it has been quiet for a second. */
-    void retireWhenQuiet();
+    public void retireWhenQuiet() {
+        connection.post(() -> retireAfter(QUIET));
+    }
 
     /** The same, but at once if it has no request open. */
-    void retireNow();
+    public void retireNow() {
+        connection.post(() -> retireAfter(Duration.ZERO));
+    }
+
+    void noteLibrdkafka() {
+        librdkafka = true;
+    }
+
+    void note(Api request) {
+        onlyAdministers = onlyAdministers && !NOT_FOR_ADMINS.contains(request);
+    }
+
+    boolean applies() {
+        return librdkafka && onlyAdministers;
+    }
+
+    void tick() {
+        if (retiring) {
+            retireAfter(QUIET);
+        }
+    }
+
+    private void retireAfter(Duration quiet) {
+        retiring = applies();
+        if (retiring && connection.isQuiet(quiet)) {
+            connection.hangUp("it is idle, and its next change could be taken for a late one");
+        }
+    }
 }
