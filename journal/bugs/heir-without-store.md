@@ -8,7 +8,7 @@ couldn't find its log, and appends waited two minutes for its eviction.
 **Cause.** The lease holder knew of the cut, but used that only for the status.
 
 **Fix.** Such a node is chosen as an heir only if no other is fit. A node reports the cut only after 3 s, so it can still be chosen just after one. An heir
-that reports it for three node timeouts is therefore evicted, provided that some fit node has the store.
+that reports it for three node timeouts is therefore evicted, counting only time in which some fit node has the store.
 
 **Cost.** That eviction also fails the heir's own partitions over, as the later one did.
 

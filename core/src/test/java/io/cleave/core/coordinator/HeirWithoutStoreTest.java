@@ -48,6 +48,20 @@ class HeirWithoutStoreTest {
         assertThat(stage.table.isLive(heir)).isTrue();
     }
 
+    @Test
+    void anHeirThatGetsItBackJustAfterAnotherNodeIsNotEvicted() {
+        stage.nodes.forEach(HeirWithoutStoreTest::cutOff);
+        long orphan = killNodeZero().get(0).id();
+        Incarnation heir = stage.partition(orphan).owner();
+        stage.run(10_000);
+        stage.nodes.get(heir.node() == 1 ? 2 : 1).cutFromStore = false;
+        stage.run(1000);
+        stage.nodes.forEach(node -> node.cutFromStore = false);
+        stage.run(10_000);
+
+        assertThat(stage.table.isLive(heir)).isTrue();
+    }
+
     private List<Partition> killNodeZero() {
         List<Partition> owned = stage.ownedBy(0);
         stage.nodes.get(0).silent = true;

@@ -4,7 +4,6 @@ import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
-import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.NodeView;
 import io.cleave.server.admin.api.PartitionView;
 import io.cleave.server.admin.api.StatusView;
@@ -24,23 +23,14 @@ final class ClusterMetrics {
         this.samples = samples;
     }
 
-    static void collect(Candidate candidate, LeaseHolder leaseHolder, Samples samples) {
-        Optional<ClusterHealth> health = healthIfLeading(candidate, leaseHolder);
+    static void collect(Candidate candidate, ScrapedHealth scraped, Samples samples) {
+        Optional<ClusterHealth> health = scraped.ifLeading();
         Table table = candidate.table();
         samples.add(Metric.LEASE_HOLDER, health.isPresent());
         samples.add(Metric.FENCE, table.leader().fence());
         samples.add(Metric.TABLE_VERSION, table.version());
         samples.add(Metric.RING_VERSION, table.ringVersion());
         health.ifPresent(new ClusterMetrics(samples)::cluster);
-    }
-
-    /** A holder that doesn't answer is as good as none, and the rest of its process must still be scraped. */
-    private static Optional<ClusterHealth> healthIfLeading(Candidate candidate, LeaseHolder leaseHolder) {
-        try {
-            return Optional.of(ClusterHealth.gather(candidate, leaseHolder));
-        } catch (LeaseHolder.Elsewhere | AdminException e) {
-            return Optional.empty();
-        }
     }
 
     private void cluster(ClusterHealth health) {

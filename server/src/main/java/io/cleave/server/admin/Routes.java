@@ -26,11 +26,13 @@ public final class Routes implements HttpService {
 
     private final Candidate candidate;
     private final LeaseHolder leaseHolder;
+    private final ScrapedHealth scraped;
     private final Map<String, Function<HttpCall, Http.Reply>> routes = new LinkedHashMap<>();
 
     Routes(Candidate candidate, Optional<Keys> keys) {
         this.candidate = candidate;
         leaseHolder = new LeaseHolder(candidate, keys);
+        scraped = new ScrapedHealth(candidate, leaseHolder);
         routes.put("GET /livez", call -> live());
         routes.put("GET /readyz", call -> ready());
         routes.put(
@@ -94,7 +96,7 @@ public final class Routes implements HttpService {
     }
 
     void collect(Samples samples) {
-        ClusterMetrics.collect(candidate, leaseHolder, samples);
+        ClusterMetrics.collect(candidate, scraped, samples);
     }
 
     @Override

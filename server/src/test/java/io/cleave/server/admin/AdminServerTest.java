@@ -65,7 +65,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a candidate answers by itself, while nobody holds the lease. */
 class AdminServerTest {
-    private static class Standby implements Candidate {
+    static class Standby implements Candidate {
         @Override
         public Table table() {
             return Table.UNSEEDED;

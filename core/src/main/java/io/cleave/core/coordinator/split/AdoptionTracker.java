@@ -92,9 +92,11 @@ public final class AdoptionTracker {
     }
 
     public void passed(long ms) {
+        boolean anyHasStore = !waits.isEmpty() && failureDetector.anyFitWithStore();
         for (Wait wait : waits.values()) {
             wait.waitedMs += ms;
-            wait.withoutStoreMs = failureDetector.lacksStore(wait.partition.owner()) ? wait.withoutStoreMs + ms : 0;
+            wait.withoutStoreMs =
+                    anyHasStore && failureDetector.lacksStore(wait.partition.owner()) ? wait.withoutStoreMs + ms : 0;
         }
     }
 
