@@ -11,4 +11,4 @@ were evicted as stuck. The fix of [heir-without-store](heir-without-store.md) ha
 
 **Cost.** None. An heir that alone loses the store in the middle of a long replay is still replaced, since heartbeats don't say whether it needs the store again.
 
-**Test.** `HeirWithoutStoreTest`.
+**Test.** `HeirWithoutStoreTest`. The tester's script passes, as do those of heir-without-store and heir-cannot-read.
