@@ -63,6 +63,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private final ConnectionHandler handler;
     private final Principal principal;
     private final Runnable principalEnded = () -> hangUp("its token was revoked, or has another scope now");
+    private final Retirable retirable = new Retirable(this);
     private final Frames frames = new Frames();
     private final OpenRequests open;
     private final LargeResponses.Account toQueries;
@@ -197,6 +198,16 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     void noteJavaClient() {
         javaClient = true;
+    }
+
+    Retirable retirable() {
+        return retirable;
+    }
+
+    /** Whether nothing is under way, and the last answer left at least so long ago. */
+    boolean isQuiet(Duration time) {
+        readWhatHasArrived();
+        return open.isEmpty() && frames.isEmpty() && unsentBytes == 0 && nanos() - progressAtNanos >= time.toNanos();
     }
 
     Principal principal() {
@@ -383,6 +394,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         if (!producers && (request.api() == Api.PRODUCE || request.api() == Api.INIT_PRODUCER_ID)) {
             producers = true;
         }
+        retirable.note(request.api());
         boolean isOpenToIt = !principal.isLimited() || LimitedApis.includes(request.api());
         request.guarded(isOpenToIt ? () -> handler.handle(request) : () -> LimitedApis.refuse(request));
     }
@@ -448,6 +460,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
             hangUp("it isn't taking its responses");
         } else if (open.isEmpty() && !awaitingBudget && isOlder(progressAtNanos, IDLE)) {
             channel.close();
+        } else {
+            retirable.tick();
         }
     }
 
@@ -464,7 +478,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     /** False if the node is stopping. */
-    private boolean post(Runnable task) {
+    boolean post(Runnable task) {
         try {
             channel.eventLoop().execute(task);
             return true;

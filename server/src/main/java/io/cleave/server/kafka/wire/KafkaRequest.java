@@ -164,6 +164,15 @@ public final class KafkaRequest {
         connection.noteJavaClient();
     }
 
+    void noteLibrdkafka() {
+        connection.retirable().noteLibrdkafka();
+    }
+
+    /** Its connection, if closing that in time spares its client an error. I/O thread only. */
+    public @Nullable Retirable retirable() {
+        return connection.retirable().applies() ? connection.retirable() : null;
+    }
+
     public String clientHost() {
         return connection.remoteHost();
     }
