@@ -18,7 +18,7 @@ the rejected designs that they held are gone.
 | the code | [names and layout](names-and-layout.md) |
 | clients | [the protocol](client-protocol.md), [the Java client](client.md), [the gateway](gateway.md), [readers](readers.md), [consumer groups](consumer-groups.md), [other people's clients](other-clients.md), [topic partitions and ids](topic-partitions.md), [listing topics](listing-topics.md), [access control](access-control.md), [tenants](tenants.md), [unauthenticated connections](unauthenticated-connections.md) |
 | speed | [the baseline](baseline.md), [the comparison with Kafka and Pulsar](comparison.md), [what made writers wait](tail-latency.md), [untidy traffic and owners short of CPU](untidy-traffic.md), [appends that travel alone](lone-appends.md), [higher rates](higher-rates.md), [half a million a second](half-a-million-a-second.md), [400 nodes on many machines](scale.md) and [on one](crowded-machine.md), [a cutover among them](cutover-at-scale.md), [and one with no core to spare](cold-destination.md) |
-| timed runs | [on one machine](runs-on-one-machine.md), [on many](runs-at-scale.md) |
+| timed runs | [what the fixes for correctness cost](cost-of-the-fixes.md), [on one machine](runs-on-one-machine.md), [on many](runs-at-scale.md) |
 | checking | [the simulator](simulator.md), [the log in the simulator](log-simulator.md), [the checker](checker.md), [the lab's faults](lab-faults.md), [whether the checks can fail](safeguards.md), [the audit](audit.md), [hostile input](fuzzing.md), [steady tests](steady-tests.md), [the build's time and its failures](build-time.md) |
 
 ## Bugs
@@ -28,7 +28,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 
 | bug | status |
 | --- | --- |
+| [After a failover had ended, an idle librdkafka admin client's next call failed](bugs/admin-refused-after-failover.md) | partly fixed |
 | [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | partly fixed |
+| [A healthy admin client that sets a value back can have its connection closed](bugs/healthy-edit-refused.md) | open |
 | [A list of groups that is asked of the nodes directly can be short](bugs/kb12-group-list-misses.md) | partly fixed |
 | [An exception in a task or a callback leaves work undone in silence](bugs/kb16-swallowed-exceptions.md) | partly fixed |
 | [A restore fails if it loses its connection to the store](bugs/kb26-restore-loses-connection.md) | open |
@@ -40,6 +42,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A restore gives up a moved ledger whose holders aren't running](bugs/moved-ledger-of-absent-node.md) | open |
 | [An older store is believed while all who know better are away](bugs/older-store-unnoticed.md) | open |
 | [A store member that restarts with a replaced member's old address stays out](bugs/restart-during-member-move.md) | partly fixed |
+| [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
+| [While the store is frozen, finding a topic's start waits for it again and again](bugs/start-waits-for-store.md) | open |
 | [A commit that waited for its topic's owner landed after the next one](bugs/abandoned-commit-lands-late.md) | fixed |
 | [Abandoned joins stopped a node from reading any request](bugs/abandoned-joins-wedge-node.md) | fixed |
 | [The backup of a store that went back replaced the good file if the table's version was the same](bugs/backup-of-older-chains.md) | fixed |
@@ -62,10 +66,13 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A gateway let a leave or a join overtake the same connection's commits](bugs/gateway-leave-overtakes-commits.md) | fixed |
 | [A gateway's list of groups was short in a failover](bugs/gateway-list-misses-groups.md) | fixed |
 | [A short pause ended a gateway that had many waiting readers](bugs/gateway-out-of-memory.md) | fixed |
+| [A gateway read records several times over, so a tenant got a fraction of its read quota](bugs/gateway-rereads-records.md) | fixed |
 | [A gateway served records after their deletion was confirmed](bugs/gateway-serves-deleted-records.md) | fixed |
 | [A gateway told readers that they were at the end when they weren't](bugs/gateway-stale-end.md) | fixed |
+| [Behind a gateway, one slow owner delayed a consumer's other topics in every fetch](bugs/gateway-waits-for-slow-owner.md) | fixed |
 | [An heir that couldn't read the dead log kept the partition for ever](bugs/heir-cannot-read.md) | fixed |
 | [A node that was cut off from the store was made an heir](bugs/heir-without-store.md) | fixed |
+| [Healthy heirs were evicted at the moment when the store came back](bugs/heirs-evicted-as-store-returns.md) | fixed |
 | [After Ctrl-C in the first `cleave up`, that folder never started](bugs/interrupted-first-up.md) | fixed |
 | [A fork whose coordinator was killed could never be finished](bugs/interrupted-fork.md) | fixed |
 | [Records of kafkajs's idempotent producer were acknowledged and never stored](bugs/kafkajs-acked-not-stored.md) | fixed |
@@ -89,6 +96,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A late edit shortened the retention of a new topic with the same name](bugs/late-edit-hits-new-topic.md) | fixed |
 | [A gateway's late copy of an OffsetDelete erased a later commit](bugs/late-offset-delete.md) | fixed |
 | [One ListGroups stopped every fetch at a node for a minute](bugs/list-groups-stalls-node.md) | fixed |
+| [One request with a long name stopped a node's fetches, heartbeats and metadata for half a minute](bugs/long-name-stalls-everybody.md) | fixed |
 | [A search by time returned the first record once a later-stamped record had gone](bugs/lookup-by-time.md) | fixed |
 | [After a move to another root, a restarted store member refused for good](bugs/member-refuses-after-root-move.md) | fixed |
 | [The documented way to replace stolen keys could not be followed](bugs/new-keys-block-restore.md) | fixed |
@@ -129,6 +137,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [On full disks a size limit freed nothing](bugs/size-limit-frees-no-full-disk.md) | fixed |
 | [One quiet node switched the size limit off for up to an hour](bugs/size-limit-held-up-by-quiet-log.md) | fixed |
 | [A slow failover made a Java group rebalance and skip records](bugs/slow-failover-skips.md) | fixed |
+| [A slow store member silenced the alerts about the cluster](bugs/slow-store-silences-alerts.md) | fixed |
 | [A paused `cleave table accept-loss` woke and destroyed the table](bugs/stalled-new-epoch.md) | fixed |
 | [A librdkafka consumer with an instance id couldn't commit for partitions that it assigned itself](bugs/static-assigner-cannot-commit.md) | fixed |
 | [Static members never read added partitions](bugs/static-leader.md) | fixed |
@@ -141,5 +150,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A store with about 70,000 logs could not be checked](bugs/too-many-logs.md) | fixed |
 | [librdkafka's transactional producer waited instead of failing](bugs/transactions-time-out.md) | fixed |
 | [An undrained node stayed empty if a partition had once been moved off it](bugs/undrained-stays-empty.md) | fixed |
+| [Large responses that nobody read ended a node](bugs/unread-answers-kill-node.md) | fixed |
 | [Batches that stock readers can't parse were stored](bugs/unreadable-batches.md) | fixed |
 | [Three more kinds of compressed batch were stored although librdkafka can't read them](bugs/unreadable-frames-remain.md) | fixed |
