@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** Each refused batch searched all of the topic's producers for idle ones.
 
-**Fix.** `CrowdSearches` allows one search a second for each topic. Producers expire by whole minutes.
+**Fix.** `CrowdSearches` allows one search a second for each topic. Producers expire by whole minutes. A search that forgot somebody doesn't count. At first it did, so a topic that filled again within that second didn't begin to time its newcomers' silence. `CrowdedTopicIT` failed once on that, and `CrowdSearchesTest` now covers it.
 
 **Cost.** A newcomer to a full topic may find room up to a second later.
 

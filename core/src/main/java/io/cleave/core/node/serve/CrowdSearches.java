@@ -3,6 +3,7 @@ package io.cleave.core.node.serve;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 
 /**
  * Lets each topic's producers be searched for idle ones once a second. A search goes through up to 10,000, and one request
@@ -14,12 +15,20 @@ final class CrowdSearches {
     private Set<Long> searched = new HashSet<>();
     private long second;
 
-    boolean isDue(long topicHash, long nowNanos) {
+    /**
+     * Says whether the search was made and forgot anybody. Such a search doesn't count, because newcomers then take the room, and
+     * only the next search begins to time their silence.
+     */
+    boolean searchIfDue(long topicHash, long nowNanos, BooleanSupplier search) {
         long now = Math.floorDiv(nowNanos, SECOND_NANOS);
         if (now != second) {
             second = now;
             searched = new HashSet<>();
         }
-        return searched.add(topicHash);
+        boolean forgot = searched.add(topicHash) && search.getAsBoolean();
+        if (forgot) {
+            searched.remove(topicHash);
+        }
+        return forgot;
     }
 }

@@ -158,8 +158,8 @@ public final class RequestHandler {
         }
         if (instead != null) {
             if (instead.outcome() == Outcome.TOO_MANY_PRODUCERS
-                    && crowdSearches.isDue(topic.hash(), nowNanos)
-                    && topic.forgetIdleProducers(nowMillis, nowNanos)) {
+                    && crowdSearches.searchIfDue(
+                            topic.hash(), nowNanos, () -> topic.forgetIdleProducers(nowMillis, nowNanos))) {
                 store.replaceWith(topic);
             }
             return instead;
