@@ -59,11 +59,15 @@ final class ClientSession implements ConnectionHandler {
     private final SingleBroker broker;
     private final PauseDetector pauses;
     private final LateRequestGuard lateRequests;
-    private final long connectedAtNanos = System.nanoTime();
-    private final Deletions.Client deleter = new Deletions.Client(connectedAtNanos);
+    private final long acceptedAtNanos = System.nanoTime();
 
-    /** Set before the first query. */
+    /** The kernel takes a connection and its first bytes for a stopped process. */
+    private final long earliestArrivalNanos;
+
+    // These are set before the first query.
     private volatile long clientKey;
+    private volatile long connectedAtNanos;
+    private volatile Deletions.@Nullable Client deleter;
 
     // These belong to the connection's I/O thread.
     private final ApiVersionsApi greeting = new ApiVersionsApi();
@@ -85,6 +89,7 @@ final class ClientSession implements ConnectionHandler {
         this.upstreams = upstreams;
         this.broker = broker;
         lateRequests = new LateRequestGuard(pauses);
+        earliestArrivalNanos = pauses.earliestArrival(acceptedAtNanos);
     }
 
     @Override
@@ -119,9 +124,13 @@ final class ClientSession implements ConnectionHandler {
                 submit(upstream.appendEngine, request, () -> upstream.appends.add(production));
             }
             default -> {
-                clientKey = clientKey == 0 ? sender.clientKey(request) : clientKey;
+                if (deleter == null) {
+                    clientKey = sender.clientKey(request);
+                    connectedAtNanos = request.followsGreeting() ? acceptedAtNanos : earliestArrivalNanos;
+                    deleter = new Deletions.Client(connectedAtNanos);
+                }
                 if (request.api() == Api.DELETE_TOPICS) {
-                    deleter.asks(request);
+                    deleter().asks(request);
                 }
                 long pausesBefore = pauses.count();
                 var unused = sender.admit(request, task -> submit(upstream.queryEngine, request, task));
@@ -169,7 +178,7 @@ final class ClientSession implements ConnectionHandler {
             case FETCH -> fetches(upstream).handle(request);
             case LIST_OFFSETS -> forward(upstream, request, new ListOffsetsCall(request));
             case METADATA -> metadata(upstream, request, wasPaused);
-            case DELETE_TOPICS -> upstream.deletions.delete(deleter, request);
+            case DELETE_TOPICS -> upstream.deletions.delete(deleter(), request);
             case DELETE_RECORDS -> deleteRecords(forwarder(upstream), request, wasPaused);
             case DESCRIBE_CONFIGS -> describeConfigs(forwarder(upstream), request);
             case DESCRIBE_CLUSTER ->
@@ -284,6 +293,10 @@ final class ClientSession implements ConnectionHandler {
         forwarder(upstream).forward(request, call);
     }
 
+    private Deletions.Client deleter() {
+        return Objects.requireNonNull(deleter);
+    }
+
     private Forwarder forwarder(Upstream upstream) {
         if (forwarder == null) {
             forwarder = upstream.newForwarder();
@@ -321,7 +334,9 @@ final class ClientSession implements ConnectionHandler {
     }
 
     private void stopQueries(Upstream upstream) {
-        upstream.deletions.disconnected(deleter);
+        if (deleter != null) {
+            upstream.deletions.disconnected(deleter());
+        }
         Stream.of(forwarder, fetches).filter(Objects::nonNull).forEach(upstream.queryEngine::stop);
     }
 }

@@ -44,6 +44,7 @@ public final class TableMapper {
                 .setCommitId(snapshot.commitId())
                 .setPastOrders(PastOrdersMapper.toProto(snapshot.pastOrders()))
                 .addAllFormerRanges(map(snapshot.formerRanges().nodes(), TableMapper::toProto))
+                .setFormerRangesComplete(snapshot.formerRanges().isComplete())
                 .build();
     }
 
@@ -69,7 +70,8 @@ public final class TableMapper {
                 proto.getTableEpoch(),
                 proto.getCommitId(),
                 PastOrdersMapper.fromProto(proto.getPastOrders()),
-                new FormerRanges(map(proto.getFormerRangesList(), TableMapper::fromProto)));
+                new FormerRanges(
+                        map(proto.getFormerRangesList(), TableMapper::fromProto), proto.getFormerRangesComplete()));
     }
 
     private static TableProto.RangesOfNode toProto(FormerRanges.OfNode former) {

@@ -112,6 +112,6 @@ public final class EpochChange {
                 epoch,
                 table.commitId(),
                 table.pastOrders().forgettingUpTo(table.version() + skipped),
-                table.formerRanges());
+                table.formerRanges().incomplete());
     }
 }

@@ -14,9 +14,10 @@ import java.util.stream.IntStream;
  * a node that has restarted has no other way to know that.
  *
  * @param nodes in order of id
+ * @param isComplete false for good once a part of the history has been lost, or was made by a build that kept no such list
  */
-public record FormerRanges(List<OfNode> nodes) {
-    public static final FormerRanges NONE = new FormerRanges(List.of());
+public record FormerRanges(List<OfNode> nodes, boolean isComplete) {
+    public static final FormerRanges NONE = new FormerRanges(List.of(), true);
 
     /** For each node. Beyond that the narrowest gaps are filled, so a range is never forgotten. */
     public static final int RANGES_KEPT = 1024;
@@ -32,6 +33,15 @@ public record FormerRanges(List<OfNode> nodes) {
                 .orElse(List.of());
     }
 
+    /** All that the node can have had. */
+    public List<HashRange> possiblyOf(int node) {
+        return isComplete ? of(node) : List.of(HashRange.ALL);
+    }
+
+    public FormerRanges incomplete() {
+        return new FormerRanges(nodes, false);
+    }
+
     FormerRanges with(Map<Integer, List<HashRange>> lostByNode) {
         if (lostByNode.isEmpty()) {
             return this;
@@ -43,7 +53,7 @@ public record FormerRanges(List<OfNode> nodes) {
             all.addAll(lost);
             edited.put(node, new OfNode(node, bounded(new HashRanges(all).toList())));
         });
-        return new FormerRanges(List.copyOf(edited.values()));
+        return new FormerRanges(List.copyOf(edited.values()), isComplete);
     }
 
     private static List<HashRange> bounded(List<HashRange> ranges) {

@@ -57,9 +57,21 @@ class FormerRangesTest {
     @Test
     void aSnapshotOfAnEarlierBuildHasNone() {
         commit(put(HashRange.ALL, 1));
-        var old = TableMapper.toProto(table.snapshot()).toBuilder().clearFormerRanges();
+        var old = TableMapper.toProto(table.snapshot()).toBuilder()
+                .clearFormerRanges()
+                .clearFormerRangesComplete();
 
-        assertThat(TableMapper.fromProto(old.build()).formerRanges()).isEqualTo(FormerRanges.NONE);
+        assertThat(TableMapper.fromProto(old.build()).formerRanges()).isEqualTo(FormerRanges.NONE.incomplete());
+    }
+
+    @Test
+    void aListThatIsIncompleteStaysSo() {
+        assertThat(stored().formerRanges().possiblyOf(5)).isEmpty();
+
+        table = new Table(EpochChange.after(table.snapshot(), TableMark.NONE, 10));
+        commit(put(HashRange.ALL, 1));
+
+        assertThat(stored().formerRanges().possiblyOf(5)).containsExactly(HashRange.ALL);
     }
 
     @Test
@@ -75,6 +87,10 @@ class FormerRangesTest {
 
         assertThat(kept).hasSize(FormerRanges.RANGES_KEPT).contains(farAway, many.get(many.size() - 1));
         assertThat(many).allMatch(new HashRanges(kept)::covers);
+    }
+
+    private Snapshot stored() {
+        return Formats.SNAPSHOT.decode(Formats.SNAPSHOT.encode(table.snapshot()));
     }
 
     private Change put(HashRange range, int node) {

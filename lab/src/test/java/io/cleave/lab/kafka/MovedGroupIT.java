@@ -135,6 +135,31 @@ class MovedGroupIT {
         }
     }
 
+    /** The kernel takes a connection and its first bytes for a stopped gateway, and not every client waits for a greeting. */
+    @Test
+    void aCommitThatLayInAPausedGatewaysBacklogUndoesNoneThatWentThroughAnother() throws Exception {
+        String topic = createdBesideItsGroup("paused-gateway-");
+        List<Address> gateways = twoGateways(topic);
+        GatewayProcess paused = stock.cluster().gateways().get(0);
+        paused.pause();
+        Thread.sleep(TIMEOUT_OF_THE_CLIENT_MS);
+        try (RawClient old = new RawClient(gateways.get(0))) {
+            ApiMessage first = Changes.commit(topic, 20);
+            old.send(RawClient.frame(first, Calls.versionOf(first)));
+            Thread.sleep(2 * TIMEOUT_OF_THE_CLIENT_MS);
+            try (RawClient healthy = connect(gateways.get(1))) {
+                commit(healthy, topic, 100);
+                paused.resume();
+                var unused = old.isClosedByNode();
+
+                assertThat(committed(topic)).isEqualTo(100);
+                commit(healthy, topic, 110);
+            }
+        } finally {
+            paused.resume();
+        }
+    }
+
     /** The client's routes were out of date when it connected, so it timed out there and went on at the owner. */
     @Test
     void changesThatWereSentWhileTheGroupWasAwayUndoNothingOnceItIsBack() throws Exception {

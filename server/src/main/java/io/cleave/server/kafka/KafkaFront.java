@@ -175,6 +175,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         Returns returns = new Returns(self.id());
         context.tables()
                 .onChange(table -> returns.in(table).forEach(range -> precedence.moved(range, table.ringVersion())));
+        context.tables().onChange(table -> precedence.leaving(returns.leavingIn(table)));
         context.tables().onChange(table -> controller.tableChanged(table, precedence::controllerChanged));
     }
 

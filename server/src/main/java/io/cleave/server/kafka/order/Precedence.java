@@ -81,6 +81,7 @@ public final class Precedence implements Announcer.Listener {
     private final OtherNodes otherNodes;
     private final Deque<Loss> handOvers = new ArrayDeque<>();
     private Loss eviction = new Loss(HashRange.ALL, 0, 0);
+    private List<HashRange> leaving = List.of();
     private long connections;
     private long connectionsBeforeAdmission;
 
@@ -127,6 +128,11 @@ public final class Precedence implements Announcer.Listener {
         if (handOvers.size() > MAX_HAND_OVERS) {
             handOvers.removeLast();
         }
+    }
+
+    /** Clients are sent to these ranges' next owners, who couldn't tell that a change had been repeated here since. */
+    public synchronized void leaving(List<HashRange> ranges) {
+        leaving = ranges;
     }
 
     /** Takes what another node's {@code otherNodes} was told. */
@@ -437,7 +443,9 @@ public final class Precedence implements Announcer.Listener {
             if (predates(eviction) || (mayDeleteRecords && origin.connection() <= connectionsBeforeAdmission)) {
                 return EVICTED;
             }
-            return handOvers.stream().takeWhile(this::predates).anyMatch(this::hasPlaceIn) ? MOVED : null;
+            Stream<HashRange> moved =
+                    handOvers.stream().takeWhile(this::predates).map(Loss::range);
+            return Stream.concat(leaving.stream(), moved).anyMatch(this::hasPlaceIn) ? MOVED : null;
         }
 
         /** Whether it would undo something if it were late, though nothing shows that it is. */
@@ -464,10 +472,10 @@ public final class Precedence implements Announcer.Listener {
                     : null;
         }
 
-        private boolean hasPlaceIn(Loss loss) {
-            int found = Arrays.binarySearch(places, loss.range().first());
+        private boolean hasPlaceIn(HashRange range) {
+            int found = Arrays.binarySearch(places, range.first());
             int next = found < 0 ? -found - 1 : found;
-            return next < places.length && loss.range().contains(places[next]);
+            return next < places.length && range.contains(places[next]);
         }
 
         private boolean predates(Loss loss) {

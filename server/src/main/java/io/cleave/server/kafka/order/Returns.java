@@ -29,7 +29,7 @@ public final class Returns {
         this.self = self;
     }
 
-    /** A restored table, or one from an earlier build, may not list all that a node had. So after a restart, its first range counts as the return of all. */
+    /** After a restart, a node's first range counts as the return of all. */
     public List<HashRange> in(Table table) {
         if (!hasHadATable && table.version() > 0) {
             hasHadATable = true;
@@ -56,7 +56,7 @@ public final class Returns {
         back.removeAll(owned);
         if (!back.isEmpty()) {
             RangeSet<Long> former = TreeRangeSet.create();
-            table.formerRanges().of(self).forEach(range -> former.add(setOf(range)));
+            table.formerRanges().possiblyOf(self).forEach(range -> former.add(setOf(range)));
             back.removeAll(former.complement());
         }
         boolean isFirstSinceRestart = hasRunBefore && !hasOwned && !now.isEmpty();
@@ -65,6 +65,15 @@ public final class Returns {
         return isFirstSinceRestart
                 ? List.of(HashRange.ALL)
                 : back.asRanges().stream().map(Returns::rangeOf).toList();
+    }
+
+    /** What the table has given to another node, while this one may still serve it. */
+    public List<HashRange> leavingIn(Table table) {
+        return table.partitionsConcerning(self).stream()
+                .filter(partition -> partition.owner().node() != self
+                        && partition.lineage().get(0).holder().node() == self)
+                .map(Partition::range)
+                .toList();
     }
 
     private static HashRange rangeOf(Range<Long> set) {

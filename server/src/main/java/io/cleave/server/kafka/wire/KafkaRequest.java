@@ -82,7 +82,7 @@ public final class KafkaRequest {
     }
 
     /** Whether its client had the connection's first answer before it sent this. */
-    boolean followsGreeting() {
+    public boolean followsGreeting() {
         return followsGreeting;
     }
 

@@ -2,8 +2,11 @@ package io.cleave.server.kafka.order;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.format.TableMapper;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.rollback.EpochChange;
+import io.cleave.core.rollback.TableMark;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
@@ -68,6 +71,42 @@ class ReturnsTest {
         apply(put(1, new Incarnation(1, 2)));
 
         assertThat(commit(put(1, new Incarnation(0, 9)))).containsExactly(HashRange.evenShare(1, 3));
+    }
+
+    /** The backup is from before node 0 had partition 1. */
+    @Test
+    void afterARestoreAnyRangeMayBeOneThatItHadInTheLostHistory() {
+        table = new Table(EpochChange.after(table.snapshot(), TableMark.NONE, 10));
+        restart();
+        give(0, 0);
+
+        assertThat(give(1, 0)).containsExactly(HashRange.evenShare(1, 3));
+    }
+
+    @Test
+    void soItMayAfterAnUpgradeFromABuildThatKeptNoFormerRanges() {
+        give(1, 0);
+        give(1, 1);
+        var old = TableMapper.toProto(table.snapshot()).toBuilder()
+                .clearFormerRanges()
+                .clearFormerRangesComplete();
+        table = new Table(TableMapper.fromProto(old.build()));
+        restart();
+        give(0, 0);
+
+        assertThat(give(1, 0)).containsExactly(HashRange.evenShare(1, 3));
+    }
+
+    @Test
+    void aRangeIsLeavingFromItsCutoverUntilItIsSettled() {
+        give(0, 0);
+        Partition passed = table.partitions().get(0).passedTo(new Incarnation(1, 2), table.version() + 1);
+        apply(new Change.PutPartition(passed));
+        assertThat(returns.leavingIn(table)).containsExactly(passed.range());
+        assertThat(new Returns(1).leavingIn(table)).isEmpty();
+
+        apply(new Change.PutPartition(passed.settled()));
+        assertThat(returns.leavingIn(table)).isEmpty();
     }
 
     private void restart() {

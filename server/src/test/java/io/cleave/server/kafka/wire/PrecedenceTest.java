@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.protocol.Directory;
+import io.cleave.core.ring.HashRange;
 import io.cleave.server.kafka.order.OtherNodes;
 import io.cleave.server.kafka.order.Precedence;
 import java.util.List;
@@ -118,6 +119,29 @@ class PrecedenceTest {
 
         assertThat(old.isServed(edit("t", 1))).isFalse();
         assertThat(new Asker(here, JAVA, "one").isServed(edit("t", 1))).isTrue();
+    }
+
+    @Test
+    void aSourceTakesNoDirectChangeOnceItKnowsOfTheCutover() {
+        here.leaving(List.of(HashRange.ALL));
+        assertThat(new Asker(here, JAVA, "one").isServed(commit("t", "member"))).isFalse();
+        assertThat(new Asker(here, JAVA, "one").isServed(deletionToTheEnd("t"))).isFalse();
+        assertThat(new Asker(here, JAVA, "one").isServed(edit("t", 1))).isTrue();
+
+        here.leaving(List.of());
+        assertThat(new Asker(here, JAVA, "one").isServed(commit("t", "member"))).isTrue();
+    }
+
+    /** The source hadn't heard of the cutover, and the destination has never had the group before. */
+    @Test
+    void aRepeatAtASourceWithAnOldTableStopsTheFirstAttemptAtTheDestination() {
+        Asker old = new Asker(here, JAVA, "one");
+        assertThat(new Asker(elsewhere, JAVA, "one").isServed(commit("t", "member")))
+                .isTrue();
+        boolean served = old.isServed(commit("t", "member"));
+
+        KnownBug.stillShows(
+                "late-request-without-a-trace", () -> assertThat(served).isFalse());
     }
 
     @Test
