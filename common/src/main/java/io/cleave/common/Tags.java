@@ -96,6 +96,12 @@ public final class Tags {
     public static final int FOUND_END = 10_032;
 
     /**
+     * In a gateway's DeleteTopics without topics. If empty, it asks the controller for a stamp of 8 bytes, which stands for that moment.
+     * With a stamp, it has the connection count as that old. The response has the stamp, unless the controller refuses.
+     */
+    public static final int DELETION_STAMP = 10_033;
+
+    /**
      * In a SaslAuthenticate request, and empty: asks for a digest of the token's scope. In the response: that digest. A gateway
      * tells from it that the scope has changed.
      */

@@ -27,6 +27,7 @@ import io.cleave.server.kafka.wire.ApiVersionsApi;
 import io.cleave.server.kafka.wire.ConnectionHandler;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.LateRequestGuard;
+import io.cleave.server.kafka.wire.Retirable;
 import io.cleave.server.process.PauseDetector;
 import java.time.Duration;
 import java.util.Objects;
@@ -59,7 +60,6 @@ final class ClientSession implements ConnectionHandler {
     private final SingleBroker broker;
     private final PauseDetector pauses;
     private final LateRequestGuard lateRequests;
-    private final long acceptedAtNanos = System.nanoTime();
 
     /** The kernel takes a connection and its first bytes for a stopped process. */
     private final long earliestArrivalNanos;
@@ -71,6 +71,10 @@ final class ClientSession implements ConnectionHandler {
 
     // These belong to the connection's I/O thread.
     private final ApiVersionsApi greeting = new ApiVersionsApi();
+
+    /** A client that waits for its greeting or its login had sent no request by then. */
+    private long unansweredAtNanos = System.nanoTime();
+
     private Optional<String> token = Optional.empty();
     private @Nullable Upstream acquired;
     private final Precedence.Sender sender;
@@ -89,7 +93,12 @@ final class ClientSession implements ConnectionHandler {
         this.upstreams = upstreams;
         this.broker = broker;
         lateRequests = new LateRequestGuard(pauses);
-        earliestArrivalNanos = pauses.earliestArrival(acceptedAtNanos);
+        earliestArrivalNanos = pauses.earliestArrival(unansweredAtNanos);
+    }
+
+    @Override
+    public void awaitsItsLogin() {
+        unansweredAtNanos = System.nanoTime();
     }
 
     @Override
@@ -126,11 +135,12 @@ final class ClientSession implements ConnectionHandler {
             default -> {
                 if (deleter == null) {
                     clientKey = sender.clientKey(request);
-                    connectedAtNanos = request.followsGreeting() ? acceptedAtNanos : earliestArrivalNanos;
-                    deleter = new Deletions.Client(connectedAtNanos);
+                    connectedAtNanos = request.followsGreeting() ? unansweredAtNanos : earliestArrivalNanos;
+                    deleter = upstream.deletions.newClient(connectedAtNanos);
                 }
-                if (request.api() == Api.DELETE_TOPICS) {
-                    deleter().asks(request);
+                if (request.api() == Api.DELETE_TOPICS || request.api().isHarmfulIfLate()) {
+                    Retirable socket = request.retirable();
+                    upstream.onQueryThread(() -> upstream.deletions.changesTopics(deleter(), socket));
                 }
                 long pausesBefore = pauses.count();
                 var unused = sender.admit(request, task -> submit(upstream.queryEngine, request, task));

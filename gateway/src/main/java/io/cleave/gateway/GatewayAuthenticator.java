@@ -29,20 +29,27 @@ final class GatewayAuthenticator implements Authenticator {
 
     @Override
     public CompletableFuture<Optional<Principal>> authenticate(String secret) {
-        Optional<Principal> known = upstreams.principalOf(secret);
+        Optional<Upstream> known = upstreams.inUse(secret);
         if (known.isPresent()) {
-            return CompletableFuture.completedFuture(known);
+            return onceItCanDelete(known.get());
         }
         // It lasts no longer than the client's connection, and the port bounds the number and the age of those.
         CompletableFuture<Optional<Principal>> verdict = new CompletableFuture<>();
         Login login = tls.withToken(secret, answer -> {
-            if (!verdict.isDone()) {
-                verdict.complete(answer.accepted() ? Optional.of(upstreams.accepted(secret)) : Optional.empty());
+            if (!answer.accepted()) {
+                verdict.complete(Optional.empty());
+            } else if (!verdict.isDone()) {
+                var unused = onceItCanDelete(upstreams.accepted(secret)).thenAccept(verdict::complete);
             }
         });
         ClientLoop probe = new ClientLoop(thread, upstreams.knownNodes(), ClientListener.NONE, login);
         probe.stepSoon();
         var unused = verdict.whenComplete((principal, failure) -> probe.close());
         return verdict;
+    }
+
+    /** A client may delete only if the controller had answered the gateway before the gateway answered that client. */
+    private static CompletableFuture<Optional<Principal>> onceItCanDelete(Upstream upstream) {
+        return upstream.deletions.ready().thenApply(ready -> Optional.of(upstream.principal));
     }
 }

@@ -2,7 +2,6 @@ package io.cleave.gateway;
 
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.Ring;
-import io.cleave.server.security.Principal;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -50,17 +49,17 @@ final class Upstreams {
     }
 
     /** Empty unless the gateway is using the token, and no node has refused it. */
-    synchronized Optional<Principal> principalOf(String token) {
+    synchronized Optional<Upstream> inUse(String token) {
         return byToken.containsKey(Optional.of(token)) ? Optional.of(accepted(token)) : Optional.empty();
     }
 
     /** A node has accepted the token. */
-    synchronized Principal accepted(String token) {
+    synchronized Upstream accepted(String token) {
         Entry entry = entryOf(Optional.of(token));
         if (entry.users == 0) {
             closeWhenUnused(entry);
         }
-        return entry.upstream.principal;
+        return entry.upstream;
     }
 
     /** Where a new token can log in, even after the nodes that the gateway was started with have gone. */

@@ -8,16 +8,23 @@ import io.cleave.core.ring.TopicNames;
 import io.cleave.gateway.forward.RawMessage;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.topic.DeleteTopicsRequest;
+import io.cleave.server.kafka.topic.DeletionStamps;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.Retirable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
-import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -31,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The controller takes a request to be younger than the connection that it came on. A gateway that was paused could
  * open a new connection for an old request. So it keeps a spare connection to the controller, and a client may delete
  * only over a spare that the controller had answered before the client connected. That connection is then the client's
- * own. Any other client is told to connect again, just as the controller tells one that may be late.
+ * own. Any other client gets a new connection, which the controller backdates to a stamp that it had given before the
+ * client connected. If that fails, the client is told to connect again, just as the controller tells one that may be late.
  */
 public final class Deletions implements Activity {
     private static final long CONTROLLER = TopicNames.hash(TopicNames.CONTROLLER);
@@ -43,6 +51,10 @@ public final class Deletions implements Activity {
     /** How long a response waits for the next spare, which the client's next connection will need. */
     private static final long SPARE_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** How long a token's first logins, or a deletion that needs a new connection, wait for the controller. */
+    private static final long CONTROLLER_WAIT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final int STAMPS_KEPT = 1024;
     private static final long PROBE_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -52,17 +64,15 @@ public final class Deletions implements Activity {
     /** What one client connection deletes over. */
     public static final class Client {
         private final long connectedAtNanos;
+        private final OptionalLong stamp;
         private @Nullable Link link;
-        private volatile @Nullable Retirable socket;
 
-        /** Call it before the client has had any answer. */
-        public Client(long connectedAtNanos) {
+        /** If it is librdkafka's admin client, which would report its next deletion's refusal. */
+        private @Nullable Retirable socket;
+
+        private Client(long connectedAtNanos, OptionalLong stamp) {
             this.connectedAtNanos = connectedAtNanos;
-        }
-
-        /** On the I/O thread, before {@link Deletions#delete}. */
-        public void asks(KafkaRequest deletion) {
-            socket = deletion.retirable();
+            this.stamp = stamp;
         }
     }
 
@@ -71,6 +81,17 @@ public final class Deletions implements Activity {
     private final ClientLoop engine;
     private final Clock clock;
     private final List<HeldResponse> held = new ArrayList<>();
+
+    /** By the time at which they came. */
+    private final NavigableMap<Long, Long> stamps = new ConcurrentSkipListMap<>();
+
+    private final CompletableFuture<Void> ready =
+            new CompletableFuture<Void>().completeOnTimeout(null, CONTROLLER_WAIT_NANOS, TimeUnit.NANOSECONDS);
+
+    /** Those with a socket to close, once they could delete over a new one but not over that. */
+    private final Set<Client> admins = new HashSet<>();
+
+    private boolean hasLostTheController;
     private @Nullable Link spare;
     private long nextSpareAtNanos = Long.MIN_VALUE;
 
@@ -79,27 +100,85 @@ public final class Deletions implements Activity {
         this.clock = clock;
     }
 
-    public void delete(Client client, KafkaRequest request) {
-        DeleteTopicsRequest asked = DeleteTopicsRequest.parse(request);
-        if (client.link == null
-                && spare != null
-                && spare.isUsable()
-                && spare.greetedAtNanos < client.connectedAtNanos) {
-            client.link = spare;
-            spare.socket = client.socket;
-            spare = null;
-        }
-        if (client.link != null && client.link.isUsable()) {
-            client.link.send(request);
-        } else {
-            ApiMessage refusal = asked.response(topic -> CONNECT_AGAIN);
-            respondSoon(() -> request.guarded(() -> request.answerAndClose(refusal)));
+    /** For any thread. Completes once a client that is answered from then on can delete, or that has taken too long. */
+    public CompletableFuture<Void> ready() {
+        return ready;
+    }
+
+    /** For any thread. The client must have sent none of its requests before that time. */
+    public Client newClient(long connectedAtNanos) {
+        Map.Entry<Long, Long> earlier = stamps.lowerEntry(connectedAtNanos);
+        return new Client(
+                connectedAtNanos, earlier == null ? OptionalLong.empty() : OptionalLong.of(earlier.getValue()));
+    }
+
+    /** Call it before {@link #delete}, and for any other change to topics. */
+    public void changesTopics(Client client, @Nullable Retirable socket) {
+        client.socket = socket;
+        if (socket != null) {
+            admins.add(client);
         }
     }
 
+    public void delete(Client client, KafkaRequest request) {
+        DeleteTopicsRequest asked = DeleteTopicsRequest.parse(request);
+        if (client.link == null) {
+            client.link = linkFor(client);
+        }
+        if (client.link != null && client.link.isUsable()) {
+            client.link.send(request);
+        } else if (client.link != null && client.link.isBeingBackdated()) {
+            client.link.unsent.add(request);
+        } else {
+            refuse(request, asked);
+        }
+    }
+
+    private @Nullable Link linkFor(Client client) {
+        Link link = null;
+        if (spare != null && spare.isUsable() && spare.greetedAtNanos < client.connectedAtNanos) {
+            link = spare;
+            spare = null;
+        } else if (client.stamp.isPresent()) {
+            link = engine.start(transport -> new Link(transport, client.stamp));
+            engine.stepSoon();
+        }
+        if (link != null) {
+            link.socket = client.socket;
+        }
+        return link;
+    }
+
+    private void refuse(KafkaRequest request, DeleteTopicsRequest asked) {
+        ApiMessage refusal = asked.response(topic -> CONNECT_AGAIN);
+        respondSoon(() -> request.guarded(() -> request.answerAndClose(refusal)));
+    }
+
     public void disconnected(Client client) {
+        admins.remove(client);
         if (client.link != null) {
             engine.stop(client.link);
+        }
+    }
+
+    private void stamped(long stamp) {
+        stamps.put(clock.nanos(), stamp);
+        if (stamps.size() > STAMPS_KEPT) {
+            stamps.pollFirstEntry();
+        }
+        if (hasLostTheController) {
+            hasLostTheController = false;
+            admins.forEach(Deletions::retire);
+        }
+        ready.complete(null);
+    }
+
+    /** Closing can meet a call on its way, so a client that may never delete is left until it is quiet. */
+    private static void retire(Client client) {
+        if (client.socket != null && client.link == null) {
+            client.socket.retireWhenQuiet();
+        } else if (client.socket != null && client.link != null && client.link.spent) {
+            client.socket.retireNow();
         }
     }
 
@@ -110,6 +189,7 @@ public final class Deletions implements Activity {
     /** To the controller, a deletion that is newer than the spare could be the retry of a request on it. */
     private void dropSpare() {
         if (spare != null) {
+            hasLostTheController |= spare.spent;
             engine.stop(spare);
             spare = null;
         }
@@ -120,7 +200,7 @@ public final class Deletions implements Activity {
         long now = clock.nanos();
         if (spare == null || (spare.spent && now >= nextSpareAtNanos)) {
             dropSpare();
-            spare = engine.start(Link::new);
+            spare = engine.start(transport -> new Link(transport, OptionalLong.empty()));
             engine.stepSoon();
         }
         while (!held.isEmpty()
@@ -146,6 +226,14 @@ public final class Deletions implements Activity {
         private final Transport transport;
         private final Queue<KafkaRequest> open = new ArrayDeque<>();
 
+        /** The deletions that wait until the controller has taken the stamp. */
+        private final Queue<KafkaRequest> unsent = new ArrayDeque<>();
+
+        private final long giveUpAtNanos = clock.nanos() + CONTROLLER_WAIT_NANOS;
+
+        /** Empty for a spare, and once the controller has taken it. */
+        private OptionalLong stampToShow;
+
         /** Its client's, if that is librdkafka's admin client, which would report its next deletion's refusal. */
         private @Nullable Retirable socket;
 
@@ -154,7 +242,8 @@ public final class Deletions implements Activity {
         private long keepAliveAtNanos;
         private boolean spent;
 
-        Link(Transport transport) {
+        Link(Transport transport, OptionalLong stampToShow) {
+            this.stampToShow = stampToShow;
             this.transport = transport;
         }
 
@@ -163,7 +252,11 @@ public final class Deletions implements Activity {
             if (greetedAtNanos != NEVER && !spent && !transport.isReady(node)) {
                 spend();
             }
-            return greetedAtNanos != NEVER && !spent;
+            return greetedAtNanos != NEVER && !spent && stampToShow.isEmpty();
+        }
+
+        boolean isBeingBackdated() {
+            return !spent && stampToShow.isPresent();
         }
 
         void send(KafkaRequest request) {
@@ -189,9 +282,21 @@ public final class Deletions implements Activity {
          * The node says so by hanging up on an empty deletion. Otherwise a client would be the first to find out.
          */
         private void probe() {
-            transport.send(node, new DeleteTopicsRequestData(), HOLD_NANOS, new Transport.Reply() {
+            transport.send(node, DeletionStamps.request(stampToShow), HOLD_NANOS, new Transport.Reply() {
                 @Override
-                public void answered(ApiMessage response) {}
+                public void answered(ApiMessage response) {
+                    OptionalLong stamp = DeletionStamps.in(response);
+                    if (stampToShow.isEmpty()) {
+                        stamp.ifPresent(Deletions.this::stamped);
+                    } else if (stamp.equals(stampToShow)) {
+                        stampToShow = OptionalLong.empty();
+                        while (isUsable() && !unsent.isEmpty()) {
+                            send(unsent.remove());
+                        }
+                    } else {
+                        spend();
+                    }
+                }
 
                 @Override
                 public void lost() {
@@ -217,6 +322,12 @@ public final class Deletions implements Activity {
         @Override
         public long poll() {
             long now = clock.nanos();
+            if (isBeingBackdated() && now >= giveUpAtNanos) {
+                spend();
+            }
+            if (spent) {
+                return NEVER;
+            }
             if (greetedAtNanos == NEVER) {
                 node = transport.ring().routeOf(CONTROLLER).node();
                 if (transport.isReady(node) && transport.greet(node)) {
@@ -227,7 +338,7 @@ public final class Deletions implements Activity {
                 }
                 return now + CHECK_NANOS;
             }
-            if (!open.isEmpty()) {
+            if (!open.isEmpty() || isBeingBackdated()) {
                 transport.doubtRing();
                 return now + CHECK_NANOS;
             }
@@ -247,6 +358,8 @@ public final class Deletions implements Activity {
 
         @Override
         public void close() {
+            unsent.forEach(request -> request.hangUp("its deletion was never passed on"));
+            unsent.clear();
             spend();
         }
 
@@ -254,6 +367,8 @@ public final class Deletions implements Activity {
             spent = true;
             open.forEach(request -> request.hangUp("the controller didn't answer its deletion"));
             open.clear();
+            unsent.forEach(request -> request.guarded(() -> refuse(request, DeleteTopicsRequest.parse(request))));
+            unsent.clear();
             if (socket != null) {
                 socket.retireWhenQuiet();
             }

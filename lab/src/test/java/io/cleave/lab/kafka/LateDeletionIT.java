@@ -139,6 +139,62 @@ class LateDeletionIT {
         }
     }
 
+    @Test
+    void atAGatewayAnotherClientsDeletionStopsOnlyOneOfTheSameName() throws Exception {
+        Address gateway = gatewayThatDeletes();
+        client.append("ours", new byte[1]).join();
+        client.append("theirs", new byte[1]).join();
+        try (RawClient healthy = Calls.connect(gateway);
+                RawClient slow = Calls.connect(gateway);
+                Admin other = Admin.create(Map.of("bootstrap.servers", gateway.toString()))) {
+            other.deleteTopics(List.of("theirs")).all().get();
+            assertThat(client.append("theirs", new byte[1]).join()).isZero();
+
+            assertThat(delete(slow, "theirs")).isEqualTo(Errors.NOT_CONTROLLER);
+            assertThat(client.endOffset("theirs").join()).isEqualTo(1);
+            assertThat(delete(healthy, "ours")).isEqualTo(Errors.NONE);
+            assertThat(delete(healthy, "theirs")).isEqualTo(Errors.NOT_CONTROLLER);
+        }
+    }
+
+    @Test
+    void oneThatComesLateThroughAGatewaySparesATopicThatTheFormerControllerDeleted() throws Exception {
+        Address gateway = gatewayThatDeletes();
+        try (RawClient slow = Calls.connect(gateway)) {
+            assertThat(client.delete("forgotten").join()).isFalse();
+            client.append("forgotten", new byte[1]).join();
+            stock.move(TopicNames.CONTROLLER);
+
+            assertThat(delete(slow, "forgotten")).isEqualTo(Errors.NOT_CONTROLLER);
+            assertThat(client.endOffset("forgotten").join()).isEqualTo(1);
+        }
+    }
+
+    /** It has never deleted, but its first deletion would be refused. */
+    @Test
+    void aGatewayAlsoClosesOneThatHasOnlyCreatedATopic() throws Exception {
+        Address gateway = gatewayThatDeletes();
+        try (RawClient idle = new RawClient(gateway)) {
+            Calls.call(idle, new ApiVersionsRequestData().setClientSoftwareName("librdkafka"));
+            Calls.call(idle, Changes.creation("only-created"));
+            stock.move(TopicNames.CONTROLLER);
+
+            assertThat(idle.isClosedByNode()).isTrue();
+        }
+    }
+
+    private static Address gatewayThatDeletes() throws IOException {
+        if (stock.cluster().gateways().isEmpty()) {
+            stock.cluster().startGateway();
+        }
+        Address gateway = stock.cluster().gateways().get(0).address();
+        await().atMost(Stock.TIMEOUT)
+                .ignoreExceptions()
+                .until(() -> servedAsLibrdkafka(gateway), Objects::nonNull)
+                .close();
+        return gateway;
+    }
+
     private static RawClient servedAsLibrdkafka(Address gateway) throws IOException {
         RawClient raw = new RawClient(gateway);
         Calls.call(raw, new ApiVersionsRequestData().setClientSoftwareName("librdkafka"));

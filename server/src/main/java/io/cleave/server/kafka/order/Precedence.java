@@ -22,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -361,6 +362,7 @@ public final class Precedence implements Announcer.Listener {
         private final long[] places;
         private final long[] changes;
         private final long[] topics;
+        private final long[] settings;
         private final long[] edits;
         private final long[] committed;
 
@@ -381,7 +383,7 @@ public final class Precedence implements Announcer.Listener {
             places = subjects.places.longStream().sorted().toArray();
             changes = subjects.changes.toLongArray();
             topics = subjects.topics.toLongArray();
-            long[] settings = subjects.settings.toLongArray();
+            settings = subjects.settings.toLongArray();
             edits = subjects.edits.toLongArray();
             committed = subjects.committed.toLongArray();
             // Only requests about topics and DeleteGroups take many steps, and each of those yields on something.
@@ -467,7 +469,8 @@ public final class Precedence implements Announcer.Listener {
                     return REPEATED;
                 }
             }
-            return Arrays.stream(edits).anyMatch(edit -> repeats.wasRepeatedAndSuperseded(edit, origin))
+            return IntStream.range(0, edits.length)
+                            .anyMatch(i -> repeats.wasRepeatedAndSuperseded(settings[i], edits[i], origin))
                     ? REPEATED
                     : null;
         }

@@ -69,13 +69,19 @@ final class Repeats {
         }
     }
 
+    /** @param follower the one connection to this node that has edited the setting since, if any has */
+    private record Elsewhere(long edit, @Nullable Follower follower) {}
+
+    /** @param before what was known of the edit that it first followed */
+    private record Follower(long source, Asked before) {}
+
     private final Askings changes = new Askings();
 
     /** For an edit, what was known of it when another one last followed it. */
     private final Askings superseded = new Askings();
 
-    /** For each setting of a topic, its last edit, if that was asked of another node. */
-    private final Recent<Long> editsElsewhere = new Recent<>(this::supersede);
+    /** For each setting of a topic, its last edit at another node, until that has been superseded for every connection. */
+    private final Recent<Elsewhere> editsElsewhere = new Recent<>(this::supersede);
 
     private @Nullable Moment forgottenDeletion;
     private final Recent<Moment> deletions = new Recent<>(moment -> forgottenDeletion = moment);
@@ -85,21 +91,37 @@ final class Repeats {
     }
 
     void edited(long setting, long edit, long source, Moment now, boolean isElsewhere) {
-        Long earlier = editsElsewhere.get(setting);
-        if (earlier != null && earlier != edit) {
-            editsElsewhere.remove(setting);
-            supersede(earlier);
+        Elsewhere earlier = editsElsewhere.get(setting);
+        if (earlier != null) {
+            follow(setting, earlier, edit, source, isElsewhere);
         }
         if (isElsewhere) {
-            editsElsewhere.put(setting, edit);
+            editsElsewhere.put(setting, new Elsewhere(edit, null));
         }
         asked(edit, source, now);
     }
 
-    private void supersede(long edit) {
-        Asked known = changes.get(edit);
+    private void follow(long setting, Elsewhere earlier, long edit, long source, boolean isElsewhere) {
+        Follower follower = earlier.follower();
+        boolean changesNothing =
+                follower == null ? earlier.edit() == edit : !isElsewhere && follower.source() == source;
+        if (changesNothing) {
+            return;
+        }
+        Asked known = changes.get(earlier.edit());
+        if (follower == null && !isElsewhere && known != null) {
+            editsElsewhere.put(setting, new Elsewhere(earlier.edit(), new Follower(source, known)));
+        } else {
+            editsElsewhere.remove(setting);
+            supersede(earlier);
+        }
+    }
+
+    private void supersede(Elsewhere earlier) {
+        Follower follower = earlier.follower();
+        Asked known = follower == null ? changes.get(earlier.edit()) : follower.before();
         if (known != null) {
-            superseded.add(edit, known);
+            superseded.add(earlier.edit(), known);
         }
     }
 
@@ -111,8 +133,14 @@ final class Repeats {
         return changes.cameFromElsewhereSince(change, origin);
     }
 
-    boolean wasRepeatedAndSuperseded(long edit, Origin origin) {
-        return superseded.cameFromElsewhereSince(edit, origin);
+    /** An edit undoes nothing if all that has followed its repeat came ahead of it on its own, direct connection. */
+    boolean wasRepeatedAndSuperseded(long setting, long edit, Origin origin) {
+        Elsewhere last = editsElsewhere.get(setting);
+        Follower follower = last != null && last.edit() == edit ? last.follower() : null;
+        return superseded.cameFromElsewhereSince(edit, origin)
+                || (follower != null
+                        && (follower.source() != origin.source() || origin.guestBeganAt() != 0)
+                        && origin.predates(follower.before().lastApartFrom(origin.source())));
     }
 
     boolean wasDeleted(long topic, Origin origin) {

@@ -5,8 +5,8 @@ public final class Caller {
     /** Whether this node was the controller then, with no earlier one still at work. */
     final boolean metTheController;
 
-    final long ringVersion;
-    final long deletionsBefore;
+    volatile long ringVersion;
+    volatile long deletionsBefore;
 
     /** The name of its token, once it has asked for a deletion. */
     volatile String token = "";
@@ -15,5 +15,13 @@ public final class Caller {
         this.metTheController = metTheController;
         this.ringVersion = ringVersion;
         this.deletionsBefore = deletionsBefore;
+    }
+
+    /** It can only become older. For the connection's query thread. */
+    void backdateTo(Caller earlier) {
+        long ring = Math.min(ringVersion, earlier.ringVersion);
+        long deletions = Math.min(deletionsBefore, earlier.deletionsBefore);
+        ringVersion = ring;
+        deletionsBefore = deletions;
     }
 }

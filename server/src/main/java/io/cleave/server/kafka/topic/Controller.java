@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.topic;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
@@ -19,9 +21,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -42,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Controller {
     private static final int MAX_REMEMBERED_NAMES = 1 << 16;
+    private static final int MAX_STAMPS = 1 << 14;
 
     /** Doubles with each round. It starts short, since a silent owner will soon have an heir. */
     private static final Duration FIRST_TIMEOUT = Duration.ofSeconds(1);
@@ -56,6 +61,11 @@ public final class Controller {
     private final Function<List<String>, CompletableFuture<Boolean>> deleting;
     private final Executor thread;
     private final RecentDeletions recent = new RecentDeletions(MAX_REMEMBERED_NAMES);
+
+    /** A stamp is random, so that it tells a tenant nothing of others' deletions, and means nothing to another controller. */
+    private final Cache<Long, Caller> stamps =
+            CacheBuilder.newBuilder().maximumSize(MAX_STAMPS).build();
+
     private long seatEpoch;
 
     /**
@@ -89,6 +99,26 @@ public final class Controller {
     public Caller newCaller() {
         Table table = tables.get();
         return new Caller(ownSeatIn(table).isPresent(), table.ringVersion(), recent.count());
+    }
+
+    /** For any thread. Stands for a connection that begins now, so that a gateway can open it when a client needs it. */
+    OptionalLong newStamp() {
+        Caller now = newCaller();
+        if (!now.metTheController) {
+            return OptionalLong.empty();
+        }
+        long stamp = ThreadLocalRandom.current().nextLong();
+        stamps.put(stamp, now);
+        return OptionalLong.of(stamp);
+    }
+
+    /** For any thread. Says whether the caller now counts as old as the stamp. */
+    boolean backdate(Caller caller, long stamp) {
+        Caller then = stamps.getIfPresent(stamp);
+        if (then != null) {
+            caller.backdateTo(then);
+        }
+        return then != null;
     }
 
     /** For one thread. Runs the task if this node has got or lost the seat, so that no open connection can delete here. */

@@ -28,6 +28,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicConfigs;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
+import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -127,6 +128,13 @@ public final class TopicAdminApi {
             // That is how a gateway learns that its spare connection is of no use.
             request.hangUp("this node wasn't the controller yet when the connection was opened");
             return;
+        }
+        if (asked.topics().isEmpty()) {
+            DeleteTopicsRequestData empty = request.parse(new DeleteTopicsRequestData());
+            if (DeletionStamps.isAboutOne(empty)) {
+                request.answer(DeletionStamps.answer(empty, controller, caller));
+                return;
+            }
         }
         var unused = authorizer
                 .decide(request, Permission.MANAGE, asked.topics())

@@ -2,6 +2,9 @@ package io.cleave.server.kafka.wire;
 
 /** What is done with one connection's requests. Called on its I/O thread, in the order that they came. */
 public interface ConnectionHandler {
+    /** On a secure port: the client's login is about to be answered, and nothing has come behind it. */
+    default void awaitsItsLogin() {}
+
     /** On a secure port, before the first request: the client has shown this token, and it is valid. */
     default void authenticated(String token) {}
 

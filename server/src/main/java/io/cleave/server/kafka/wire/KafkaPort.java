@@ -111,10 +111,11 @@ public final class KafkaPort implements AutoCloseable {
         } else {
             channel.pipeline()
                     .addLast(security.get().keys().handler(Keys.Side.SERVING_CLIENTS, channel.alloc()))
-                    .addLast(new SaslAuthenticator(security.get().authenticator(), audit, (token, principal) -> {
-                        handler.authenticated(token);
-                        admit(channel, handler, principal);
-                    }));
+                    .addLast(new SaslAuthenticator(
+                            security.get().authenticator(), audit, handler::awaitsItsLogin, (token, principal) -> {
+                                handler.authenticated(token);
+                                admit(channel, handler, principal);
+                            }));
             unauthenticated.accepted(channel);
         }
     }

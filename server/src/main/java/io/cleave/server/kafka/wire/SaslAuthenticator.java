@@ -66,12 +66,18 @@ final class SaslAuthenticator extends ByteToMessageDecoder {
 
     private final Authenticator authenticator;
     private final AuditLog audit;
+    private final Runnable awaitsItsLogin;
     private final BiConsumer<String, Principal> authenticated;
     private State state = State.NEW;
     private int requests;
 
     /** @param authenticated is given the client's token */
-    SaslAuthenticator(Authenticator authenticator, AuditLog audit, BiConsumer<String, Principal> authenticated) {
+    SaslAuthenticator(
+            Authenticator authenticator,
+            AuditLog audit,
+            Runnable awaitsItsLogin,
+            BiConsumer<String, Principal> authenticated) {
+        this.awaitsItsLogin = awaitsItsLogin;
         this.authenticator = authenticator;
         this.audit = audit;
         this.authenticated = authenticated;
@@ -208,6 +214,9 @@ final class SaslAuthenticator extends ByteToMessageDecoder {
                             || !context.channel().isActive()) {
                         context.close();
                         return;
+                    }
+                    if (actualReadableBytes() == 0) {
+                        awaitsItsLogin.run();
                     }
                     tellClient.accept(principal);
                     if (principal.isPresent()) {

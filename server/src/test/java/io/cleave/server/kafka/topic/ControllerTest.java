@@ -104,6 +104,24 @@ class ControllerTest implements Broker {
     }
 
     @Test
+    void aConnectionThatShowsAStampCountsAsThatOld() {
+        assertThat(controller.newStamp()).isEmpty();
+        seat();
+        long before = controller.newStamp().orElseThrow();
+        delete(controller.newCaller());
+        long after = controller.newStamp().orElseThrow();
+        Caller late = controller.newCaller();
+        Caller healthy = controller.newCaller();
+
+        assertThat(controller.backdate(late, before + 1)).isFalse();
+        assertThat(controller.backdate(late, before) && controller.backdate(late, after))
+                .isTrue();
+        assertThat(delete(late).doubted()).containsExactly(TOPIC);
+        assertThat(controller.backdate(healthy, after)).isTrue();
+        assertThat(delete(healthy).doubted()).isEmpty();
+    }
+
+    @Test
     void aNewSeatIsReportedOnce() {
         List<Long> reports = new ArrayList<>();
         controller.tableChanged(table, () -> reports.add(table.version()));

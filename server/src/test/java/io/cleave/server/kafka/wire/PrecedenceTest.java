@@ -48,6 +48,41 @@ class PrecedenceTest {
     }
 
     @Test
+    void aValueMayBeSetBackOverTheConnectionThatChangedIt() {
+        Asker healthy = new Asker(here, PYTHON, "one");
+        new Asker(elsewhere, PYTHON, "one").isServed(edit("t", 1));
+
+        assertThat(healthy.isServed(edit("t", 2))).isTrue();
+        assertThat(healthy.isServed(edit("t", 1))).isTrue();
+    }
+
+    @Test
+    void butNotOverAnotherOrAfterAnybodyElsesEdit() {
+        Asker one = new Asker(here, PYTHON, "one");
+        Asker older = new Asker(here, PYTHON, "two");
+        for (String topic : List.of("t", "u", "v", "w")) {
+            new Asker(elsewhere, PYTHON, "one").isServed(edit(topic, 1));
+        }
+        List.of("t", "u", "v").forEach(topic -> one.isServed(edit(topic, 2)));
+        older.isServed(edit("t", 3));
+        new Asker(elsewhere, PYTHON, "two").isServed(edit("u", 3));
+        new Asker(elsewhere, PYTHON, "one").isServed(edit("v", 1));
+        older.isServed(edit("w", 2));
+
+        assertThat(List.of("t", "u", "v", "w")).noneMatch(topic -> one.isServed(edit(topic, 1)));
+    }
+
+    @Test
+    void anEditThatIsUnderWayYieldsToOneThatFollowsItsRepeat() {
+        Asker slow = new Asker(here, PYTHON, "one");
+        assertThat(slow.isServed(edit("t", 1))).isTrue();
+        new Asker(elsewhere, PYTHON, "one").isServed(edit("t", 1));
+        new Asker(here, PYTHON, "two").isServed(edit("t", 2));
+
+        assertThat(slow.mayGoOn()).isFalse();
+    }
+
+    @Test
     void aRepeatThatFoundNoTopicProtectsTheNextOne() {
         Asker old = new Asker(here, PYTHON, "one");
         Asker repeat = new Asker(elsewhere, PYTHON, "one");

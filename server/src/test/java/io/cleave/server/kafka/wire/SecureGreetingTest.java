@@ -24,8 +24,8 @@ class SecureGreetingTest {
     }
 
     private static Connection connectionOf(String software) {
-        var channel = new EmbeddedChannel(
-                new SaslAuthenticator(secret -> new CompletableFuture<>(), AuditLog.NONE, (token, principal) -> {}));
+        var channel = new EmbeddedChannel(new SaslAuthenticator(
+                secret -> new CompletableFuture<>(), AuditLog.NONE, () -> {}, (token, principal) -> {}));
         var greeting =
                 new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("1");
         RequestHeader header = new RequestHeader(ApiKeys.API_VERSIONS, (short) 3, "test", 0);
