@@ -36,7 +36,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | open |
 | [A fork that was refused took over the original's ensemble after its next election](bugs/fork-takes-ensemble.md) | partly fixed |
 | [A topic's own retention stops while the disks are full](bugs/full-disks-stop-topic-retention.md) | open |
-| [A healthy admin client that sets a value back can have its connection closed](bugs/healthy-edit-refused.md) | open |
+| [A healthy admin client that sets a value back can have its connection closed](bugs/healthy-edit-refused.md) | partly fixed |
 | [After a topic is created again, kafkajs's first commit for it is refused and not repeated](bugs/kafkajs-commit-dropped.md) | partly fixed |
 | [A send of kafkajs's that repeats another's numbers and contents is stored only once](bugs/kafkajs-same-contents.md) | open |
 | [A list of groups that is asked of the nodes directly can be short](bugs/kb12-group-list-misses.md) | partly fixed |
@@ -69,7 +69,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
 | [Sarama reports offset 0 for some records that it has sent again](bugs/sarama-reports-offset-zero.md) | open |
 | [A wiped store is seeded again if every process that is asked is empty too](bugs/second-ring-beside-unlisted-nodes.md) | open |
-| [A healthy secure gateway refuses a token's first deletion](bugs/secure-gateway-refuses-first-deletion.md) | open |
 | [A slow failover made librdkafka's group rebalance and skip records](bugs/slow-failover-skips-rdkafka.md) | partly fixed |
 | [On links of 50 Mbit/s or less, heirs are evicted as they take over](bugs/slow-link-evicts-heirs.md) | open |
 | [Two store members that are rolled back together can outvote the one that is right](bugs/two-members-rolled-back.md) | open |
@@ -216,6 +215,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A passing fault at a start exited with 2, so the process was never started again](bugs/passing-fault-exits-2.md) | fixed |
 | [A paused node finished the changes that it had begun](bugs/pause-finishes-old-change.md) | fixed |
 | [A paused gateway created topics for Metadata requests from before the pause](bugs/paused-gateway-creates.md) | fixed |
+| [A paused gateway took a connection from its backlog for a new one, and an offset went back](bugs/paused-gateway-misdates-backlog.md) | fixed |
 | [A paused node took an old connection for the youngest, and an acknowledged offset went back](bugs/paused-node-misdates-news.md) | fixed |
 | [A paused node deleted records by a retention that had been lengthened meanwhile](bugs/paused-pass-deletes-records.md) | fixed |
 | [`cleave topic produce` stored other values than it was given](bugs/produce-changes-values.md) | fixed |
@@ -256,6 +256,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A retry of 16 KB with millions of headers ended a node](bugs/sarama-retry-kills-node.md) | fixed |
 | [A coordinator with a new disk seeded a second ring in a wiped store](bugs/second-ring.md) | fixed |
 | [A secure gateway forgot the cluster's nodes while it had no clients](bugs/secure-gateway-forgets-nodes.md) | fixed |
+| [A healthy secure gateway refused a token's first deletion](bugs/secure-gateway-refuses-first-deletion.md) | fixed |
 | [With security on, the fixes for librdkafka and for Kafka's Java client didn't apply](bugs/secure-port-forgets-software.md) | fixed |
 | [Fetch sessions with long names took most of a small gateway's heap](bugs/sessions-fill-small-gateway.md) | fixed |
 | [One edit of settings took effect twice](bugs/setting-applied-twice.md) | fixed |
@@ -268,6 +269,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A restore took a slow old store for one that was gone](bugs/slow-old-store-called-silent.md) | fixed |
 | [A slow store member silenced the alerts about the cluster](bugs/slow-store-silences-alerts.md) | fixed |
 | [A store whose disks took 1.9 s for a sync never elected a leader](bugs/slow-syncs-prevent-elections.md) | fixed |
+| [A commit that a source confirmed after the cutover was undone at the destination](bugs/source-confirms-after-cutover.md) | fixed |
 | [A paused `cleave table accept-loss` woke and destroyed the table](bugs/stalled-new-epoch.md) | fixed |
 | [A topic's earliest offset went back when its new owner couldn't reach the store](bugs/start-goes-back-after-move.md) | fixed |
 | [While the store was frozen, finding a topic's start waited for it again and again](bugs/start-waits-for-store.md) | fixed |

@@ -80,7 +80,8 @@ deletion in its socket, it would later open a new connection and delete the topi
 | --- | --- |
 | Connect to the controller for every client, before answering it. | A stalled controller would hold up everybody. |
 | Send the client connection's age along. | That trusts clocks for safety. |
-| **Keep one spare connection, and give it to the first client that deletes and connected after it.** | Chosen. The controller's proof holds unchanged. Any other client has to connect again. |
+| **Keep one spare connection, and give it to the first client that deletes and connected after it.** | Chosen. The controller's proof holds unchanged. Any other client had to connect again. |
+| **Also keep stamps that the controller gave before a client connected.** | [Added later](bugs/rdkafka-not-controller.md), for a client whose spare another has taken. |
 
 ## Tokens and certificates
 

@@ -13,7 +13,10 @@ then reports one error. The refused change does nothing, and a second call succe
 
 **What it costs.** librdkafka may log the disconnection, or pass it to an error callback.
 
-**Why the rest is open.** Serving such a change would bring back the loss of records after a cut. Closing other clients' connections early would make their next call fail even if it only reads.
+**Why the rest is open.** In one run a client sends a short retention to a node that is cut off, gives up, and an operator sets a long one elsewhere. The cut ends, and the request arrives ahead of its hang-up.
+In the other the client is idle through the same cut and the same edit, and then sends the same request. No server has seen a difference, so nothing that the others could tell the returning node would help.
+Serving both would bring back [the loss of records after a cut](kb1-kb10-cut-node-acts-late.md). Refusing only where others have touched the topic would spare some calls. But the node has missed that news, and they keep it only in memory, so it wasn't built.
+Closing other clients' connections early would make their next call fail even if it only reads.
 Nor can the server [ask whether the caller is still there](late-request-without-a-trace.md).
 
 **The tests.** `IdleAdminsTest.anEvictionClosesOnlyLibrdkafkasAdminConnections` shows the fix, and `anEvictionCostsNoOtherClientAChange` is expected to fail. The tester's script is clean.

@@ -25,8 +25,10 @@ Its group doesn't rebalance, and nothing is lost or read twice. Leaving the conn
 
 Snapshots and backups have a new field, of about 20 bytes a range and at most 1,024 ranges a node. Beyond that the narrowest gaps are filled, which only adds refusals. No release exists yet, so there is no new format level.
 
-**What the table can't know.** A snapshot that b7274e2 wrote lists no former ranges, and a restored table lacks the moves since its backup. Every process restarts then, and the rule about the first partition still holds.
-But a client that keeps its routes from before is otherwise unprotected. This was read and not run, and is listed with [the other changes that leave no trace](late-request-without-a-trace.md).
+**What the table can't know.** A snapshot that b7274e2 wrote lists no former ranges, and a restored table lacks the moves since its backup. A client that kept its routes from before was therefore unprotected.
+On real processes, after a restore, the offset went back and a record was hidden at both nodes that we tried. With the third fix, neither happened.
+A snapshot now says whether its list is complete. It isn't if b7274e2 wrote it, or once the table has begun a new epoch, by a restore, an accepted loss or a fork. Every range that a node gets then counts as a return.
+Nothing shows when the last client has dropped its old routes, so that holds for good. In such a cluster any move can cost a direct stock client the one refusal.
 
 **Tests.** `MovedGroupIT.changesThatWereSentWhileTheGroupWasAwayUndoNothingOnceItIsBack` fails without the first fix, and `RestartedOwnerIT` without the second: the offset goes back to 20, and the record is hidden.
-`ReturnsTest` and `FormerRangesTest` cover splits, merges, skipped tables, older snapshots and the limit.
+`ReturnsTest` and `FormerRangesTest` cover splits, merges, skipped tables, older snapshots and the limit. `ReturnsTest`'s two tests of a restore and an upgrade fail without the third fix.

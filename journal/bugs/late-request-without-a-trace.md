@@ -6,7 +6,8 @@ Known issue: A stock Kafka client's change can be held up in the network and act
 a deleted topic can come back empty, or a group's offset can go back. This takes a delay on the way to a server that stays healthy, during which the client's hang-up doesn't arrive either.
 In addition, the client must never have repeated the request, or have repeated it under another host or `client.id`, or the request must be Metadata that creates a topic.
 A change that is held up on its way to a gateway can also act if the nodes have lost what they knew of its repeat: all have restarted, or one failed before it could tell the others of a commit, or one joined after the topic's deletion.
-So can a direct client's, if it went by routes from before a restore of the table or an upgrade from b7274e2, and the node gets that partition back meanwhile.
+So can a direct client's commit or deletion of records that was sent to a partition's new owner, if the old owner served its repeat before hearing of the move.
+And a change looks new if it was sent before any answer on a connection whose very opening was held up.
 To avoid it, repeat a change that timed out from the same client until it is answered; delete records
 up to an offset rather than to the end; and don't empty a topic by shortening its retention for a moment.
 
@@ -43,9 +44,9 @@ Refusing Metadata would close producers' connections, and a producer that is sti
 so one silent node could otherwise make groups rebalance all over the cluster. And all this knowledge is in memory, of which a newcomer gets only the part about who has overtaken whom.
 A node that lacks it could refuse every older connection of a gateway's client. But healthy clients would then see errors after each restart of a node, and kafkajs would drop a commit.
 
-**What is left of a partition's return** is in [that bug's file](late-change-meets-returning-partition.md).
+**What is left of a move** is in [that bug's file](source-confirms-after-cutover.md), and what is left of a connection's opening in [another's](paused-gateway-misdates-backlog.md).
 
 **What we ran.** With the link from one node to another cut, edits at both were confirmed before the fix, and failed after 10 s with it. With a third node paused, an edit took 1 s.
 
 **The tests.** `PrecedenceTest`, `AnnouncerTest`, `ControllerTest` and `MovedGroupIT` show what was closed. `LateChangeIT.anEditThatNobodyRepeatedUndoesNoLaterOneAtAnotherNode` is expected to fail,
-as is `PrecedenceTest`'s test of late Metadata.
+as are `PrecedenceTest`'s tests of late Metadata and of a source with an old table.

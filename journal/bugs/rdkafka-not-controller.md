@@ -2,8 +2,8 @@
 
 Status: partly fixed.
 
-Known issue: librdkafka's admin client can get `NOT_CONTROLLER` for a topic's deletion although nothing has failed. It happens once after the controller has moved, if the client already had a connection to the new one,
-and once after another client has deleted the same name. Through a gateway, any other client's deletion since the connection was opened can do it. Nothing is deleted then. Call again, and it succeeds.
+Known issue: librdkafka's admin client can get `NOT_CONTROLLER` for a topic's deletion although nothing has failed. It happens once after the controller has moved, if the client already had a connection to the new one or to a gateway,
+and that wasn't closed in time. It also happens once after another client has deleted the same name. Nothing is deleted then. Call again, and it succeeds.
 
 **Found by** an independent tester, as a lead.
 
@@ -15,9 +15,24 @@ and once after another client has deleted the same name. Through a gateway, any 
 librdkafka may log the disconnection, and a call that is sent in that moment fails.
 
 Through a gateway, a deletion still failed after each of six moves, with `NOT_CONTROLLER` or a transport error. The gateway now closes such a client's connection too, once its own connection to the controller for that client has ended
-and the client has been quiet for a second. In the same run with librdkafka 2.0.2, which waits 2 s after each move, none failed. A deletion that comes sooner is still refused, and so is a connection's first if the controller has moved, or another client has deleted through that gateway, since it was opened.
+and the client has been quiet for a second. In the same run with librdkafka 2.0.2, which waits 2 s after each move, none failed.
+It now closes that connection as soon as the new controller has answered it, unless a request is open. It also closes one that has changed topics but never deleted, once that is quiet.
 
-**Why the rest is open.** On those connections a new deletion and one that the network has held up are the same bytes, and serving both could delete a new topic's records.
-A connection that has changed no topic may be a consumer's or a producer's, and closing it at each move would report an error to them instead.
+Any other client's deletion through the same gateway used to cost a refusal too, since that took the gateway's one spare connection. The controller now gives each spare a random stamp, and a gateway keeps the last one from before each client's connection.
+A client that finds no spare gets a new connection, which the controller backdates to that stamp. So the controller's check is the same as for a direct client, and no clock is involved. It keeps 16,384 stamps, and an unknown one is refused.
 
-**Tests.** `IdleAdminsTest.aNewControllerClosesThoseThatHaveChangedATopic` and `LateDeletionIT.aGatewayClosesLibrdkafkasIdleConnectionOnceTheControllerHasMoved` show the fix. `RecentDeletionsTest.aHealthyClientMayDeleteANameThatAnotherHasDeleted` is expected to fail.
+| failed deletions of librdkafka 2.0.2 through a gateway, one run each | before these last changes | after |
+| --- | --- | --- |
+| four clients at once, each with its own names | 12 of 100 | 0 of 100 |
+| 0.6 s after a move | 10 of 10 | 0 of 10 |
+| at once after a move | 10 of 10 | 2 of 10 |
+| a connection's first, 3 s after a move | 5 of 5 | 0 of 5 |
+
+**Why another client's deletion of the name can't be told apart.** In one run a client sends a deletion, which is held up together with its hang-up. Its operator deletes the topic with another tool, and a new topic of that name takes records.
+In the other run the first client is idle, and the operator does the same. Now the held deletion arrives, and the idle client sends its own. Every server has had the same bytes at the same times, and serving both loses the first run's records.
+
+**Why the rest after a move is open.** Closing connections early is the attempt that we made, and it can't be complete. A call can be on its way while the connection is closed, and one that has changed no topic may be a consumer's or a producer's, to whom closing is an error too.
+The new controller can't tell the two runs above apart either, and doesn't even know which names the old one has deleted. It could be told of those, which would spare the other names. That isn't impossible, but it wasn't built:
+it needs a new protocol between controllers, in which a mistake deletes a topic, while a refusal loses nothing. b7274e2 refused these calls too.
+
+**Tests.** `IdleAdminsTest.aNewControllerClosesThoseThatHaveChangedATopic` and `LateDeletionIT.aGatewayClosesLibrdkafkasIdleConnectionOnceTheControllerHasMoved` show the first fixes. Two more tests of `LateDeletionIT` fail without the later ones, and with `ControllerTest` they check that a stamp lets no late deletion through. `RecentDeletionsTest.aHealthyClientMayDeleteANameThatAnotherHasDeleted` is expected to fail.

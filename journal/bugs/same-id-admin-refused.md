@@ -15,7 +15,9 @@ It does so at once if one has changed the same topic and has no request open, an
 
 **What it costs.** librdkafka may log the disconnection, or pass it to an error callback. A call that is sent in the moment of the closing fails with `_TRANSPORT`, even if it is about another topic.
 
-**Why the rest is open.** Two clients with one id send the same bytes as one client that gave a request up, and asked for another value instead. Serving both would let an abandoned short retention hide acknowledged records.
+**Why the rest is open.** Two clients with one id send the same bytes as one client that gave a request up, and asked for another value instead. In one run a client sends a short retention, which is held up together with its hang-up,
+and then sets a long one over a new connection. In the other a service is idle, a tool with its id sets the long one, and then the service sends the short one. The wire names no process, so the server gets the same bytes from the same host at the same times.
+Serving both would let the abandoned retention hide acknowledged records. That the tool has hung up shows nothing, since the first client may have exited too.
 Closing connections early doesn't help a client such as kafka-python, which notices that only when its next call fails. Nor can the server [ask whether the caller is still there](late-request-without-a-trace.md).
 
 **The tests.** `IdleAdminsTest` shows the fix, and `LateChangeIT.clientsWithOneIdMayEditOneTopic` is expected to fail. The tester's script is clean, directly and through a gateway, and without its trigger.

@@ -1,10 +1,6 @@
-# A healthy secure gateway refuses a token's first deletion
+# A healthy secure gateway refused a token's first deletion
 
-Status: open.
-
-Known issue: A secure gateway answers `NOT_CONTROLLER` to a topic's deletion, although nothing has failed, if the client connected before the gateway had its own connection
-to the controller for that client's token. That is always so for a token's first connection, and again for the first after the token has had none at that gateway
-for 30 s. Nothing is deleted then. Java's AdminClient asks again by itself. librdkafka reports the error: call again, and it succeeds.
+Status: fixed.
 
 **Found by** an independent tester of late requests.
 
@@ -15,8 +11,9 @@ A new client with the same token was refused again after 33 s without one. Witho
 before the client connected. A secure gateway shows the nodes its client's token, so it can open that spare only once a client has logged in, which is too late for that client's connection.
 `Upstreams` closes a token's connections when they have been unused for 30 s, so a script with a token of its own meets this on every run.
 
-**Why it is open.** It was found at the end of the round, and one fix was considered but not built. The gateway could hold back its answer to a new token's login until the spare has been greeted, and date the client from that answer.
-That is safe only for a client that waits for the answer before it sends a deletion. One that had sent both together could have an old deletion taken for a new one, which could delete a new topic's records.
-It would also make the first login of a producer or consumer wait for the controller. There was no time to test either with pauses, and the refusal loses nothing.
+**Fix.** The gateway holds back its answer to a new token's logins until the controller has answered its spare, and dates a client from the answer to its login. A client that has sent anything behind its login is dated from its connection, as before.
+So the promise about deletions now needs a secure gateway's client to wait for that answer. A stock client does, since it learns only from it whether it may go on.
 
-**Test.** `FirstDeletionIT.aTokensFirstConnectionMayDeleteATopic` is expected to fail.
+**What it costs.** A token's first logins at a gateway wait for one more connection to a node. If the controller doesn't answer, they go on after 3 s, and those connections' first deletion is refused as before.
+
+**Tests.** `FirstDeletionIT` fails without the fix. The tester's script is clean, also for a new client after 33 s and after four moves of the controller.
