@@ -2,7 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: librdkafka's admin client can get `NOT_CONTROLLER` for a topic's deletion although nothing has failed. It happens once after the controller has moved, if the client already had a connection to the new one or to a gateway,
+Known issue: librdkafka's admin client can get `NOT_CONTROLLER` for a topic's deletion although nothing has failed. It happens after the controller has moved, if the client already had a connection to the new one or to a gateway,
 and that wasn't closed in time. It also happens once after another client has deleted the same name. Nothing is deleted then. Call again, and it succeeds.
 
 **Found by** an independent tester, as a lead.
@@ -27,6 +27,9 @@ A client that finds no spare gets a new connection, which the controller backdat
 | 0.6 s after a move | 10 of 10 | 0 of 10 |
 | at once after a move | 10 of 10 | 2 of 10 |
 | a connection's first, 3 s after a move | 5 of 5 | 0 of 5 |
+| without a break through 10 moves, with a `reconnect.backoff.max.ms` of 100 | 40 of 771 | 29 of 396 |
+
+So a client that never rests is no better off, and can be refused several times in one move, since it connects again before the gateway has reached the new controller.
 
 **Why another client's deletion of the name can't be told apart.** In one run a client sends a deletion, which is held up together with its hang-up. Its operator deletes the topic with another tool, and a new topic of that name takes records.
 In the other run the first client is idle, and the operator does the same. Now the held deletion arrives, and the idle client sends its own. Every server has had the same bytes at the same times, and serving both loses the first run's records.

@@ -42,9 +42,16 @@ class EpochChangeTest {
         Snapshot first = EpochChange.after(OLD, TableMark.NONE, 100);
 
         assertThat(first.pastOrders().forgottenUpTo()).isEqualTo(OLD.version() + 100);
+        assertThat(first.formerRanges().isComplete()).isFalse();
         assertThat(first)
                 .usingRecursiveComparison()
-                .ignoringFields("tableEpoch", "version", "ringVersion", "nextId", "pastOrders.forgottenUpTo")
+                .ignoringFields(
+                        "tableEpoch",
+                        "version",
+                        "ringVersion",
+                        "nextId",
+                        "pastOrders.forgottenUpTo",
+                        "formerRanges.isComplete")
                 .isEqualTo(OLD);
     }
 
