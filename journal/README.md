@@ -109,6 +109,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [After a move of the store, the cluster waited for drained nodes](bugs/drained-nodes-still-needed.md) | fixed |
 | [While the fullest node was down, a size limit's dry run announced that nothing would go](bugs/dry-run-misses-absent-nodes.md) | fixed |
 | [A size limit deleted many times what its dry run had announced](bugs/dry-run-says-too-little.md) | fixed |
+| [In a quiet cluster a store member whose disk gave I/O errors said that it was ready](bugs/failing-store-disk-ready.md) | fixed |
 | [In a failover the Java client failed valid appends to a topic with a small limit](bugs/failover-fails-small-records.md) | fixed |
 | [A failover made librdkafka renumber its batches and store records twice](bugs/first-batch-renumbering.md) | fixed |
 | [A fork that ran beside the healthy original never noticed it, and took its store when it stopped](bugs/fork-beside-healthy-original.md) | fixed |
@@ -116,6 +117,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A fork's check could miss a ledger that its writer had been slow to leave](bugs/fork-misdates-a-switch.md) | fixed |
 | [A fork from snapshots in the documented order lost old topics, or never served](bugs/fork-store-last.md) | fixed |
 | [A fork took over the original's standalone ZooKeeper when it reached that at another address](bugs/fork-takes-standalone-original.md) | fixed |
+| [A fork brought back a shorter retention and revoked tokens](bugs/fork-undoes-settings.md) | fixed |
 | [A first start that was interrupted just after the first election never finished](bugs/founding-interrupted.md) | fixed |
 | [LZ4 and zstd batches could carry bytes that the node never read](bugs/frames-with-hidden-tails.md) | fixed |
 | [A store with a full history got no quorum on slow links](bugs/full-store-never-elects.md) | fixed |
@@ -173,6 +175,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Each killed node left 14 MiB in the temporary folder](bugs/killed-node-leaves-library.md) | fixed |
 | [Through a gateway, a record that was too large stopped librdkafka's idempotent producer in a failover](bugs/large-record-kills-rdkafka.md) | fixed |
 | [Two overlapping revocations left no operator's token](bugs/last-operator-revoked.md) | fixed |
+| [A `cleave table accept-loss` that was paused at its start began a further epoch when it woke](bugs/late-accept-loss-runs-again.md) | fixed |
 | [A paused coordinator carried out operators' old requests](bugs/late-admin-request.md) | fixed |
 | [After a disk was replaced, a log that was closed late made the size limit delete younger records](bugs/late-close-hides-old-records.md) | fixed |
 | [A late CreateTopics brought back a topic that another client had deleted](bugs/late-creation-revives-topic.md) | fixed |

@@ -14,3 +14,7 @@ zeros read as a digest of version 0. ZooKeeper skipped that comparison, as it do
 **The test.** `StoreDisksTest.onlyFailedWritesAreLoggedWithoutADigest` shows that no other transaction is affected.
 
 **What was run.** That test.
+
+**A like warning.** A member that restarts during or after a restore may log `Digests are not matching` while it loads its files. By reading, that compares a snapshot with the digest of the last
+whole transaction, and a snapshot that was taken in the middle of a large transaction holds part of the next. The log's replay completes it, and [each transaction's own digest](uncommitted-write-returns.md) is still checked.
+Eight restores with followers that were killed again and again logged it 7 times. After each restore, and after a restart, all three members had the same nodes, contents and versions.

@@ -10,14 +10,18 @@ and on an ensemble it gave running nodes no time to vouch again.
 
 **The fix.** The fork gives the nodes 5 s on every kind of store. Once it has heard one, it keeps those addresses in the file `fork-refused` in its `data.dir`, and never takes a store there (`ForkGuard`).
 
-**What stays open.** A coordinator that never heard one of the original's nodes has nothing to go by. A store that has elected since they stopped holds just what a copy of it would. Counting the witnesses
-of earlier runs would refuse every true copy, since a snapshot holds those too.
+An embedded store is now told apart without any node. `cleave fork` gives each member of a copy a store id that follows from the new cluster's, so the coordinator asks the members, and refuses
+in the same way if one serves under another id.
+
+**What stays open.** With a ZooKeeper of your own, a coordinator that never heard one of the original's nodes has nothing to go by. A store that has elected since they stopped holds just what a copy of it would. Counting the witnesses
+of earlier runs would refuse every true copy, since a snapshot holds those too. The list of servers that an ensemble keeps wouldn't do either: a standalone server has none, and a true copy
+in another network may have the same.
 
 **The cost.** Every fork takes 5 s longer. If refused addresses are later given to a true copy, an operator has to delete the file while the process is stopped.
 
-**The test.** `ForkGuardTest`. Its cases of the lasting refusal and of the wait fail without the fix, and `anOriginalThatIsDown…` is expected to fail.
+**The test.** `ForkGuardTest`. Its cases of the lasting refusal, of the wait and of the embedded store fail without the fix, and `anOriginalThatIsDown…` is expected to fail.
 
-**What was run.** The tester's script passes, and so do the two forks in `RollbackIT`.
+**What was run.** The tester's script passes, and so do the two forks in `RollbackIT`. On separate processes, a fork took a stopped original's embedded store under other names before the members were asked, and is refused now.
 
-Known issue: if a fork's `store.members` names the original's store by an address that the original never used, and none of the original's nodes is running, the fork can take that store for its copy.
+Known issue: if a fork's `store.members` names the original's store by an address that the original never used, and none of the original's nodes is running, the fork can take a ZooKeeper of your own for its copy.
 The original then no longer serves. Give a fork a real copy of the store.

@@ -10,7 +10,7 @@ Found by reading, and then shown on three separate processes with a library that
 
 **The cost.** None. Members still drop each other after 2 s of silence, so a store needs disks that sync in less than that.
 
-**The test.** None, since it would assert a speed.
+**The test.** `MemberSyncsTest` counts the folders that a change of epoch syncs, and fails without the fix.
 
 **What was run.** With syncs of 1.4 s an election took 24 s before the fix and 16 s after it. With 1.9 s it took 21 s after the fix. Each was run once.
 

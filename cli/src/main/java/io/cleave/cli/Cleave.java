@@ -8,6 +8,7 @@ import io.cleave.cli.cluster.StatusCommand;
 import io.cleave.cli.cluster.TokenCommands;
 import io.cleave.cli.cluster.TopCommand;
 import io.cleave.cli.group.GroupCommands;
+import io.cleave.cli.machine.CommandStart;
 import io.cleave.cli.machine.ForkCommand;
 import io.cleave.cli.machine.GatewayCommand;
 import io.cleave.cli.machine.KeysCommands;
@@ -77,6 +78,7 @@ public final class Cleave {
     private Cleave() {}
 
     public static void main(String[] args) {
+        CommandStart.wasWithProcess();
         System.exit(commandLine().execute(args));
     }
 

@@ -6,6 +6,7 @@ import io.cleave.server.log.LogEngine;
 import io.cleave.server.peer.ClusterIdentity;
 import io.cleave.server.store.StoreLocation;
 import io.cleave.server.store.member.StoreFork;
+import io.cleave.server.store.verify.SettingsFile;
 import io.cleave.server.util.ConfigException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +54,7 @@ public final class ForkCommand implements Callable<Integer> {
                 checkIsACopy(config, identity);
             }
             LogEngine.fork(config, clusterId);
+            SettingsFile.fork(config.dataDir(), clusterId);
             identity.fork(clusterId);
             StoreFork.fork(config, clusterId);
         }

@@ -133,8 +133,9 @@ public final class TableCommands {
                             + " can't be undone. If the store's newest data can be"
                             + " put back, do that instead; otherwise repeat this with --yes");
         }
+        long startedAtNanos = CommandStart.nanos();
         try (StoreSession store = connect(config)) {
-            Snapshot table = new NewEpoch(store).acceptLoss();
+            Snapshot table = new NewEpoch(store).acceptLoss(startedAtNanos);
             return done(
                     "Cluster %s goes on from table version %d. Start its nodes and coordinators if they have exited."
                             .formatted(table.clusterId(), table.version()));

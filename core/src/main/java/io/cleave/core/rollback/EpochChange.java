@@ -46,6 +46,11 @@ public final class EpochChange {
         return edited(table, clusterId, leader, members, table.retention(), margin, table.tableEpoch() + 1);
     }
 
+    /** One of the original's tables, as a process of the fork remembers it for the {@link LostSettings}. */
+    public static Snapshot inheritedBy(String clusterId, Snapshot table) {
+        return edited(table, clusterId, table.leader(), table.members(), table.retention(), 0, table.tableEpoch());
+    }
+
     private static Member withoutAddresses(Member member) {
         NodeInfo old = member.info();
         NodeInfo info = new NodeInfo(

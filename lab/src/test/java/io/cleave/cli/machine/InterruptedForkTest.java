@@ -3,7 +3,12 @@ package io.cleave.cli.machine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.cli.Cleave;
+import io.cleave.core.access.Right;
+import io.cleave.core.access.Token;
+import io.cleave.core.format.Formats;
 import io.cleave.core.ring.Address;
+import io.cleave.core.table.Snapshot;
+import io.cleave.core.table.Table;
 import io.cleave.server.peer.ClusterIdentity;
 import io.cleave.server.store.MemberRecord;
 import io.cleave.server.store.StoreFormats;
@@ -14,6 +19,7 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -45,6 +51,24 @@ class InterruptedForkTest {
             assertThat(member.storeId()).isNotEqualTo("original");
             assertThat(member.members()).containsExactly(new Address("127.0.0.9", 2181));
         }
+    }
+
+    @Test
+    void theRememberedSettingsGoToTheNewCluster(@TempDir Path folder) throws IOException {
+        Path data = copyOfAServer(folder.resolve("data"));
+        Path config = Files.writeString(
+                folder.resolve("cleave.properties"),
+                "roles=node\nnode.id=0\nstore.members=127.0.0.9:2181\ndata.dir=" + data + "\n");
+        Path settings = data.resolve("last-settings");
+        List<Token> tokens =
+                List.of(Token.fromFile("leaked", Right.CLIENT, "a".repeat(64)).asRevoked());
+        Disk.save(settings, Formats.SNAPSHOT, Table.UNSEEDED.snapshot().withTokens(tokens));
+
+        assertThat(fork(config)).isZero();
+
+        Snapshot remembered = Disk.load(settings, Formats.SNAPSHOT);
+        assertThat(remembered.clusterId()).isEqualTo("staging");
+        assertThat(remembered.tokens()).isEqualTo(tokens);
     }
 
     private static Path copyOfAServer(Path data) throws IOException {

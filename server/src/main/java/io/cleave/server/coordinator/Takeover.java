@@ -19,6 +19,7 @@ import io.cleave.server.store.StoreSession;
 import io.cleave.server.store.StoreTrust;
 import io.cleave.server.store.TableReader;
 import io.cleave.server.store.TableWriter;
+import io.cleave.server.store.member.StoreFork;
 import io.cleave.server.util.ConfigException;
 import java.io.IOException;
 import java.time.Duration;
@@ -59,7 +60,11 @@ final class Takeover {
         this.founding = founding;
         this.process = process;
         reader = new TableReader(process.store());
-        forkGuard = new ForkGuard(process.store(), process.config().dataDir());
+        forkGuard = new ForkGuard(
+                process.store(),
+                process.config().dataDir(),
+                () -> StoreFork.namesUnforkedMember(
+                        process.config(), process.identity().clusterId()));
     }
 
     /** Keeps a process that could only refuse from raising the fence over and over. */
@@ -127,7 +132,8 @@ final class Takeover {
         }
         if (forkGuard.isOriginal(stored.get(), WAIT_FOR_WITNESSES)) {
             throw new Unfit(("refusing to lead: data.dir was forked, but store.members names a store that cluster %s"
-                            + " uses. Give the copy a store of its own, at addresses that the original never had")
+                            + " uses. Give the copy a store of its own, at addresses that the original never had, and"
+                            + " run 'cleave fork' on each of its members that is embedded")
                     .formatted(original));
         }
         return Optional.of(original);

@@ -4,9 +4,11 @@ import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.data.Stat;
 
 /**
@@ -17,6 +19,8 @@ import org.apache.zookeeper.data.Stat;
  * <p>The node's version counts the run's writes. So a write that is sent twice lands once, and the run can tell that it has.
  */
 final class Claim {
+    private static final long CLOCK_GRAIN_MS = 100;
+
     private final StoreSession session;
     private final String path;
     private int writes;
@@ -50,6 +54,29 @@ final class Claim {
             throw Fence.overtaken();
         }
         return new Claim(session, own);
+    }
+
+    /**
+     * Throws if a run has taken a claim since that moment. A run that was held up before it first read the store has no
+     * other way to learn that it was overtaken. The claim's age is by the store's own clock, which only a write shows.
+     *
+     * @param premise holds until the next claim, and was read before this call
+     */
+    static void checkNoneTakenSince(StoreSession session, Fence premise, long nanos) {
+        Layout layout = new Layout(session.root());
+        Stat root = session.call(client -> client.exists(layout.root(), false));
+        if (root == null || root.getVersion() == 0) {
+            return;
+        }
+        long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - nanos);
+        String passing = layout.claim(UUID.randomUUID().toString());
+        List<OpResult> results = premise.write(List.of(
+                session.creation(passing, new byte[0]), Op.setData(passing, new byte[0], -1), Op.delete(passing, -1)));
+        long ageMs = ((OpResult.SetDataResult) results.get(1)).getStat().getMtime() - root.getMtime();
+        // A negative age means that the store's clock has been set back.
+        if (ageMs >= 0 && ageMs + CLOCK_GRAIN_MS < elapsedMs) {
+            throw Fence.overtaken();
+        }
     }
 
     Fence fence() {

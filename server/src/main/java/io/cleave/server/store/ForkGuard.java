@@ -9,20 +9,24 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
- * Keeps a forked process from taking the original's store, under another name, for a copy. Only the original's nodes
- * can tell the two apart, and their word ends with the store's run. So the addresses at which it was once heard are kept.
+ * Keeps a forked process from taking the original's store, under another name, for a copy. An embedded store's
+ * members say whether they were forked. Otherwise only the original's nodes can tell the two apart, and their word ends
+ * with the store's run. So the addresses at which either was once heard are kept.
  */
 public final class ForkGuard {
     private final StoreSession session;
     private final Path file;
+    private final BooleanSupplier hasUnforkedMember;
 
     /** In case the file can't be written at the first attempt. */
     private final List<String> heardAt = new ArrayList<>();
 
-    public ForkGuard(StoreSession session, Path dataDir) {
+    public ForkGuard(StoreSession session, Path dataDir, BooleanSupplier hasUnforkedMember) {
         this.session = session;
+        this.hasUnforkedMember = hasUnforkedMember;
         file = dataDir.resolve("fork-refused");
     }
 
@@ -39,8 +43,7 @@ public final class ForkGuard {
             }
             if (heardAt.isEmpty()) {
                 // Another coordinator may finish the fork meanwhile, and the witnesses are then the new cluster's.
-                if (!Witnesses.open(session, record).hasAny(patience)
-                        || session.call(client -> client.exists(record.path(), false)) == null) {
+                if (!isInUse(record, patience) || session.call(client -> client.exists(record.path(), false)) == null) {
                     return false;
                 }
                 heardAt.addAll(members);
@@ -52,5 +55,12 @@ public final class ForkGuard {
         } catch (IOException e) {
             throw new UncheckedIOException("can't use " + file, e);
         }
+    }
+
+    /** The members are asked again after the wait, since one that is catching up gives no answer. */
+    private boolean isInUse(StoreRecord.Stored record, Duration patience) throws InterruptedException {
+        return hasUnforkedMember.getAsBoolean()
+                || Witnesses.open(session, record).hasAny(patience)
+                || hasUnforkedMember.getAsBoolean();
     }
 }

@@ -35,14 +35,24 @@ public final class NewEpoch {
         layout = new Layout(session.root());
     }
 
-    /** Gives up whatever the store lacks, and returns the table that the cluster goes on from. */
+    /** For a command that begins now. */
     public Snapshot acceptLoss() {
+        return acceptLoss(System.nanoTime());
+    }
+
+    /**
+     * Gives up whatever the store lacks, and returns the table that the cluster goes on from.
+     *
+     * @param startedAtNanos when the operator gave the command. It stops if another run has begun since
+     */
+    public Snapshot acceptLoss(long startedAtNanos) {
         StoreRecord.Stored found = recordOf(load().clusterId());
         StoreRecord record = found.value();
         if (!record.isKnownAt(session.location())) {
             throw new StoreException("this may be a copy of the store, which the cluster has only used with "
                     + record.location() + ". A copy needs 'cleave fork' instead");
         }
+        Claim.checkNoneTakenSince(session, Fence.ofRecord(session, found), startedAtNanos);
         Claim claim = bar(found, record);
         Snapshot before = load();
         new CarriedSettings(session).begin(claim, before);
@@ -66,7 +76,9 @@ public final class NewEpoch {
                 ? found.value().forking(new TableMark(before.tableEpoch(), before.version(), before.commitId()))
                 : found.value();
         Claim claim = bar(found, record);
-        Snapshot next = EpochChange.forked(load(), clusterId, versionsSkipped);
+        Snapshot copied = load();
+        new CarriedSettings(session).begin(claim, copied);
+        Snapshot next = EpochChange.keepingEverything(EpochChange.forked(copied, clusterId, versionsSkipped));
         install(claim, next);
         StoreRecord fresh = recordFor(next, session.location(), record.forkedFrom());
         claim.finish(List.of(

@@ -1,15 +1,20 @@
 package io.cleave.server.store;
 
+import static io.cleave.server.store.LocalEnsemble.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.rollback.WitnessQuorum.Witness;
+import io.cleave.server.config.Config;
+import io.cleave.server.store.member.StoreFork;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +28,9 @@ class ForkGuardTest {
     Path folder;
 
     private LocalEnsemble original;
+
+    /** Unless a test sets this, the members aren't asked, as a ZooKeeper of the operator's own can't be. */
+    private BooleanSupplier hasUnforkedMember = () -> false;
 
     @BeforeEach
     void startTheOriginal() throws Exception {
@@ -74,6 +82,30 @@ class ForkGuardTest {
         KnownBug.stillShows("fork-takes-ensemble", () -> assertThat(refused).isTrue());
     }
 
+    @Test
+    void anEmbeddedStoreThatWasNotForkedIsRefusedWithoutAnyNode() throws Exception {
+        elect();
+        askTheMembers();
+
+        assertThat(isRefused(Duration.ZERO)).isTrue();
+    }
+
+    @Test
+    void anEmbeddedStoreThatWasForkedIsNotRefused() throws Exception {
+        original.stopAll();
+        StoreFork.fork(original.configOf(1, Map.of()), "staging");
+        elect();
+        askTheMembers();
+
+        assertThat(isRefused(Duration.ZERO)).isFalse();
+    }
+
+    private void askTheMembers() {
+        Config config = original.configOf(1, Map.of());
+        await().until(() -> StoreFork.namesUnforkedMember(config, "another"));
+        hasUnforkedMember = () -> StoreFork.namesUnforkedMember(config, "staging");
+    }
+
     private void elect() {
         original.stopAll();
         original.start(1);
@@ -100,7 +132,7 @@ class ForkGuardTest {
                 "",
                 record.newestMissing(),
                 record.forkedFrom());
-        return new ForkGuard(fork, folder)
+        return new ForkGuard(fork, folder, hasUnforkedMember)
                 .isOriginal(new StoreRecord.Stored(knownElsewhere, found.path(), found.version()), patience);
     }
 }

@@ -1,6 +1,7 @@
 package io.cleave.server.store.member;
 
 import io.cleave.server.util.HangDetector;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Writes one byte to a member's disk whenever it is run. A quiet store writes nothing, and would never learn that its disk hangs. */
+/** Writes one byte to a member's disk whenever it is run. A quiet store writes nothing, and would never learn that its disk hangs or fails. */
 final class DiskProbe implements Runnable, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskProbe.class);
 
@@ -21,12 +22,13 @@ final class DiskProbe implements Runnable, AutoCloseable {
 
     private volatile @Nullable RandomAccessFile file;
     private volatile boolean closed;
+    private volatile boolean failing;
 
     DiskProbe(Path path) {
         this.path = path;
     }
 
-    /** An error is an answer too, and the member's own writes deal with those. */
+    /** A file that can't be opened, for want of rights or of file handles, says nothing about the disk. */
     @Override
     public void run() {
         writes.writeBegan(System.nanoTime());
@@ -34,8 +36,14 @@ final class DiskProbe implements Runnable, AutoCloseable {
             synchronized (writing) {
                 write();
             }
+            failing = false;
+        } catch (FileNotFoundException e) {
+            LOG.debug("can't open {}", path, e);
         } catch (IOException e) {
-            LOG.debug("can't write {}", path, e);
+            if (!failing && !closed) {
+                LOG.error("can't write and sync {}: {}", path, e.toString());
+            }
+            failing = true;
         } finally {
             writes.writeEnded();
         }
@@ -53,6 +61,11 @@ final class DiskProbe implements Runnable, AutoCloseable {
         open.seek(0);
         open.write(0);
         open.getFD().sync();
+    }
+
+    /** Whether the last write that ended, or its sync, met an error. */
+    boolean isFailing() {
+        return failing;
     }
 
     Duration waited() {

@@ -68,7 +68,7 @@ final class ElectionGuard {
             public @Nullable Vote lookForLeader() throws InterruptedException {
                 try {
                     // With nothing written it is as good a candidate as any, and would win only to hang.
-                    while (peer.isRunning() && peer.isDiskHung()) {
+                    while (peer.isRunning() && peer.diskProblem().isPresent()) {
                         Thread.sleep(ASK_EVERY.toMillis());
                     }
                     peer.reloadIfNeeded();

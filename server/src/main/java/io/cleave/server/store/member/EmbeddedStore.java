@@ -27,9 +27,6 @@ import org.slf4j.LoggerFactory;
 
 /** One member of the store, in this process: a stock ZooKeeper server but for {@link VerifyingPeer}'s care at the start. */
 public final class EmbeddedStore implements Monitored, AutoCloseable {
-    /** What a member gives as its {@linkplain #refusalOf refusal} while its disk hangs. */
-    static final String HUNG_DISK = "its disk doesn't answer";
-
     private static final Logger LOG = LoggerFactory.getLogger(EmbeddedStore.class);
 
     private static final int TICK_MS = 100;
@@ -121,7 +118,9 @@ public final class EmbeddedStore implements Monitored, AutoCloseable {
     /** Whether this member is part of a working quorum. */
     public boolean isServing() {
         VerifyingPeer running = peer;
-        return running != null && running.getZabState() == VerifyingPeer.ZabState.BROADCAST && !running.isDiskHung();
+        return running != null
+                && running.getZabState() == VerifyingPeer.ZabState.BROADCAST
+                && running.diskProblem().isEmpty();
     }
 
     public boolean isLeader() {
@@ -135,8 +134,9 @@ public final class EmbeddedStore implements Monitored, AutoCloseable {
             return Optional.empty();
         }
         VerifyingPeer running = peer;
-        if (running != null && running.isDiskHung()) {
-            return Optional.of(HUNG_DISK);
+        Optional<String> ofDisk = running == null ? Optional.empty() : running.diskProblem();
+        if (ofDisk.isPresent()) {
+            return ofDisk;
         }
         return Optional.of(refusal.reason()
                 .map(reason -> "it refuses to take part: " + reason)
@@ -195,7 +195,7 @@ public final class EmbeddedStore implements Monitored, AutoCloseable {
 
     private void watchDisk() {
         try {
-            Objects.requireNonNull(peer).leaveIfDiskHangs();
+            Objects.requireNonNull(peer).leaveIfDiskFails();
         } catch (IOException e) {
             LOG.debug("can't hang up on another member yet", e);
         }

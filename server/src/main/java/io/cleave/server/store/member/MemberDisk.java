@@ -37,13 +37,24 @@ final class MemberDisk {
     private final Path folder;
     private final Path data;
     private final DiskProbe probe;
+    private final FolderSync folderSync;
 
     /** Held while a snapshot is written, and while files are deleted. */
     private final Object snapshotting = new Object();
 
     private volatile boolean areFoldersSynced;
 
+    /** Lets a test count the syncs of folders. */
+    interface FolderSync {
+        void of(Path folder) throws IOException;
+    }
+
     MemberDisk(Path dataDir) throws IOException {
+        this(dataDir, Disk::sync);
+    }
+
+    MemberDisk(Path dataDir, FolderSync folderSync) throws IOException {
+        this.folderSync = folderSync;
         this.folder = folderIn(dataDir);
         this.data = folder.resolve(DATA);
         this.probe = new DiskProbe(folder.resolve("probe"));
@@ -215,7 +226,7 @@ final class MemberDisk {
             }
         }
         files.deleteLogs();
-        Disk.sync(zooKeeperFiles());
+        folderSync.of(zooKeeperFiles());
     }
 
     private Path zooKeeperFiles() {
@@ -241,10 +252,10 @@ final class MemberDisk {
 
     /** Makes new and renamed files survive a power loss. An election has time for only a few syncs of a slow disk. */
     void syncNames() throws IOException {
-        Disk.sync(zooKeeperFiles());
+        folderSync.of(zooKeeperFiles());
         if (!areFoldersSynced) {
-            Disk.sync(data);
-            Disk.sync(folder);
+            folderSync.of(data);
+            folderSync.of(folder);
             areFoldersSynced = true;
         }
     }

@@ -1,7 +1,9 @@
 package io.cleave.server.store.member;
 
 import io.cleave.server.config.Config;
+import io.cleave.server.config.Setting;
 import io.cleave.server.store.MemberRecord;
+import io.cleave.server.store.MemberStatus;
 import io.cleave.server.util.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -54,6 +56,18 @@ public final class StoreFork {
         } catch (IOException e) {
             throw new UncheckedIOException("can't read the store member's record in " + config.dataDir(), e);
         }
+    }
+
+    /**
+     * Whether a configured member is an embedded one that has served in a store which {@link #fork} hasn't given to that
+     * cluster. It blocks. A ZooKeeper of the operator's own doesn't answer, and so never counts.
+     */
+    public static boolean namesUnforkedMember(Config config, String newClusterId) {
+        return config.addresses(Setting.STORE_MEMBERS).stream()
+                .flatMap(member -> StatusExchange.fetch(member, config.keys()).stream())
+                .filter(status -> status.trust() == MemberStatus.Trust.CAUGHT_UP)
+                .map(MemberStatus::identity)
+                .anyMatch(its -> its.recorded() && !its.storeId().equals(storeIdOf(newClusterId)));
     }
 
     static String storeIdOf(String clusterId) {

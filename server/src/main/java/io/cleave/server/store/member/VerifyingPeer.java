@@ -109,24 +109,28 @@ final class VerifyingPeer extends QuorumPeer {
         }
     }
 
-    /** Call it every second or so. */
-    boolean isDiskHung() {
-        return database.writes.waited(System.nanoTime()).compareTo(HUNG_AFTER) >= 0
-                || disk.probe().waited().compareTo(HUNG_AFTER) >= 0;
+    /** Why its disk keeps it out of the quorum, if it does. Call it every second or so. */
+    Optional<String> diskProblem() {
+        if (database.writes.waited(System.nanoTime()).compareTo(HUNG_AFTER) >= 0
+                || disk.probe().waited().compareTo(HUNG_AFTER) >= 0) {
+            return Optional.of("its disk doesn't answer");
+        }
+        return disk.probe().isFailing() ? Optional.of("its disk refuses writes") : Optional.empty();
     }
 
     /**
      * ZooKeeper never notices a leader's own disk, since the followers make a majority without it, and a follower's only
      * if something is written. Either would go on saying that it serves.
      */
-    void leaveIfDiskHangs() throws IOException {
-        if (!isDiskHung()) {
+    void leaveIfDiskFails() throws IOException {
+        Optional<String> problem = diskProblem();
+        if (problem.isEmpty()) {
             return;
         }
         dropFollowers(List.copyOf(addresses.keySet()));
         dropLeaderIf(any -> true);
         if (hangComplaints.isDue()) {
-            LOG.warn("store member {} stays out of the quorum, since its disk doesn't answer", getMyId());
+            LOG.warn("store member {} stays out of the quorum, since {}", getMyId(), problem.get());
         }
     }
 
@@ -244,7 +248,7 @@ final class VerifyingPeer extends QuorumPeer {
                 clusterId,
                 progress(clusterId),
                 identity.describe(epoch > 0, clusterId),
-                isDiskHung() ? EmbeddedStore.HUNG_DISK : refusal.reason().orElse(""));
+                diskProblem().or(refusal::reason).orElse(""));
     }
 
     boolean hasCaughtUp() {

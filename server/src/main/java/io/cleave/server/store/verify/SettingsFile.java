@@ -2,10 +2,12 @@ package io.cleave.server.store.verify;
 
 import io.cleave.core.access.Token;
 import io.cleave.core.format.Formats;
+import io.cleave.core.rollback.EpochChange;
 import io.cleave.core.rollback.LostSettings;
 import io.cleave.core.table.Snapshot;
 import io.cleave.server.util.Disk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -23,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * The table in which this process last saw the retention or the tokens change, for the {@link LostSettings} of a new
  * epoch. A revocation stays in it for as long as the cluster's table lacks it. It is saved in the background. Thread-safe.
  */
-final class SettingsFile implements AutoCloseable {
+public final class SettingsFile implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SettingsFile.class);
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
@@ -37,11 +39,32 @@ final class SettingsFile implements AutoCloseable {
     private volatile List<Token> lostRevocations = List.of();
 
     SettingsFile(Path folder) {
-        file = folder.resolve("last-settings");
+        file = fileIn(folder);
+        latest = load(file);
+    }
+
+    /** Makes what a stopped copy remembers of the original count in the new cluster, whose store may be an older copy. */
+    public static void fork(Path folder, String clusterId) {
+        Path file = fileIn(folder);
+        Snapshot remembered = load(file);
         try {
-            latest = Disk.load(file, Formats.SNAPSHOT);
+            if (remembered != null) {
+                Disk.save(file, Formats.SNAPSHOT, EpochChange.inheritedBy(clusterId, remembered));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("can't write " + file + ": " + e, e);
+        }
+    }
+
+    private static Path fileIn(Path folder) {
+        return folder.resolve("last-settings");
+    }
+
+    private static @Nullable Snapshot load(Path file) {
+        try {
+            return Disk.load(file, Formats.SNAPSHOT);
         } catch (IOException absentOrDamaged) {
-            latest = null;
+            return null;
         }
     }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.server.store.LocalEnsemble;
 import io.cleave.server.store.health.MemberHealth;
 import io.cleave.server.store.health.MemberMonitor;
+import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,29 @@ class HungLeaderTest {
                 assertThat(store.member(hung).readinessProblem()).contains("its disk doesn't answer");
                 await().until(store::anyServes);
             }
+            store.awaitServing();
+            await().until(() -> outside(monitor).isEmpty());
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aDiskThatRefusesWritesIsNoticedAlthoughNothingIsWritten(boolean leads, @TempDir Path folder) throws Exception {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 3);
+                MemberMonitor monitor = new MemberMonitor(store.configOf(1, Map.of("roles", "store")));
+                RandomAccessFile full = new RandomAccessFile("/dev/full", "rw")) {
+            await().until(() -> outside(monitor).isEmpty());
+            int failed = leads ? store.leader() : store.leader() % 3 + 1;
+            DiskProbe probe = ((MemberDisk) FieldUtils.readField(store.member(failed), "disk", true)).probe();
+            Object sound = FieldUtils.readField(probe, "file", true);
+
+            FieldUtils.writeField(probe, "file", full, true);
+            await().until(() -> outside(monitor).equals(List.of(failed))
+                    && monitor.members().get(failed - 1).refusal().equals("its disk refuses writes"));
+            assertThat(store.member(failed).readinessProblem()).contains("its disk refuses writes");
+            await().until(store::anyServes);
+
+            FieldUtils.writeField(probe, "file", sound, true);
             store.awaitServing();
             await().until(() -> outside(monitor).isEmpty());
         }
