@@ -58,7 +58,7 @@ class InterruptedForkTest {
         Path data = copyOfAServer(folder.resolve("data"));
         Path config = Files.writeString(
                 folder.resolve("cleave.properties"),
-                "roles=node\nnode.id=0\nstore.members=127.0.0.9:2181\ndata.dir=" + data + "\n");
+                "roles=store,node\nnode.id=0\nstore.id=1\nstore.members=127.0.0.9:2181\ndata.dir=" + data + "\n");
         Path settings = data.resolve("last-settings");
         List<Token> tokens =
                 List.of(Token.fromFile("leaked", Right.CLIENT, "a".repeat(64)).asRevoked());
