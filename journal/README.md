@@ -61,7 +61,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [An older store is believed while all who know better are away](bugs/older-store-unnoticed.md) | open |
 | [An overwrite of the file being written is missed if it falls within one of the node's own writes](bugs/overwrite-within-a-write.md) | open |
 | [librdkafka's deletion of a topic got NOT_CONTROLLER on a cluster without faults](bugs/rdkafka-not-controller.md) | partly fixed |
-| [After a failover, librdkafka's repeat of an older commit undoes a confirmed one](bugs/rdkafka-repeats-older-commit.md) | open |
+| [librdkafka's repeat of an older commit undid a confirmed one](bugs/rdkafka-repeats-older-commit.md) | partly fixed |
 | [librdkafka's idempotent producer stores records twice once any of its records has timed out](bugs/rdkafka-timeout-stores-twice.md) | partly fixed |
 | [A reader couldn't tell that its topic had been deleted and had grown past its offset](bugs/reader-misses-new-topic.md) | partly fixed |
 | [A rebuilt disk can hold twice the size limit](bugs/rebuilt-disk-exceeds-limit.md) | open |

@@ -1,31 +1,39 @@
-# After a failover, librdkafka's repeat of an older commit undoes a confirmed one
+# librdkafka's repeat of an older commit undid a confirmed one
 
-Status: open.
+Status: partly fixed.
 
 **Found by** a developer who looked elsewhere for the mistake behind [a refused commit that came back](refused-commit-comes-back.md).
 
 **How it showed.** Each of 24 librdkafka 2.0.2 consumers had its own group, made an asynchronous commit every 50 ms, and then a synchronous one, which was confirmed. Two seconds later
-some groups had an older offset, such as 17 after 25. The table counts those among all groups, of which only some were on the node in question.
+some groups had an older offset, such as 17 after 25. The table counts those among all groups, of which only some were on the node in question. Some of the later runs had security on.
 
-| fault | connected directly | through a gateway |
-| --- | --- | --- |
-| none | 0 of 64 | 0 of 32 |
-| a node is stopped cleanly | 0 of 16 | 0 of 8 |
-| a node is killed, three times | 7 of 48 | 0 of 24 |
-| a node is killed while the coordinators are paused for 4 s | 3 of 16 | 0 of 8 |
+| fault | clients | before the fix | after it |
+| --- | --- | --- | --- |
+| a node is killed | direct | 11 of 96 | 0 of 79 |
+| a node is stopped cleanly | direct | 2 of 32 | 0 of 32 |
+| a node is killed while the coordinators are paused for 4 s | direct | 6 of 32 | 0 of 48 |
+| the same for 9 s | direct | 15 of 47 | 0 of 48 |
+| the same for 9 s | through a gateway | 1 of 24 | 0 of 24 |
+| the gateway is killed and started again | through it | 28 of 32 | 0 of 32 |
 
-**Cause.** librdkafka repeats a commit that lost its connection, and keeps the commits that it makes meanwhile in another queue. It doesn't keep the order between the two. Its debug
-log shows the repeat going to the heir after the younger commit. The rules for [late copies](commit-goes-back.md) don't apply, since this is a new request on the member's newest connection.
+**Cause.** librdkafka has three queues of commits, and keeps no order between them: new ones, those that wait for a coordinator, and those that it repeats 100 ms after a lost connection or a
+retriable refusal. The rules for [late copies](commit-goes-back.md) don't apply, since each is a new request on the member's newest connection. A commit has no sequence number, and a repeat gets a new
+correlation id. But those ids count on from one connection to the next, so a connection's first id shows that its client has reconnected.
 
-A retriable refusal can do the same, as the write rate's did. `OffsetsApi` still gives one when a topic has had no owner for 3 s, and a node does when a group has moved or the disks
-are full. These weren't shown on their own, and neither was an undone rewind after a failover.
+**Fix.** A node or gateway refuses two kinds of librdkafka's commits (`RepeatedCommits`). It answers `REBALANCE_IN_PROGRESS`, after which librdkafka neither repeats the commit nor rejoins.
 
-**Why it isn't fixed.** No server can tell such a repeat from a deliberate rewind. A commit has no sequence number, and the repeat has the same member and generation, and a new
-correlation id. The heir may never have seen the first copy. Refusing lower offsets would break rewinds, and wouldn't protect a rewind from an older, higher commit. A server could
-avoid its own refusals by waiting, but not the loss of a connection. So no change was tried. The fix belongs in librdkafka, whose newer versions weren't tested.
+- The repeat of a commit that was told to try again because a topic had no owner, if the connection has carried another commit since. This protects rewinds too.
+- For 5 s after a reconnection, a member's commit that is lower, for some partition, than one that this connection has carried in the same generation. Up to 512 partitions are compared.
 
-**Test.** `GroupCoordinatorTest.librdkafkasRepeatOfAnOlderCommitUndoesNoConfirmedOne` is expected to fail. It plays the requests in the order in which the heir gets them.
+**Cost.** A member that commits and then rewinds, both within 5 s of reconnecting, has the rewind refused, and must ask again later. The application may hear of the older commits' refusal, where it was told of a success.
 
-Known issue: If a group's node fails, a librdkafka consumer can send an older asynchronous commit again after a younger one has been confirmed. The group's offset then goes back, and
-the next reader reads those records again. If the younger commit was a rewind, it is undone, and that reader skips the records that it should have read again. No record is lost.
-Commit only synchronously, with `enable.auto.commit=false`. It didn't show through a gateway in our runs, but a gateway's own failure wasn't tried.
+**Why the rest is open.** An older commit that follows a rewind is higher, and so looks like progress. A consumer that assigns its own partitions sends the same bytes as an admin client that resets
+offsets, whose rewinds must be served. Delaying the answer to the greeting, so that the repeats are due first, wasn't built: in librdkafka's source a new commit can still pass those that waited for a
+coordinator. Refusing every commit for some seconds after each failover would close the gap, and would fail far more commits than it saves. Newer versions of librdkafka weren't tested.
+
+**Tests.** `RepeatedCommitsTest`, of which `afterReconnectingAnOlderCommitUndoesNoRewind` is expected to fail, and `MovedGroupIT.librdkafkasOlderCommitUndoesNoYoungerOneAfterItHasReconnected`,
+which fails without the fix. They replace a test of the group's coordinator, which knows nothing of connections.
+
+Known issue: After a lost connection, librdkafka can send an older asynchronous commit behind a younger one. Cleave refuses it if it is a group member's, is the lower of the two, and comes over the same connection within
+5 s of reconnecting. Otherwise it undoes the younger one, although that was confirmed. So a rewind can be undone, and the next reader then skips the records that it should have read again. The offset of a consumer that
+assigns its own partitions can go back. A member's real rewind in those 5 s can be refused with `REBALANCE_IN_PROGRESS`. No record is lost. If you rewind or assign partitions, commit only synchronously, with `enable.auto.commit=false`.

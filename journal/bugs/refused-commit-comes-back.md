@@ -14,4 +14,4 @@ confirmed. The group then had one of the older offsets, in 17 of 25 trials.
 **Cost.** Groups that exceed the rate can lose their members again.
 
 **Test.** `CostlyRequestsTest.aCommitBeyondTheWriteRateWaitsAndIsNotRefused` fails with the refusal.
-Once it was undone, all 58 confirmed commits in the tester's script stood: 30 made directly, and 28 through a gateway. A failover [can still have this effect](rdkafka-repeats-older-commit.md).
+Once it was undone, all 58 confirmed commits in the tester's script stood: 30 made directly, and 28 through a gateway. A failover [had the same effect](rdkafka-repeats-older-commit.md).

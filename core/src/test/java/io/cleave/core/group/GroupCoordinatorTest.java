@@ -15,7 +15,6 @@ import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.group.GroupRequest.Sender;
 import io.cleave.core.group.GroupResponse.Joined;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.topic.TopicMap;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -73,22 +72,6 @@ class GroupCoordinatorTest {
         assertThat(ask(new GroupRequest.Heartbeat(ID, member))).isEqualTo(NONE);
         pass(SESSION);
         assertThat(coordinator.group().state()).isEqualTo(GroupState.EMPTY);
-    }
-
-    /** The commit of 5 never reached the old coordinator. Its repeat is the same request as a rewind to 5. */
-    @Test
-    void librdkafkasRepeatOfAnOlderCommitUndoesNoConfirmedOne() {
-        Sender member = joinAlone("");
-        move();
-        assertThat(commit(member, READ, 6)).isEqualTo(NONE);
-
-        commit(member, READ, 5);
-
-        var stored = offsets();
-        assertThat(stored).containsOnlyKeys(READ);
-        KnownBug.stillShows(
-                "rdkafka-repeats-older-commit",
-                () -> assertThat(stored).containsEntry(READ, new CommittedOffset(6, -1, "")));
     }
 
     @Test

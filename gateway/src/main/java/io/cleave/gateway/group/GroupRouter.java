@@ -14,10 +14,12 @@ import io.cleave.server.kafka.group.OffsetDeleteRequest;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.MemoryPool;
+import io.cleave.server.kafka.wire.RepeatedCommits;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -66,6 +68,7 @@ public final class GroupRouter {
     private final Address gateway;
 
     private final RequestLine line = new RequestLine();
+    private final RepeatedCommits repeats = new RepeatedCommits();
 
     /** @param waitingBytes for the joins and syncs of all the gateway's clients */
     public GroupRouter(Forwarder forwarder, MemoryPool waitingBytes, Address gateway) {
@@ -110,8 +113,10 @@ public final class GroupRouter {
                                 request,
                                 request.parse(new LeaveGroupRequestData()).groupId(),
                                 raw -> raw.parse(new LeaveGroupResponseData()).errorCode()));
-            case OFFSET_COMMIT ->
-                commit(request, request.parse(new OffsetCommitRequestData()).groupId());
+            case OFFSET_COMMIT -> {
+                OffsetCommitRequestData asked = request.parse(new OffsetCommitRequestData());
+                repeats.admit(request, asked).ifPresent(expectRepeat -> commit(request, asked.groupId(), expectRepeat));
+            }
             case OFFSET_FETCH -> fetchOffsets(request);
             case OFFSET_DELETE ->
                 line.add(persistently(
@@ -181,7 +186,13 @@ public final class GroupRouter {
         });
     }
 
-    private void commit(KafkaRequest request, String group) {
+    private void commit(KafkaRequest request, String group, Runnable expectRepeat) {
+        Consumer<RawMessage> answer = response -> {
+            if (commitHas(response, Errors.COORDINATOR_LOAD_IN_PROGRESS.code())) {
+                expectRepeat.run();
+            }
+            pass(request, response);
+        };
         line.addCommit(
                 outcome -> forwarder.forward(
                         request,
@@ -189,18 +200,23 @@ public final class GroupRouter {
                                 .onAnswer(response -> outcome.accept(
                                         isRefusedCommit(response)
                                                 ? Optional.empty()
-                                                : Optional.of(() -> pass(request, response))))
+                                                : Optional.of(() -> answer.accept(response))))
                                 .onFailure(() -> outcome.accept(Optional.empty()))),
-                persistently(request, group, GroupRouter::isRefusedCommit));
+                persistently(request, group, GroupRouter::isRefusedCommit, answer));
     }
 
     private RequestLine.Persistent persistently(KafkaRequest request, String group, Predicate<RawMessage> isRefusal) {
+        return persistently(request, group, isRefusal, response -> pass(request, response));
+    }
+
+    private RequestLine.Persistent persistently(
+            KafkaRequest request, String group, Predicate<RawMessage> isRefusal, Consumer<RawMessage> answer) {
         return done -> forwarder.forward(
                 request,
                 VerbatimCall.toOwnerOf(GroupIds.hash(group), request, PROMPT)
                         .refusedIf(isRefusal)
                         .onAnswer(response -> {
-                            pass(request, response);
+                            answer.accept(response);
                             done.run();
                         })
                         .onFailure(() -> {

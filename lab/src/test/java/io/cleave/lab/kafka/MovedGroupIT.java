@@ -12,7 +12,9 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.lab.cluster.GatewayProcess;
 import io.cleave.lab.cluster.ServerProcess;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -21,12 +23,14 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -37,6 +41,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What comes over an old connection after a topic and its group have moved together. */
 @Timeout(120)
@@ -221,6 +227,52 @@ class MovedGroupIT {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void librdkafkasOlderCommitUndoesNoYoungerOneAfterItHasReconnected(boolean throughGateway) throws Exception {
+        String topic = createdBesideItsGroup("repeating-" + throughGateway);
+        Address owner = stock.cluster().kafkaAddresses().get(stock.ownerOf(topic));
+        var joined = (JoinGroupResponseData) ask(owner, Changes.staticJoin(topic));
+        ask(
+                owner,
+                new SyncGroupRequestData()
+                        .setGroupId(topic + "-readers")
+                        .setMemberId(joined.memberId())
+                        .setGenerationId(joined.generationId()));
+        var commits = new ByteArrayOutputStream();
+        for (int offset : List.of(25, 17)) {
+            commits.write(RawClient.frame(
+                    ((OffsetCommitRequestData) Changes.commit(topic, offset))
+                            .setMemberId(joined.memberId())
+                            .setGenerationIdOrMemberEpoch(joined.generationId()),
+                    (short) 7));
+        }
+        byte[] greeting = RawClient.frame(
+                new ApiVersionsRequestData().setClientSoftwareName("librdkafka").setClientSoftwareVersion("2.0.2"),
+                (short) 3);
+        int placeOfCorrelationId = 8;
+        ByteBuffer.wrap(greeting).putInt(placeOfCorrelationId, 15);
+
+        try (RawClient member = new RawClient(
+                throughGateway ? twoGateways(createdBesideItsGroup(topic)).get(0) : owner)) {
+            member.send(greeting);
+            var unused = member.receiveFrame();
+            member.send(commits.toByteArray());
+
+            Errors younger = errorOf(member.receive(new OffsetCommitResponseData(), (short) 7));
+            assertThat(errorOf(member.receive(new OffsetCommitResponseData(), (short) 7)))
+                    .isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+            assertThat(younger).isIn(Errors.NONE, Errors.COORDINATOR_LOAD_IN_PROGRESS);
+            if (younger == Errors.NONE) {
+                assertThat(committed(topic)).isEqualTo(25);
+            }
+        }
+    }
+
+    private static Errors errorOf(OffsetCommitResponseData answer) {
+        return Errors.forCode(answer.topics().get(0).partitions().get(0).errorCode());
+    }
+
     /** Each knows the ring, and has passed a commit on. */
     private static List<Address> twoGateways(String topic) throws IOException {
         while (stock.cluster().gateways().size() < 2) {
@@ -247,8 +299,7 @@ class MovedGroupIT {
     private static void commit(RawClient client, String topic, int offset) throws IOException {
         Errors error;
         do {
-            var answer = (OffsetCommitResponseData) call(client, Changes.commit(topic, offset));
-            error = Errors.forCode(answer.topics().get(0).partitions().get(0).errorCode());
+            error = errorOf((OffsetCommitResponseData) call(client, Changes.commit(topic, offset)));
         } while (error == Errors.COORDINATOR_LOAD_IN_PROGRESS);
         assertThat(error).isEqualTo(Errors.NONE);
     }

@@ -6,6 +6,7 @@ import io.cleave.server.kafka.common.TopicDirectory;
 import io.cleave.server.kafka.order.Ordering;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
+import io.cleave.server.kafka.wire.RepeatedCommits;
 import io.cleave.server.listing.GroupShares;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -35,7 +36,7 @@ public final class GroupApis {
         this.tables = tables;
         GroupCalls calls = new GroupCalls(broker, thread);
         membership = new MembershipApi(calls, relay);
-        offsets = new OffsetsApi(calls, directory);
+        offsets = new OffsetsApi(calls, directory, new RepeatedCommits());
         admin = new GroupAdminApi(calls, shares);
     }
 

@@ -16,11 +16,13 @@ import io.cleave.server.kafka.common.Entries;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.common.TopicDirectory;
 import io.cleave.server.kafka.wire.KafkaRequest;
+import io.cleave.server.kafka.wire.RepeatedCommits;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -38,7 +40,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** OffsetCommit, OffsetFetch and OffsetDelete. */
-record OffsetsApi(GroupCalls calls, TopicDirectory directory) {
+record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits repeats) {
     /** Kafka's default. */
     private static final int MAX_METADATA_LENGTH = 4096;
 
@@ -53,6 +55,10 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory) {
     CompletableFuture<Runnable> prepareCommit(KafkaRequest request) {
         OffsetCommitRequestData asked = request.parse(new OffsetCommitRequestData());
         Entries.hold(request, asked.topics(), topic -> topic.partitions());
+        Optional<Runnable> expectRepeat = repeats.admit(request, asked);
+        if (expectRepeat.isEmpty()) {
+            return CompletableFuture.completedFuture(() -> {});
+        }
         OffsetCommitResponseData response = new OffsetCommitResponseData();
         Map<OffsetKey, CommittedOffset> offsets = new LinkedHashMap<>();
         List<Map.Entry<OffsetKey, OffsetCommitResponsePartition>> undecided = new ArrayList<>();
@@ -82,6 +88,7 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory) {
         var sender = sender(asked.memberId(), asked.groupInstanceId(), asked.generationIdOrMemberEpoch());
         return CurrentTopics.lookUp(directory, offsets.keySet(), request).thenApply(topics -> () -> {
             if (!topics.isComplete()) {
+                expectRepeat.get().run();
                 undecided.forEach(each -> each.getValue().setErrorCode(TRY_AGAIN.code()));
                 request.answer(response);
                 return;

@@ -148,6 +148,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** The client has had an answer already, from the authenticator. */
     Connection afterAuthentication() {
         greeting = Greeting.AWAITED;
+        clientKind.noteLogin();
         ApiVersionsApi.noteSoftware(this, SaslAuthenticator.softwareOf(channel));
         return this;
     }
@@ -392,6 +393,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         arriving = null;
         open.start(slot, request.api());
         slot.revealsJavaProducer = clientKind.note(request.api());
+        clientKind.noteCorrelationId(frame.getInt(4), slot.admittedAtNanos);
         retirable.note(request.api());
         boolean isOpenToIt = !principal.isLimited() || LimitedApis.includes(request.api());
         request.guarded(isOpenToIt ? () -> handler.handle(request) : () -> LimitedApis.refuse(request));
@@ -475,7 +477,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return nanos() - sinceNanos > limit.toNanos();
     }
 
-    private long nanos() {
+    long nanos() {
         return channel.eventLoop().ticker().nanoTime();
     }
 

@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * #on}, so that a failure closes its connection instead of leaving it unanswered.
  */
 public final class KafkaRequest {
-    private final Connection connection;
+    final Connection connection;
     private final OpenRequests.Slot slot;
     private final long arrivedAtNanos;
     private final boolean followsGreeting;

@@ -1,0 +1,192 @@
+package io.cleave.server.kafka.wire;
+
+import static org.apache.kafka.common.protocol.Errors.COORDINATOR_LOAD_IN_PROGRESS;
+import static org.apache.kafka.common.protocol.Errors.NONE;
+import static org.apache.kafka.common.protocol.Errors.REBALANCE_IN_PROGRESS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.knownbugs.KnownBug;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
+import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.AbstractResponse;
+import org.apache.kafka.common.requests.RequestHeader;
+import org.apache.kafka.common.requests.RequestUtils;
+import org.junit.jupiter.api.Test;
+
+/** librdkafka's commits on one connection, in the orders in which it has been seen to send them. */
+class RepeatedCommitsTest implements ConnectionHandler {
+    private static final short VERSION = 7;
+    private static final int AFTER_AN_EARLIER_CONNECTION = 15;
+
+    private final EmbeddedChannel channel = new EmbeddedChannel();
+    private final RepeatedCommits repeats = new RepeatedCommits();
+    private final Connection connection;
+    private String software = "librdkafka";
+    private String member = "member";
+    private int generation = 1;
+    private int correlationId = 1;
+    private Errors groupsAnswer = NONE;
+    private long stored = -1;
+
+    RepeatedCommitsTest() {
+        channel.freezeTime();
+        connection = new Connection(channel, Limits.SMALL, MemoryPools.of(Limits.SMALL), this);
+        channel.pipeline().addLast(connection);
+    }
+
+    @Test
+    void afterReconnectingAnOlderCommitUndoesNoYoungerOne() {
+        correlationId = AFTER_AN_EARLIER_CONNECTION;
+
+        assertThat(List.of(commit(25), commit(17), commit(25))).containsExactly(NONE, REBALANCE_IN_PROGRESS, NONE);
+        assertThat(commit(24)).isEqualTo(REBALANCE_IN_PROGRESS);
+
+        assertThat(stored).isEqualTo(25);
+    }
+
+    @Test
+    void aRewindIsServedOnceTheRepeatsAreOver() {
+        correlationId = AFTER_AN_EARLIER_CONNECTION;
+        commit(25);
+
+        channel.advanceTimeBy(RepeatedCommits.AFTER_RECONNECTING.toNanos(), TimeUnit.NANOSECONDS);
+
+        assertThat(commit(17)).isEqualTo(NONE);
+    }
+
+    @Test
+    void aRewindIsServedOnAFirstConnection() {
+        assertThat(List.of(commit(25), commit(17), commit(5))).containsOnly(NONE);
+    }
+
+    @Test
+    void aLoginIsNoEarlierConnection() {
+        connection.afterAuthentication();
+        correlationId = 4;
+
+        assertThat(List.of(commit(25), commit(17))).containsOnly(NONE);
+    }
+
+    @Test
+    void anotherPartitionOrGenerationMayBeLower() {
+        correlationId = AFTER_AN_EARLIER_CONNECTION;
+        commit(25);
+
+        assertThat(commit(1, 17)).isEqualTo(NONE);
+        generation++;
+        assertThat(commit(17)).isEqualTo(NONE);
+    }
+
+    @Test
+    void anAdminClientMayAlwaysRewind() {
+        correlationId = AFTER_AN_EARLIER_CONNECTION;
+        member = "";
+
+        assertThat(List.of(commit(25), commit(17))).containsOnly(NONE);
+    }
+
+    @Test
+    void soMayEveryOtherClient() {
+        correlationId = AFTER_AN_EARLIER_CONNECTION;
+        software = ApiVersionsApi.KAFKAS_JAVA_CLIENT;
+
+        assertThat(List.of(commit(25), commit(17))).containsOnly(NONE);
+    }
+
+    @Test
+    void theRepeatOfARefusedCommitUndoesNoYoungerOneNotEvenARewind() {
+        isToldToTryAgain(20);
+        commit(5);
+
+        assertThat(commit(20)).isEqualTo(REBALANCE_IN_PROGRESS);
+
+        assertThat(stored).isEqualTo(5);
+        assertThat(commit(20)).isEqualTo(NONE);
+    }
+
+    @Test
+    void theRepeatOfTheLastCommitIsServed() {
+        isToldToTryAgain(20);
+        isToldToTryAgain(21);
+        isToldToTryAgain(21);
+
+        assertThat(List.of(commit(20), commit(21))).containsExactly(REBALANCE_IN_PROGRESS, NONE);
+    }
+
+    /** The commit of 20 was lost with the earlier connection. Its repeat is the same request as a new commit of 20. */
+    @Test
+    void afterReconnectingAnOlderCommitUndoesNoRewind() {
+        correlationId = AFTER_AN_EARLIER_CONNECTION;
+        assertThat(commit(5)).isEqualTo(NONE);
+
+        commit(20);
+
+        KnownBug.stillShows(
+                "rdkafka-repeats-older-commit", () -> assertThat(stored).isEqualTo(5));
+    }
+
+    private void isToldToTryAgain(long offset) {
+        groupsAnswer = COORDINATOR_LOAD_IN_PROGRESS;
+        assertThat(commit(offset)).isEqualTo(groupsAnswer);
+        groupsAnswer = NONE;
+    }
+
+    private Errors commit(long offset) {
+        return commit(0, offset);
+    }
+
+    private Errors commit(int partition, long offset) {
+        var position =
+                new OffsetCommitRequestPartition().setPartitionIndex(partition).setCommittedOffset(offset);
+        var commit = new OffsetCommitRequestData()
+                .setGroupId("g")
+                .setMemberId(member)
+                .setGenerationIdOrMemberEpoch(generation)
+                .setTopics(List.of(new OffsetCommitRequestTopic().setName("t").setPartitions(List.of(position))));
+        RequestHeader header = new RequestHeader(ApiKeys.OFFSET_COMMIT, VERSION, "test", correlationId++);
+        ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), commit, VERSION);
+        channel.writeInbound(Unpooled.buffer().writeInt(body.remaining()).writeBytes(body));
+        channel.runPendingTasks();
+        ByteBuf frame = channel.readOutbound();
+        ByteBuffer response = ByteBuffer.wrap(ByteBufUtil.getBytes(frame.skipBytes(Integer.BYTES)));
+        frame.release();
+        return AbstractResponse.parseResponse(response, header)
+                .errorCounts()
+                .keySet()
+                .iterator()
+                .next();
+    }
+
+    @Override
+    public void handle(KafkaRequest request) {
+        request.noteSoftware(software);
+        OffsetCommitRequestData commit = request.parse(new OffsetCommitRequestData());
+        repeats.admit(request, commit).ifPresent(expectRepeat -> {
+            if (groupsAnswer == NONE) {
+                stored = commit.topics().get(0).partitions().get(0).committedOffset();
+            } else {
+                expectRepeat.run();
+            }
+            var answer = new OffsetCommitResponsePartition().setErrorCode(groupsAnswer.code());
+            request.answer(new OffsetCommitResponseData()
+                    .setTopics(
+                            List.of(new OffsetCommitResponseTopic().setName("t").setPartitions(List.of(answer)))));
+        });
+    }
+
+    @Override
+    public void end() {}
+}
