@@ -67,7 +67,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A rebuilt disk can hold twice the size limit](bugs/rebuilt-disk-exceeds-limit.md) | open |
 | [Splits and failovers wait for half of the nodes after the store restarts or elects](bugs/restarted-store-waits-for-nodes.md) | open |
 | [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
-| [Sarama reports offset 0 for some records that it has sent again](bugs/sarama-reports-offset-zero.md) | open |
 | [A wiped store is seeded again if every process that is asked is empty too](bugs/second-ring-beside-unlisted-nodes.md) | open |
 | [A healthy secure gateway refuses a token's first deletion](bugs/secure-gateway-refuses-first-deletion.md) | open |
 | [A slow failover made librdkafka's group rebalance and skip records](bugs/slow-failover-skips-rdkafka.md) | partly fixed |
@@ -253,6 +252,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Sarama still rebalanced in most planned moves of its group](bugs/sarama-heartbeat-on-new-connection.md) | fixed |
 | [For 5 s after each split, Sarama's list of groups was short without an error](bugs/sarama-list-short-after-move.md) | fixed |
 | [Sarama's idempotent producer reported errors for stored records after a lost answer](bugs/sarama-rebatched-retry.md) | fixed |
+| [Sarama reported offset 0 for some records that it had sent again](bugs/sarama-reports-offset-zero.md) | fixed |
 | [A retry of 16 KB with millions of headers ended a node](bugs/sarama-retry-kills-node.md) | fixed |
 | [A coordinator with a new disk seeded a second ring in a wiped store](bugs/second-ring.md) | fixed |
 | [A secure gateway forgot the cluster's nodes while it had no clients](bugs/secure-gateway-forgets-nodes.md) | fixed |

@@ -13,6 +13,6 @@ In Sarama 1.22's source, every other request about a group (JoinGroup, SyncGroup
 
 **Cost.** A new message between nodes, `PassedLeave`.
 
-**Test.** `MovedGroupIT.theOldNodePassesSaramasLeaveOn`.
+**Test.** `MovedGroupIT.theOldNodePassesSaramasLeaveOn`. With the relay turned off it fails, on `NOT_COORDINATOR`.
 
 **What was run.** Two real Sarama members had sessions of 30 s, and one closed after two moves of their group. The other had all partitions 33 s later before the fix, and 4 s later after it.

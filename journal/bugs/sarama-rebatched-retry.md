@@ -10,7 +10,7 @@ b7274e2 acknowledged the first kind unseen, which saved a record or two in these
 **Fix.** If a batch of Sarama's begins within one of its last five, the owner reads the stored batch back and compares their keys, values and headers (`RebatchedRetries`). What agrees is acknowledged at its offset, and what runs past the end is appended as a batch of its own.
 Anything else is refused as before. Sarama is known by its version of Produce, which is 3, or by its default client id. kafkajs is left out, since from it such a batch is another send.
 
-**Cost.** Such a retry takes a read and up to two more log writes. A node compares 8 at a time. If another producer's records have come between the two parts, the answer is `DUPLICATE_SEQUENCE_NUMBER`, which Sarama reports as [a success at offset 0](sarama-reports-offset-zero.md).
+**Cost.** Such a retry takes a read and up to two more log writes. A node compares 8 at a time. If another producer's records have come between the two parts, Sarama reports [a success with negative offsets](sarama-reports-offset-zero.md).
 If the stored records have been deleted meanwhile, nothing can be compared, and the retry is refused. A later Sarama that uses another version and its own client id is treated as before.
 
 **Test.** `RebatchedRetryTest`, of whose 7 cases 6 fail without the fix.

@@ -5,8 +5,10 @@ import static io.cleave.lab.kafka.Calls.call;
 import static io.cleave.lab.kafka.Calls.connect;
 import static io.cleave.lab.kafka.Calls.sendLate;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.cleave.core.group.GroupIds;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.TopicNames;
@@ -164,6 +166,25 @@ class MovedGroupIT {
         }
         try (RawClient next = connect(nodes.get(first))) {
             commit(next, topic, 110);
+        }
+    }
+
+    /** Sarama commits and fetches over one connection, and tells its application {@code EOF} if that is closed. */
+    @Test
+    void saramaKeepsItsConnectionWhenItsGroupReturns() throws Exception {
+        String topic = createdBesideItsGroup("fetching-");
+        int first = stock.ownerOf(topic);
+        stock.moveTo(topic, (first + 1) % 3);
+        try (RawClient member = connect(stock.cluster().kafkaAddresses().get(first))) {
+            stock.moveTo(topic, first);
+            Errors error;
+            do {
+                error = errorOf(member.call(Changes.commit(topic, 20), new OffsetCommitResponseData(), 2));
+            } while (error == Errors.COORDINATOR_LOAD_IN_PROGRESS || error == Errors.NOT_COORDINATOR);
+
+            KnownBug.stillShows(
+                    "kb31-rejoin-at-a-new-coordinator",
+                    () -> assertThatNoException().isThrownBy(() -> member.fetch(topic)));
         }
     }
 

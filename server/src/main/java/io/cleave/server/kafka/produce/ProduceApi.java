@@ -302,6 +302,10 @@ public final class ProduceApi {
                 Refusal refusal = refusalOf(checker.accepted().get(i), kinds.get(i), result);
                 if (refusal == null) {
                     awaited.get(i).setBaseOffset(result.offset());
+                } else if (kinds.get(i) == ProducerKind.SARAMA && result.outcome() == Outcome.OLD_DUPLICATE) {
+                    // It would take the error for a success at offset 0. Counting on from here, it reaches no real
+                    // offset.
+                    awaited.get(i).setBaseOffset(-checker.accepted().get(i).records());
                 } else {
                     PartitionRef partition = checker.accepted().get(i).partition();
                     refuse(

@@ -2,7 +2,6 @@ package io.cleave.server.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.server.kafka.common.Batches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -67,27 +66,17 @@ class RebatchedRetryTest {
         assertThat(stored()).containsExactly("a", "b");
     }
 
-    /** Sarama takes this error for success. */
+    /** Sarama counts on from a batch's offset, and would report {@code DUPLICATE_SEQUENCE_NUMBER} as a success at offset 0. */
     @Test
     void noOffsetIsNamedIfAnotherProducersRecordLiesBetweenTheParts() {
         send(7, 0, "a");
         send(8, 0, "x");
 
-        assertThat(send(7, 0, "a", "b").errorCode()).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER.code());
+        PartitionProduceResponse answer = send(7, 0, "a", "b", "c");
 
-        assertThat(stored()).containsExactly("a", "x", "b");
-    }
-
-    /** Sarama gives every record of such a batch the offset 0. */
-    @Test
-    void saramaIsToldOfNoSuccessWithoutAnOffset() {
-        send(7, 0, "a");
-        send(8, 0, "x");
-
-        Errors answer = Errors.forCode(send(7, 0, "a", "b").errorCode());
-
-        KnownBug.stillShows(
-                "sarama-reports-offset-zero", () -> assertThat(answer).isNotEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER));
+        assertThat(answer.errorCode()).isZero();
+        assertThat(answer.baseOffset()).isEqualTo(-3);
+        assertThat(stored()).containsExactly("a", "x", "b", "c");
     }
 
     @Test
