@@ -53,6 +53,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A healthy node that is held up for a second is evicted](bugs/kb32-healthy-nodes-evicted.md) | open |
 | [Two bad disks of an open ledger can end it early, and nothing notices](bugs/kb6-two-bad-disks-of-a-ledger.md) | open |
 | [A record that is too large can make librdkafka's idempotent producer store other records twice](bugs/large-record-duplicates-rdkafka.md) | open |
+| [Edits behind a malformed one kept their memory, until the node answered nobody](bugs/bad-edit-leaks-memory.md) | fixed |
+| [The news of huge commits filled the heap, and had nodes evicted](bugs/commit-news-outlives-request.md) | fixed |
 | [A late change acted once its partition had come back to the node](bugs/late-change-meets-returning-partition.md) | fixed |
 | [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | partly fixed |
 | [A restore gives up a moved ledger whose holders aren't running](bugs/moved-ledger-of-absent-node.md) | partly fixed |
@@ -74,7 +76,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [On links of 50 Mbit/s or less, heirs are evicted as they take over](bugs/slow-link-evicts-heirs.md) | open |
 | [Two store members that are rolled back together can outvote the one that is right](bugs/two-members-rolled-back.md) | open |
 | [A store member kept a write that was never committed, and acknowledged records were lost](bugs/uncommitted-write-returns.md) | partly fixed |
-| [Very wide fetches make a node with a small heap wait for its collector](bugs/wide-fetches-outrun-collector.md) | open |
 | [Groups that commit faster than the write rate lose their members](bugs/write-rate-expels-members.md) | open |
 | [A commit that waited for its topic's owner landed after the next one](bugs/abandoned-commit-lands-late.md) | fixed |
 | [Abandoned joins stopped a node from reading any request](bugs/abandoned-joins-wedge-node.md) | fixed |
@@ -162,6 +163,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [The checker once reported two owners at 400 nodes](bugs/kb35-two-owners-at-scale.md) | fixed |
 | [Two audits failed, and their explanations were never tried](bugs/kb36-kb37-unexplained-audits.md) | fixed |
 | [On BookKeeper, `node-loss.yaml` twice failed to read back thousands of topics](bugs/kb38-read-back-on-bookkeeper.md) | fixed |
+| [One OffsetDelete with very long names had its node evicted](bugs/long-names-evict-node.md) | fixed |
 | [Beyond the write rate, librdkafka's confirmed commit went back](bugs/refused-commit-comes-back.md) | fixed |
 | [Commits within the write rate stopped the token's appends at their node](bugs/commits-starve-appends.md) | fixed |
 | [Two tests could race for a free port](bugs/kb40-tests-race-for-a-port.md) | fixed |
@@ -305,6 +307,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Ring versions could repeat after a restore](bugs/versions-repeat-after-restore.md) | fixed |
 | [A tenant's waiting fetches kept every larger append out of a node](bugs/waiting-fetches-stall-appends.md) | fixed |
 | [One fetch from a tenant that may only read ended a small gateway](bugs/wide-fetches-kill-gateway.md) | fixed |
+| [Very wide fetches made a node's threads wait for its collector](bugs/wide-fetches-outrun-collector.md) | fixed |
 | [Small CreatePartitions requests had a node evicted](bugs/wide-questions-evict-node.md) | fixed |
 | [The name of a token that had left the tokens file couldn't be used again](bugs/withdrawn-token-keeps-its-name.md) | fixed |
 | [A token stayed valid after it left the tokens file, if it had ever been limited](bugs/withdrawn-token-stays-valid.md) | fixed |

@@ -1,20 +1,22 @@
-# Very wide fetches make a node with a small heap wait for its collector
+# Very wide fetches made a node's threads wait for its collector
 
-Status: open.
+Status: fixed.
 
 **Found by** the developer who fixed [the evictions by wide questions](wide-questions-evict-node.md), with real processes.
 
-**How it shows.** Thirty connections of one tenant sent fetches of 200,000 partitions for 25 s, with about four runnable threads for each core. With a heap of 2 GB, some thread waited up to 1.2 s
-for the collector, and another token's append took 1.1 s at most. With 4 GB the figures were 0.6 s and 0.1 s. In seven runs no node was evicted or exited, and no append failed.
-Earlier runs with 2 GB had waits of up to 1.7 s.
+**How it showed.** Thirty connections of one tenant sent fetches of 200,000 partitions for 25 s, to a node with a heap of 2 GB on an overloaded machine. Its threads, the node's own among them,
+waited 23 times for memory, for up to 1.9 s.
 
-**The likely cause.** The query threads make garbage faster than a starved collector frees it. A node bounds what open requests hold, at 400 bytes for each partition, but not how fast they allocate.
+**Cause.** A node bounded what open requests hold, but not how fast they allocate. A collector that is short of CPU took up to 7 s for a cycle, and the heap filled meanwhile. Halving the memory for what requests name hadn't helped.
 
-**The attempt.** Halving the memory for what requests name didn't help (up to 1.5 s and 0.6 s), so that was undone.
+**Fix.** `WideRequests` spaces out a token's fetches, lookups and commits of 16 KiB or more while over half of the heap is in use, or is about to be for that token's open ones.
+The token may then use up the free heap in 10 s. A request waits before it is read, so it holds no memory, and none is refused.
 
-**Test.** `GarbageOfFetchesTest` is expected to fail. It shows the likely cause, and not the wait, which depends on the machine's load: even a fetch of topics that don't exist allocates about 790 bytes
-for each partition, twice what it is counted for. Nobody has shown that allocating less would end the waits.
+**Cost.** While the heap is that full, a token's wide requests arrive at 0.8 to 3 MB/s with the usual heap, and the requests behind them on their connections wait too. Nothing changes with an emptier heap,
+at a gateway, or with a collector other than ZGC.
 
-Known issue: A tenant that keeps sending fetches of hundreds of thousands of partitions can make a node's threads wait for the collector. On an overloaded machine with a heap of 2 GB,
-they waited up to 1.7 s, and another tenant's append up to 1.1 s. Nothing is lost. No node was evicted in our runs, but one could be. Keep the usual heap of 4 GB, with
-which the waits were at most half as long, and leave the machines some spare CPU.
+**Test.** `WideRequestsTest`, which fails without the wait. It replaces a test that only counted a fetch's allocations, which are as they were.
+
+**What was run.** In two runs of the same flood no thread waited for memory, and the heap was 70% full at most. Nor did one with fetches of 15,000 partitions on 200 connections, or with floods of Metadata and ListOffsets.
+With 1,000 connections whose fetches were just too small to be spaced out, two threads waited 0.2 s at most. Another tenant's appends took 0.5 s at most in all of these.
+Its queries still wait for one step of a wide request on their thread, which took up to 4 s on that machine.

@@ -17,7 +17,7 @@ Metadata and a tenant's fetches by id ask in the same way, which probably explai
 
 **What was run.** With the fix, floods of CreatePartitions, DeleteTopics, DescribeConfigs and fetches of 200,000 partitions had no node evicted or even suspected, with the usual heap of 4 GB and four to six
 runnable threads for each core. Another tenant waited 2.3 s at most. An earlier attempt, with twice the window and turns of 100 ms, still had the node evicted under that load.
-With a heap of 2 GB on such a machine, the wide fetches made threads wait up to 1.7 s for the collector. No eviction followed, but one could, so keep the usual heap.
-Those waits are [an open bug](wide-fetches-outrun-collector.md).
+With a heap of 2 GB on such a machine, the wide fetches made threads wait up to 1.7 s for the collector. No eviction followed.
+Those waits [have since been fixed](wide-fetches-outrun-collector.md).
 
 Floods of SASL logins, ApiVersions, InitProducerId, DescribeCluster and a viewer's GET routes showed nothing at a node or a coordinator.

@@ -9,16 +9,23 @@ import static org.awaitility.Awaitility.await;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.server.config.Setting;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.SocketException;
+import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
+import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterAll;
@@ -97,6 +104,41 @@ class ChangesInTurnIT {
                         each -> each.get(0) == Errors.NONE && each.get(1) != Errors.NOT_CONTROLLER);
 
         assertThat(errors).containsExactly(Errors.NONE, Errors.NONE);
+    }
+
+    @Test
+    void editsBehindAMalformedOneGiveTheirMemoryBack() throws IOException {
+        var edit = (IncrementalAlterConfigsRequestData) Changes.retention("edited", 0);
+        edit.resources().forEach(topic -> topic.configs().forEach(setting -> setting.setValue("1".repeat(2000))));
+        byte[] sound = RawClient.frame(edit, versionOf(edit));
+        ByteBuffer burst = ByteBuffer.allocate(8 * sound.length);
+        int shortened = sound.length - 2 * Integer.BYTES;
+        burst.putInt(shortened).put(sound, Integer.BYTES, shortened);
+        for (int i = 0; i < 7; i++) {
+            burst.put(sound);
+        }
+        byte[] bytes = Arrays.copyOf(burst.array(), burst.position());
+
+        for (int i = 0; i < 100; i++) {
+            try (RawClient client = connect(atController)) {
+                client.send(bytes);
+                assertThat(client.isClosedByNode()).isTrue();
+            } catch (SocketException reset) {
+                // The node hung up before all was sent.
+            }
+        }
+
+        await().atMost(Stock.TIMEOUT)
+                .untilAsserted(() -> assertThat(metricsOfController())
+                        .containsPattern("(?m)^cleave_request_backlog_bytes 0(\\.0)?$"));
+    }
+
+    private static String metricsOfController() throws IOException {
+        Address address = stock.cluster().node(controller).config().address(Setting.METRICS_PORT);
+        try (InputStream in =
+                URI.create("http://" + address + "/metrics").toURL().openStream()) {
+            return new String(in.readAllBytes(), StandardCharsets.UTF_8);
+        }
     }
 
     /** In one write. */

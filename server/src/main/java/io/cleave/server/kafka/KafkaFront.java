@@ -52,6 +52,7 @@ import io.cleave.server.kafka.wire.LateRequestGuard;
 import io.cleave.server.kafka.wire.Limits;
 import io.cleave.server.kafka.wire.MemoryPools;
 import io.cleave.server.kafka.wire.RequestMetrics;
+import io.cleave.server.kafka.wire.WideRequests;
 import io.cleave.server.listing.GroupShares;
 import io.cleave.server.listing.TopicLister;
 import io.cleave.server.metrics.Metric;
@@ -122,7 +123,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         queryThreads = new FairThreads(limits.threads(), "kafka-query");
         inflaters = new FairThreads(limits.threads(), "kafka-inflate");
         RingUpdates ringUpdates = new RingUpdates(tables);
-        MemoryPools budgets = MemoryPools.of(limits, gate);
+        MemoryPools budgets = MemoryPools.of(limits, gate, WideRequests.forThisProcess());
         EventExecutor directoryThread = queryThreads.next();
         directory = new TopicDirectory(self.id(), broker, context.peers(), tables, directoryThread);
         controller = new Controller(self.id(), broker, directory, tables, precedence::deleting, directoryThread);
@@ -246,7 +247,6 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         private final LateRequestGuard lateRequests = new LateRequestGuard(pauses);
         private final Precedence.Sender sender = precedence.connected();
         private final TopicTurns turns = new TopicTurns();
-        private CompletableFuture<?> lastEdit = CompletableFuture.completedFuture(null);
         private boolean justFetched;
 
         @Override
@@ -281,10 +281,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                     after(inTurn(announced, request), request, () -> createPartitions.handle(request, thread));
                 case DELETE_TOPICS ->
                     after(turns.turnOf(request), request, () -> topicAdmin.delete(request, caller, thread));
-                case ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS ->
-                    lastEdit = admin.alterAfter(
-                            CompletableFuture.allOf(lastEdit, inTurn(announced, request)), request, thread);
-                case DELETE_RECORDS -> after(inTurn(announced, request), request, () -> admin.handle(request, thread));
+                case ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS, DELETE_RECORDS ->
+                    after(inTurn(announced, request), request, () -> admin.handle(request, thread));
                 case DESCRIBE_CONFIGS, DESCRIBE_CLUSTER, DESCRIBE_LOG_DIRS -> admin.handle(request, thread);
                 case INIT_PRODUCER_ID -> request.on(thread, () -> CoordinatorApis.initProducerId(request));
                 case FIND_COORDINATOR,

@@ -7,7 +7,6 @@ import io.cleave.core.table.Table;
 import io.cleave.core.topic.settings.SettingRules;
 import io.cleave.server.kafka.common.TopicDirectory;
 import io.cleave.server.kafka.wire.KafkaRequest;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
@@ -31,21 +30,6 @@ public final class AdminApis {
         describeLogDirs = new DescribeLogDirsApi(broker, logs, "node-" + self.id() + ":" + dataDir);
     }
 
-    /** One connection's edits must get their tickets in the order that they were sent. Returns when the next may begin. */
-    public CompletableFuture<?> alterAfter(CompletableFuture<?> earlier, KafkaRequest request, Executor queryThread) {
-        Executor thread = task -> request.on(queryThread, task);
-        CompletableFuture<Void> over = new CompletableFuture<>();
-        var unused = earlier.thenRun(() -> thread.execute(() -> {
-            CompletableFuture<?> editing = CompletableFuture.completedFuture(null);
-            try {
-                editing = alterConfigs.handle(request, thread);
-            } finally {
-                var unusedToo = editing.whenComplete((done, failure) -> over.complete(null));
-            }
-        }));
-        return over;
-    }
-
     /** The settings of a topic are some fifty times as long as its name. */
     public static boolean describesMany(KafkaRequest describeConfigs) {
         return describeConfigs.size() > FEW_NAMES_BYTES;
@@ -64,6 +48,7 @@ public final class AdminApis {
         thread.execute(() -> {
             switch (request.api()) {
                 case DESCRIBE_CONFIGS -> describeConfigs(request, thread);
+                case ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS -> alterConfigs.handle(request, thread);
                 case DELETE_RECORDS -> deleteRecords.handle(request, thread);
                 case DESCRIBE_CLUSTER -> describeCluster.handle(request);
                 case DESCRIBE_LOG_DIRS -> describeLogDirs.handle(request, thread);

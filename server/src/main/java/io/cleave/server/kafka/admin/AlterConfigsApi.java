@@ -13,7 +13,6 @@ import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.apache.kafka.common.config.ConfigResource;
@@ -39,7 +38,7 @@ record AlterConfigsApi(SettingsEditor editor, Supplier<SettingRules> rules) {
         }
     }
 
-    CompletableFuture<Void> handle(KafkaRequest request, Executor thread) {
+    void handle(KafkaRequest request, Executor thread) {
         Struct asked = SchemaReader.read(
                 request,
                 isIncremental(request) ? IncrementalAlterConfigsRequestData.SCHEMAS : AlterConfigsRequestData.SCHEMAS);
@@ -60,7 +59,8 @@ record AlterConfigsApi(SettingsEditor editor, Supplier<SettingRules> rules) {
                 outcomes.put(resource, Refusal.of(e));
             }
         }
-        return editor.apply(List.copyOf(changes.values()), (Boolean) asked.get("validate_only"), request::isStillWanted)
+        var unusedChain = editor.apply(
+                        List.copyOf(changes.values()), (Boolean) asked.get("validate_only"), request::isStillWanted)
                 .thenRun(() -> thread.execute(() -> {
                     changes.values().forEach(change -> audit(request, change));
                     changes.forEach((resource, change) -> outcomes.put(resource, change.refusal));

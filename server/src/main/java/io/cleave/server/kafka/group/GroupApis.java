@@ -84,7 +84,9 @@ public final class GroupApis {
     }
 
     private void inTurn(KafkaRequest request, CompletableFuture<Runnable> step) {
-        turn = turn.thenAcceptBothAsync(step, (earlier, work) -> request.guarded(work), thread);
+        // A failed turn would leave all later requests unanswered, and holding their memory.
+        CompletableFuture<Runnable> surely = step.exceptionally(failure -> () -> request.fail(failure));
+        turn = turn.thenAcceptBothAsync(surely, (earlier, work) -> request.guarded(work), thread);
     }
 
     private void dispatch(KafkaRequest request) {

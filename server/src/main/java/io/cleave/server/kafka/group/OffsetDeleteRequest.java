@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.group;
 
 import io.cleave.core.group.OffsetKey;
+import io.cleave.server.kafka.common.Entries;
 import io.cleave.server.kafka.common.SchemaReader;
 import io.cleave.server.kafka.common.Unkeyed;
 import io.cleave.server.kafka.wire.KafkaRequest;
@@ -18,6 +19,10 @@ import org.apache.kafka.common.protocol.types.Struct;
 public record OffsetDeleteRequest(String groupId, List<OffsetKey> keys) {
     public static OffsetDeleteRequest parse(KafkaRequest request) {
         Struct asked = SchemaReader.read(request, OffsetDeleteRequestData.SCHEMAS);
+        Entries.boundOverlongNames(
+                SchemaReader.structs(asked, "topics"),
+                topic -> topic.getString("name"),
+                topic -> SchemaReader.structs(topic, "partitions"));
         return new OffsetDeleteRequest(
                 asked.getString("group_id"),
                 SchemaReader.structs(asked, "topics").stream()

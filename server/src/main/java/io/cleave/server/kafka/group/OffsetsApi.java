@@ -110,6 +110,7 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory) {
         OffsetFetchRequestData asked = request.parse(new OffsetFetchRequestData());
         if (asked.topics() != null) {
             Entries.hold(request, asked.topics(), topic -> topic.partitionIndexes());
+            Entries.boundOverlongNames(asked.topics(), topic -> topic.name(), topic -> topic.partitionIndexes());
         }
         // Without repeats, each of which could cost 4 KB in the response.
         List<OffsetKey> keys = asked.topics() == null

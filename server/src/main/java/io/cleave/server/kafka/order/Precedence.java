@@ -9,7 +9,6 @@ import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ChangeClaim;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.Retirable;
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
@@ -163,12 +162,12 @@ public final class Precedence implements Announcer.Listener {
     }
 
     private CompletableFuture<Boolean> tellOfChanges(Subjects subjects, long source) {
-        LongList settings = subjects.settings;
-        LongList edits = subjects.edits;
-        LongList others = subjects.others;
-        return otherNodes.tellInTurn(
-                messagesFor(Math.max(edits.size(), others.size())),
-                index -> new Directory.Edited(part(settings, index), part(edits, index), part(others, index), source));
+        int messages = messagesFor(Math.max(subjects.edits.size(), subjects.others.size()));
+        return otherNodes.tellInTurn(messages, index -> edited(subjects, source, index));
+    }
+
+    private static Directory.Edited edited(Subjects all, long source, int index) {
+        return new Directory.Edited(part(all.settings, index), part(all.edits, index), part(all.others, index), source);
     }
 
     private CompletableFuture<Boolean> tellOfGuests(OtherNodes nodes, Subjects.Kind kind, List<Youngest.Guest> guests) {
@@ -200,17 +199,23 @@ public final class Precedence implements Announcer.Listener {
         return new Repeats.Moment(connections, dates.now());
     }
 
-    /** Returns what a gateway's client has thereby taken over. */
-    private synchronized List<Youngest.Guest> note(Repeats.Origin origin, long asker, Subjects subjects) {
+    /** Returns what a gateway's client has thereby taken over. The lock is held briefly, since the peers' thread takes it too. */
+    private List<Youngest.Guest> note(Repeats.Origin origin, long asker, Subjects subjects) {
         Youngest youngest = byKind.get(subjects.kind.ordinal());
         List<Youngest.Guest> takenOver = new ArrayList<>();
-        subjects.decides.forEach((long key) -> {
-            if (youngest.note(key, asker, origin)) {
-                takenOver.add(new Youngest.Guest(key, asker, origin.source(), origin.guestBeganAt()));
+        for (int index = 0; index < messagesFor(subjects.size()); index++) {
+            List<Long> keys = part(subjects.decides, index);
+            Directory.Edited edited = edited(subjects, origin.source(), index);
+            synchronized (this) {
+                for (long key : keys) {
+                    if (youngest.note(key, asker, origin)) {
+                        takenOver.add(new Youngest.Guest(key, asker, origin.source(), origin.guestBeganAt()));
+                    }
+                    touch(key);
+                }
+                note(edited, false);
             }
-            touch(key);
-        });
-        note(new Directory.Edited(subjects.settings, subjects.edits, subjects.others, origin.source()), false);
+        }
         return takenOver;
     }
 
@@ -228,6 +233,17 @@ public final class Precedence implements Announcer.Listener {
 
     private void touch(long key) {
         touches.add(key * scatter);
+    }
+
+    /** Long news is told a part at a time, and may outlast its request. A key takes half of what a named partition does. */
+    private static Runnable borrowForNews(KafkaRequest request, Subjects subjects, Claim claim) {
+        boolean hasNews = claim.origin.guestBeganAt() != 0 || !subjects.changes.isEmpty();
+        try {
+            return request.borrowEntries(hasNews && subjects.size() > MAX_TOLD ? subjects.size() / 2 : 0);
+        } catch (MalformedException noRoom) {
+            claim.fail(UNTOLD);
+            throw noRoom;
+        }
     }
 
     /** One connection. For its I/O thread. */
@@ -318,6 +334,9 @@ public final class Precedence implements Announcer.Listener {
             CompletableFuture<Void> mayBegin = new CompletableFuture<>();
             queryThread.execute(() -> {
                 Subjects subjects = new Subjects(request, client);
+                Claim claim = new Claim(origin, asker, namedRing, roundTrips.sentAfter(), subjects);
+                request.orderBy(claim);
+                Runnable giveBack = borrowForNews(request, subjects, claim);
                 List<Youngest.Guest> takenOver = note(origin, asker, subjects);
                 if (!subjects.touched.isEmpty()) {
                     admins.changed(number, subjects.touched);
@@ -325,10 +344,9 @@ public final class Precedence implements Announcer.Listener {
                         admins.overtake(number, client, subjects.touched);
                     }
                 }
-                Claim claim = new Claim(origin, asker, namedRing, roundTrips.sentAfter(), subjects);
-                request.orderBy(claim);
                 var unused = tellOfChanges(subjects, origin.source())
                         .thenCombine(tellOfGuests(otherNodes, subjects.kind, takenOver), Boolean::logicalAnd)
+                        .whenComplete((told, failure) -> giveBack.run())
                         .thenAccept(told -> {
                             if (!told && !isOwnClient && !subjects.changes.isEmpty()) {
                                 claim.fail(UNTOLD);

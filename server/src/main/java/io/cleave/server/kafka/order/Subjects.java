@@ -116,6 +116,11 @@ final class Subjects {
         return ~topic;
     }
 
+    /** The length of the longest list that is noted or told. */
+    int size() {
+        return Math.max(decides.size(), changes.size());
+    }
+
     boolean mayDeleteRecords() {
         return !edits.isEmpty() || request.api() == Api.DELETE_RECORDS;
     }

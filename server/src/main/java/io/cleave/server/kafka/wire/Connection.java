@@ -316,7 +316,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void dropArriving() {
         if (arriving != null) {
-            arriving.budget.giveBack(arriving.cost);
+            arriving.release();
             arriving = null;
         }
     }
@@ -337,8 +337,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return false;
         }
         Throttles throttles = principal.throttles();
-        Throttles.Kind kind = Throttles.Kind.of(frames.waitingApiKey());
+        short apiKey = frames.waitingApiKey();
+        Throttles.Kind kind = Throttles.Kind.of(apiKey);
         long delay = throttles == null ? 0 : throttler.delay(throttles, kind, length);
+        delay = Math.max(delay, budgets.wide().delay(principal.name(), apiKey, length, nanos()));
         if (delay > 0) {
             pause(delay);
             return false;
@@ -352,6 +354,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         MemoryPool budget = frames.isWhole(length) ? budgets.arrived() : budgets.arriving();
         Slot slot = new Slot(budget, length);
+        budgets.wide().begin(principal.name(), apiKey, slot, nanos());
         awaitingBudget = !budget.take(slot.cost, () -> post(() -> admitAfterWait(slot)));
         if (!awaitingBudget) {
             admit(slot);
@@ -369,7 +372,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void admitAfterWait(Slot slot) {
         awaitingBudget = false;
         if (closed) {
-            slot.budget.giveBack(slot.cost);
+            slot.release();
         } else {
             admit(slot);
             startRequests();

@@ -253,13 +253,12 @@ public final class KafkaRequest {
 
     /** Counts so many topics, partitions or groups against the heap until the answer. If there is no room, this throws. */
     public void holdEntries(long count) {
-        if (count > Limits.FREE_ENTRIES) {
-            MemoryPool pool = connection.budgets.entries();
-            if (!pool.tryTake(count * Limits.BYTES_PER_ENTRY)) {
-                throw new MalformedException("there is no memory for " + count + " more topics, partitions or groups");
-            }
-            slot.whenReleased(() -> pool.giveBack(count * Limits.BYTES_PER_ENTRY));
-        }
+        slot.whenReleased(borrowEntries(count));
+    }
+
+    /** The same, for what may outlast the answer. Run the result once to give them back. */
+    public Runnable borrowEntries(long count) {
+        return connection.budgets.takeEntries(count);
     }
 
     /** Counts memory that is kept for the response until it is encoded. If there is none, this throws. */

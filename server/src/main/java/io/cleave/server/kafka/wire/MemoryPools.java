@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.wire;
 
+import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.security.Principal;
 
 /**
@@ -20,9 +21,21 @@ public record MemoryPools(
         LargeResponses toQueries,
         LargeResponses toAppends,
         AppendGate appends,
-        CostlyRequests costly) {
+        CostlyRequests costly,
+        WideRequests wide) {
     public static MemoryPools of(Limits limits) {
-        return of(limits, new AppendGate());
+        return of(limits, new AppendGate(), WideRequests.unpaced());
+    }
+
+    /** Returns what gives them back. If there is no room, this throws. */
+    Runnable takeEntries(long count) {
+        if (count <= Limits.FREE_ENTRIES) {
+            return () -> {};
+        }
+        if (!entries.tryTake(count * Limits.BYTES_PER_ENTRY)) {
+            throw new MalformedException("there is no memory for " + count + " more topics, partitions or groups");
+        }
+        return () -> entries.giveBack(count * Limits.BYTES_PER_ENTRY);
     }
 
     MemoryPools shareOf(Principal principal) {
@@ -34,10 +47,11 @@ public record MemoryPools(
                 toQueries,
                 toAppends,
                 appends,
-                costly);
+                costly,
+                wide);
     }
 
-    public static MemoryPools of(Limits limits, AppendGate appends) {
+    public static MemoryPools of(Limits limits, AppendGate appends, WideRequests wide) {
         return new MemoryPools(
                 new MemoryPool(limits.requestBytes() / 2),
                 new MemoryPool(limits.requestBytes() / 2),
@@ -47,6 +61,7 @@ public record MemoryPools(
                 new LargeResponses(2L * limits.responseBytes()),
                 new LargeResponses(limits.responseBytes()),
                 appends,
-                new CostlyRequests());
+                new CostlyRequests(),
+                wide);
     }
 }

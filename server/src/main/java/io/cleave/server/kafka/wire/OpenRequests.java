@@ -56,6 +56,10 @@ final class OpenRequests {
             held = cost;
         }
 
+        int requestBytes() {
+            return cost - OVERHEAD_BYTES;
+        }
+
         boolean isAnswered() {
             return response != null;
         }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One connection to a {@link Precedence}, with nothing behind it. */
 final class Asker implements ConnectionHandler {
+    final MemoryPools budgets = MemoryPools.of(Limits.SMALL);
     private final EmbeddedChannel channel = new EmbeddedChannel();
     private final Precedence.Sender sender;
     private final String id;
@@ -33,7 +34,7 @@ final class Asker implements ConnectionHandler {
         this.id = id;
         sender = node.connected();
         channel.freezeTime();
-        channel.pipeline().addLast(new Connection(channel, Limits.SMALL, MemoryPools.of(Limits.SMALL), this));
+        channel.pipeline().addLast(new Connection(channel, Limits.SMALL, budgets, this));
         isServed(new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("1"));
     }
 
@@ -55,14 +56,18 @@ final class Asker implements ConnectionHandler {
     }
 
     boolean isServed(ApiMessage request) {
+        send(request);
+        assertThat(channel.isOpen()).isTrue();
+        return mayGoOn();
+    }
+
+    void send(ApiMessage request) {
         short version = Api.advertised().apiKeys().find(request.apiKey()).maxVersion();
         RequestHeader header = new RequestHeader(ApiKeys.forId(request.apiKey()), version, id, 0);
         ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), request, version);
         channel.writeInbound(Unpooled.buffer().writeInt(body.remaining()).writeBytes(body));
         channel.runPendingTasks();
         channel.releaseOutbound();
-        assertThat(channel.isOpen()).isTrue();
-        return mayGoOn();
     }
 
     /** The connection then goes on to the requests that it had no room for. */

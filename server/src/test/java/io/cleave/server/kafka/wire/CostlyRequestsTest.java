@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -243,6 +244,46 @@ class CostlyRequestsTest implements GroupBroker {
         others.get(0).end();
         passSomeTime(node);
         assertThat(node.channel.outboundMessages()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @MethodSource("aboutOffsets")
+    void manyPartitionsOfAnOverlongNameNeverReachTheNode(BiFunction<String, List<Integer>, ApiMessage> request) {
+        List<Integer> many = IntStream.range(0, 8000).boxed().toList();
+        EmbeddedChannel hostile = connect("a");
+
+        send(hostile, request.apply("x".repeat(32_000), many));
+        hostile.runPendingTasks();
+        assertThat(answerAll()).isZero();
+        assertThat(hostile.isOpen()).isFalse();
+
+        send(connect("a"), request.apply("x".repeat(249), many));
+        send(connect("a"), request.apply("x".repeat(32_000), List.of(0)));
+        assertThat(answerAll()).isEqualTo(2);
+    }
+
+    static List<BiFunction<String, List<Integer>, ApiMessage>> aboutOffsets() {
+        return List.of(CostlyRequestsTest::offsetFetch, CostlyRequestsTest::offsetDeletion);
+    }
+
+    private static ApiMessage offsetFetch(String topic, List<Integer> partitions) {
+        return new OffsetFetchRequestData()
+                .setGroupId("g")
+                .setTopics(List.of(new OffsetFetchRequestData.OffsetFetchRequestTopic()
+                        .setName(topic)
+                        .setPartitionIndexes(partitions)));
+    }
+
+    private static ApiMessage offsetDeletion(String topic, List<Integer> partitions) {
+        var request = new OffsetDeleteRequestData().setGroupId("g");
+        request.topics()
+                .add(new OffsetDeleteRequestData.OffsetDeleteRequestTopic()
+                        .setName(topic)
+                        .setPartitions(partitions.stream()
+                                .map(index -> new OffsetDeleteRequestData.OffsetDeleteRequestPartition()
+                                        .setPartitionIndex(index))
+                                .toList()));
+        return request;
     }
 
     private static void passSomeTime(LoneNode node) {

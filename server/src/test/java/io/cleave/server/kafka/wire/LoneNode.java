@@ -183,11 +183,12 @@ final class LoneNode implements ConnectionHandler, Clock {
             case DELETE_TOPICS ->
                 new TopicAdminApi(new TopicCreator(directory), controller, new TopicAuthorizer(directory), () -> TABLE)
                         .delete(request, caller, thread);
-            case ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS -> {
-                var unused = new AdminApis(INFO, "data", node, directory, logs, () -> TABLE)
-                        .alterAfter(CompletableFuture.completedFuture(null), request, thread);
-            }
-            case DELETE_RECORDS, DESCRIBE_CONFIGS, DESCRIBE_CLUSTER, DESCRIBE_LOG_DIRS ->
+            case ALTER_CONFIGS,
+                    INCREMENTAL_ALTER_CONFIGS,
+                    DELETE_RECORDS,
+                    DESCRIBE_CONFIGS,
+                    DESCRIBE_CLUSTER,
+                    DESCRIBE_LOG_DIRS ->
                 new AdminApis(INFO, "data", node, directory, logs, () -> TABLE).handle(request, thread);
             case INIT_PRODUCER_ID -> CoordinatorApis.initProducerId(request);
             case FIND_COORDINATOR -> FindCoordinatorApi.handle(request, group -> Optional.empty());
