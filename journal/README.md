@@ -53,6 +53,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A healthy node that is held up for a second is evicted](bugs/kb32-healthy-nodes-evicted.md) | open |
 | [Two bad disks of an open ledger can end it early, and nothing notices](bugs/kb6-two-bad-disks-of-a-ledger.md) | open |
 | [A record that is too large can make librdkafka's idempotent producer store other records twice](bugs/large-record-duplicates-rdkafka.md) | open |
+| [Edits behind a malformed one kept their memory, until the node answered nobody](bugs/bad-edit-leaks-memory.md) | fixed |
+| [The news of huge commits filled the heap, and had nodes evicted](bugs/commit-news-outlives-request.md) | fixed |
 | [A late change acted once its partition had come back to the node](bugs/late-change-meets-returning-partition.md) | fixed |
 | [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | partly fixed |
 | [A restore gives up a moved ledger whose holders aren't running](bugs/moved-ledger-of-absent-node.md) | partly fixed |
@@ -61,19 +63,17 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [An older store is believed while all who know better are away](bugs/older-store-unnoticed.md) | open |
 | [An overwrite of the file being written is missed if it falls within one of the node's own writes](bugs/overwrite-within-a-write.md) | open |
 | [librdkafka's deletion of a topic got NOT_CONTROLLER on a cluster without faults](bugs/rdkafka-not-controller.md) | partly fixed |
-| [After a failover, librdkafka's repeat of an older commit undoes a confirmed one](bugs/rdkafka-repeats-older-commit.md) | open |
+| [librdkafka's repeat of an older commit undid a confirmed one](bugs/rdkafka-repeats-older-commit.md) | partly fixed |
 | [librdkafka's idempotent producer stores records twice once any of its records has timed out](bugs/rdkafka-timeout-stores-twice.md) | partly fixed |
 | [A reader couldn't tell that its topic had been deleted and had grown past its offset](bugs/reader-misses-new-topic.md) | partly fixed |
 | [A rebuilt disk can hold twice the size limit](bugs/rebuilt-disk-exceeds-limit.md) | open |
 | [Splits and failovers wait for half of the nodes after the store restarts or elects](bugs/restarted-store-waits-for-nodes.md) | open |
 | [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
-| [Sarama reports offset 0 for some records that it has sent again](bugs/sarama-reports-offset-zero.md) | open |
 | [A wiped store is seeded again if every process that is asked is empty too](bugs/second-ring-beside-unlisted-nodes.md) | open |
 | [A slow failover made librdkafka's group rebalance and skip records](bugs/slow-failover-skips-rdkafka.md) | partly fixed |
 | [On links of 50 Mbit/s or less, heirs are evicted as they take over](bugs/slow-link-evicts-heirs.md) | open |
 | [Two store members that are rolled back together can outvote the one that is right](bugs/two-members-rolled-back.md) | open |
 | [A store member kept a write that was never committed, and acknowledged records were lost](bugs/uncommitted-write-returns.md) | partly fixed |
-| [Very wide fetches make a node with a small heap wait for its collector](bugs/wide-fetches-outrun-collector.md) | open |
 | [Groups that commit faster than the write rate lose their members](bugs/write-rate-expels-members.md) | open |
 | [A commit that waited for its topic's owner landed after the next one](bugs/abandoned-commit-lands-late.md) | fixed |
 | [Abandoned joins stopped a node from reading any request](bugs/abandoned-joins-wedge-node.md) | fixed |
@@ -108,6 +108,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [After a move of the store, the cluster waited for drained nodes](bugs/drained-nodes-still-needed.md) | fixed |
 | [While the fullest node was down, a size limit's dry run announced that nothing would go](bugs/dry-run-misses-absent-nodes.md) | fixed |
 | [A size limit deleted many times what its dry run had announced](bugs/dry-run-says-too-little.md) | fixed |
+| [In a quiet cluster a store member whose disk gave I/O errors said that it was ready](bugs/failing-store-disk-ready.md) | fixed |
 | [In a failover the Java client failed valid appends to a topic with a small limit](bugs/failover-fails-small-records.md) | fixed |
 | [A failover made librdkafka renumber its batches and store records twice](bugs/first-batch-renumbering.md) | fixed |
 | [A fork that ran beside the healthy original never noticed it, and took its store when it stopped](bugs/fork-beside-healthy-original.md) | fixed |
@@ -115,6 +116,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A fork's check could miss a ledger that its writer had been slow to leave](bugs/fork-misdates-a-switch.md) | fixed |
 | [A fork from snapshots in the documented order lost old topics, or never served](bugs/fork-store-last.md) | fixed |
 | [A fork took over the original's standalone ZooKeeper when it reached that at another address](bugs/fork-takes-standalone-original.md) | fixed |
+| [A fork brought back a shorter retention and revoked tokens](bugs/fork-undoes-settings.md) | fixed |
 | [A first start that was interrupted just after the first election never finished](bugs/founding-interrupted.md) | fixed |
 | [LZ4 and zstd batches could carry bytes that the node never read](bugs/frames-with-hidden-tails.md) | fixed |
 | [A store with a full history got no quorum on slow links](bugs/full-store-never-elects.md) | fixed |
@@ -161,6 +163,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [The checker once reported two owners at 400 nodes](bugs/kb35-two-owners-at-scale.md) | fixed |
 | [Two audits failed, and their explanations were never tried](bugs/kb36-kb37-unexplained-audits.md) | fixed |
 | [On BookKeeper, `node-loss.yaml` twice failed to read back thousands of topics](bugs/kb38-read-back-on-bookkeeper.md) | fixed |
+| [One OffsetDelete with very long names had its node evicted](bugs/long-names-evict-node.md) | fixed |
 | [Beyond the write rate, librdkafka's confirmed commit went back](bugs/refused-commit-comes-back.md) | fixed |
 | [Commits within the write rate stopped the token's appends at their node](bugs/commits-starve-appends.md) | fixed |
 | [Two tests could race for a free port](bugs/kb40-tests-race-for-a-port.md) | fixed |
@@ -172,6 +175,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Each killed node left 14 MiB in the temporary folder](bugs/killed-node-leaves-library.md) | fixed |
 | [Through a gateway, a record that was too large stopped librdkafka's idempotent producer in a failover](bugs/large-record-kills-rdkafka.md) | fixed |
 | [Two overlapping revocations left no operator's token](bugs/last-operator-revoked.md) | fixed |
+| [A `cleave table accept-loss` that was paused at its start began a further epoch when it woke](bugs/late-accept-loss-runs-again.md) | fixed |
 | [A paused coordinator carried out operators' old requests](bugs/late-admin-request.md) | fixed |
 | [After a disk was replaced, a log that was closed late made the size limit delete younger records](bugs/late-close-hides-old-records.md) | fixed |
 | [A late CreateTopics brought back a topic that another client had deleted](bugs/late-creation-revives-topic.md) | fixed |
@@ -253,6 +257,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Sarama still rebalanced in most planned moves of its group](bugs/sarama-heartbeat-on-new-connection.md) | fixed |
 | [For 5 s after each split, Sarama's list of groups was short without an error](bugs/sarama-list-short-after-move.md) | fixed |
 | [Sarama's idempotent producer reported errors for stored records after a lost answer](bugs/sarama-rebatched-retry.md) | fixed |
+| [Sarama reported offset 0 for some records that it had sent again](bugs/sarama-reports-offset-zero.md) | fixed |
 | [A retry of 16 KB with millions of headers ended a node](bugs/sarama-retry-kills-node.md) | fixed |
 | [A coordinator with a new disk seeded a second ring in a wiped store](bugs/second-ring.md) | fixed |
 | [A secure gateway forgot the cluster's nodes while it had no clients](bugs/secure-gateway-forgets-nodes.md) | fixed |
@@ -307,6 +312,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Ring versions could repeat after a restore](bugs/versions-repeat-after-restore.md) | fixed |
 | [A tenant's waiting fetches kept every larger append out of a node](bugs/waiting-fetches-stall-appends.md) | fixed |
 | [One fetch from a tenant that may only read ended a small gateway](bugs/wide-fetches-kill-gateway.md) | fixed |
+| [Very wide fetches made a node's threads wait for its collector](bugs/wide-fetches-outrun-collector.md) | fixed |
 | [Small CreatePartitions requests had a node evicted](bugs/wide-questions-evict-node.md) | fixed |
 | [The name of a token that had left the tokens file couldn't be used again](bugs/withdrawn-token-keeps-its-name.md) | fixed |
 | [A token stayed valid after it left the tokens file, if it had ever been limited](bugs/withdrawn-token-stays-valid.md) | fixed |

@@ -148,6 +148,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     /** The client has had an answer already, from the authenticator. */
     Connection afterAuthentication() {
         greeting = Greeting.AWAITED;
+        clientKind.noteLogin();
         ApiVersionsApi.noteSoftware(this, SaslAuthenticator.softwareOf(channel));
         return this;
     }
@@ -316,7 +317,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
     private void dropArriving() {
         if (arriving != null) {
-            arriving.budget.giveBack(arriving.cost);
+            arriving.release();
             arriving = null;
         }
     }
@@ -337,8 +338,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
             return false;
         }
         Throttles throttles = principal.throttles();
-        Throttles.Kind kind = Throttles.Kind.of(frames.waitingApiKey());
+        short apiKey = frames.waitingApiKey();
+        Throttles.Kind kind = Throttles.Kind.of(apiKey);
         long delay = throttles == null ? 0 : throttler.delay(throttles, kind, length);
+        delay = Math.max(delay, budgets.wide().delay(principal.name(), apiKey, length, nanos()));
         if (delay > 0) {
             pause(delay);
             return false;
@@ -352,6 +355,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         MemoryPool budget = frames.isWhole(length) ? budgets.arrived() : budgets.arriving();
         Slot slot = new Slot(budget, length);
+        budgets.wide().begin(principal.name(), apiKey, slot, nanos());
         awaitingBudget = !budget.take(slot.cost, () -> post(() -> admitAfterWait(slot)));
         if (!awaitingBudget) {
             admit(slot);
@@ -369,7 +373,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     private void admitAfterWait(Slot slot) {
         awaitingBudget = false;
         if (closed) {
-            slot.budget.giveBack(slot.cost);
+            slot.release();
         } else {
             admit(slot);
             startRequests();
@@ -392,6 +396,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         arriving = null;
         open.start(slot, request.api());
         slot.revealsJavaProducer = clientKind.note(request.api());
+        clientKind.noteCorrelationId(frame.getInt(4), slot.admittedAtNanos);
         retirable.note(request.api());
         boolean isOpenToIt = !principal.isLimited() || LimitedApis.includes(request.api());
         request.guarded(isOpenToIt ? () -> handler.handle(request) : () -> LimitedApis.refuse(request));
@@ -475,7 +480,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         return nanos() - sinceNanos > limit.toNanos();
     }
 
-    private long nanos() {
+    long nanos() {
         return channel.eventLoop().ticker().nanoTime();
     }
 
