@@ -5,6 +5,7 @@ import io.cleave.common.Tags;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.ring.HashRange;
+import io.cleave.server.kafka.order.Moves.Loss;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ChangeClaim;
 import io.cleave.server.kafka.wire.KafkaRequest;
@@ -12,10 +13,8 @@ import io.cleave.server.kafka.wire.Retirable;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +46,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Precedence implements Announcer.Listener {
     private static final int MAX_LOOKED_UP_EACH_TIME = 64;
-    private static final int MAX_HAND_OVERS = 1024;
     private static final int MAX_TOLD = 4096;
 
     /** So that one token can't fill the memory of askers by making up clients' ids. */
@@ -64,9 +62,6 @@ public final class Precedence implements Announcer.Listener {
     private static final String UNTOLD = "another node can't be told of its change, and hasn't been evicted";
     private static final String MOVED = "what it changes has been at another node since the connection began";
 
-    /** @param connections how many had begun when this node stopped serving the range, or got it back */
-    private record Loss(HashRange range, long connections, long ringVersion) {}
-
     private final List<Youngest> byKind =
             Stream.of(Subjects.Kind.values()).map(kind -> new Youngest()).toList();
 
@@ -79,9 +74,8 @@ public final class Precedence implements Announcer.Listener {
     private final Touches touches = new Touches();
     private final IdleAdmins admins = new IdleAdmins();
     private final OtherNodes otherNodes;
-    private final Deque<Loss> handOvers = new ArrayDeque<>();
+    private final Moves moves = new Moves();
     private Loss eviction = new Loss(HashRange.ALL, 0, 0);
-    private List<HashRange> leaving = List.of();
     private long connections;
     private long connectionsBeforeAdmission;
 
@@ -96,7 +90,7 @@ public final class Precedence implements Announcer.Listener {
 
     public synchronized void evicted(long ringVersion) {
         eviction = new Loss(HashRange.ALL, connections, ringVersion);
-        handOvers.clear();
+        moves.forget();
         admins.retireAll();
     }
 
@@ -124,15 +118,12 @@ public final class Precedence implements Announcer.Listener {
 
     /** Call it when the range leaves this node, and again if it comes back. */
     public synchronized void moved(HashRange range, long ringVersion) {
-        handOvers.addFirst(new Loss(range, connections, ringVersion));
-        if (handOvers.size() > MAX_HAND_OVERS) {
-            handOvers.removeLast();
-        }
+        moves.add(new Loss(range, connections, ringVersion));
     }
 
     /** Clients are sent to these ranges' next owners, who couldn't tell that a change had been repeated here since. */
     public synchronized void leaving(List<HashRange> ranges) {
-        leaving = ranges;
+        moves.leaving(ranges);
     }
 
     /** Takes what another node's {@code otherNodes} was told. */
@@ -463,9 +454,7 @@ public final class Precedence implements Announcer.Listener {
             if (predates(eviction) || (mayDeleteRecords && origin.connection() <= connectionsBeforeAdmission)) {
                 return EVICTED;
             }
-            Stream<HashRange> moved =
-                    handOvers.stream().takeWhile(this::predates).map(Loss::range);
-            return Stream.concat(leaving.stream(), moved).anyMatch(this::hasPlaceIn) ? MOVED : null;
+            return moves.concernAnyOf(places, this::predates) ? MOVED : null;
         }
 
         /** Whether it would undo something if it were late, though nothing shows that it is. */
@@ -491,12 +480,6 @@ public final class Precedence implements Announcer.Listener {
                             .anyMatch(i -> repeats.wasRepeatedAndSuperseded(settings[i], edits[i], origin))
                     ? REPEATED
                     : null;
-        }
-
-        private boolean hasPlaceIn(HashRange range) {
-            int found = Arrays.binarySearch(places, range.first());
-            int next = found < 0 ? -found - 1 : found;
-            return next < places.length && range.contains(places[next]);
         }
 
         private boolean predates(Loss loss) {
