@@ -107,7 +107,10 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [The documents contradicted each other](bugs/documents-contradict-each-other.md) | fixed |
 | [`node drain --wait` ignored a held split that was copying to the node](bugs/drain-ignores-held-split.md) | fixed |
 | [After a move of the store, the cluster waited for drained nodes](bugs/drained-nodes-still-needed.md) | fixed |
+| [Drained nodes that still ran took the only copies of new records](bugs/drained-nodes-take-new-records.md) | fixed |
 | [While the fullest node was down, a size limit's dry run announced that nothing would go](bugs/dry-run-misses-absent-nodes.md) | fixed |
+| [A size limit took more than its dry run's upper figure, or than its figure during a repair](bugs/dry-run-misses-moved-topics.md) | fixed |
+| [A returning node's surplus copies made the size limit delete records](bugs/dry-run-misses-returning-disk.md) | fixed |
 | [A size limit deleted many times what its dry run had announced](bugs/dry-run-says-too-little.md) | fixed |
 | [In a quiet cluster a store member whose disk gave I/O errors said that it was ready](bugs/failing-store-disk-ready.md) | fixed |
 | [In a failover the Java client failed valid appends to a topic with a small limit](bugs/failover-fails-small-records.md) | fixed |
@@ -305,6 +308,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Large responses that nobody read ended a node](bugs/unread-answers-kill-node.md) | fixed |
 | [Lists of topics that their clients didn't read held up everybody's lists](bugs/unread-lists-delay-others.md) | fixed |
 | [Batches that stock readers can't parse were stored](bugs/unreadable-batches.md) | fixed |
+| [A file that a node couldn't even look at still counted as a whole copy](bugs/unreadable-disk-status-0.md) | fixed |
 | [Three more kinds of compressed batch were stored although librdkafka can't read them](bugs/unreadable-frames-remain.md) | fixed |
 | [The test of rolling upgrades didn't wait for the status, although it meant to](bugs/upgrade-test-never-waited.md) | fixed |
 | [Ring versions could repeat after a restore](bugs/versions-repeat-after-restore.md) | fixed |

@@ -13,7 +13,7 @@ and on an ensemble it gave running nodes no time to vouch again.
 An embedded store is now told apart without any node. `cleave fork` gives each member of a copy a store id that follows from the new cluster's, so the coordinator asks the members, and refuses
 in the same way if one serves under another id.
 
-**What stays open.** With a ZooKeeper of your own, a coordinator that never heard one of the original's nodes has nothing to go by. A store that has elected since they stopped holds just what a copy of it would. Counting the witnesses
+**What stays open.** With a ZooKeeper of your own, a coordinator that never heard one of the original's nodes has nothing to go by. Nodes that are paused or cut off from the store aren't heard either, as a tester has shown. A store that has elected since they stopped holds just what a copy of it would. Counting the witnesses
 of earlier runs would refuse every true copy, since a snapshot holds those too. The list of servers that an ensemble keeps wouldn't do either: a standalone server has none, and a true copy
 in another network may have the same.
 
@@ -23,5 +23,5 @@ in another network may have the same.
 
 **What was run.** The tester's script passes, and so do the two forks in `RollbackIT`. On separate processes, a fork took a stopped original's embedded store under other names before the members were asked, and is refused now.
 
-Known issue: if a fork's `store.members` names the original's store by an address that the original never used, and none of the original's nodes is running, the fork can take a ZooKeeper of your own for its copy.
+Known issue: if a fork's `store.members` names the original's store by an address that the original never used, and none of the original's nodes is running and using that store, the fork can take a ZooKeeper of your own for its copy.
 The original then no longer serves. Give a fork a real copy of the store.

@@ -6,5 +6,10 @@ import java.util.List;
  * How long a ledger is, and where it lies.
  *
  * @param entries of an open ledger, as many as are known to be durable
+ * @param awaitsRefill whether one of those nodes has a new disk, which repair has yet to fill
  */
-public record LedgerExtent(long logId, long id, long entries, long ageMs, List<Integer> nodes) {}
+public record LedgerExtent(long logId, long id, long entries, long ageMs, List<Integer> nodes, boolean awaitsRefill) {
+    public LedgerExtent(long logId, long id, long entries, long ageMs, List<Integer> nodes) {
+        this(logId, id, entries, ageMs, nodes, false);
+    }
+}

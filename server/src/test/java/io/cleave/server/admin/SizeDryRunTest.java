@@ -61,6 +61,20 @@ class SizeDryRunTest {
         }
     }
 
+    @Test
+    void aDiskThatRepairHasYetToFillIsNotTakenAsItIs() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            cluster.write(0).save(10);
+            assertThat(dryRun(cluster, 500, 500, 500)).contains("about 0");
+
+            cluster.members.replaceDisk(2, 77);
+
+            assertThat(dryRun(cluster, 500, 500, 1))
+                    .contains("replaced disk", "nobody can say")
+                    .doesNotContain("about 0");
+        }
+    }
+
     /** Of a limit of 1,000 MiB, after the first nodes have reported so many MiB each. */
     private static String dryRun(LogCluster cluster, int... reported) {
         BookieLogs logs = cluster.newLogs();

@@ -48,6 +48,17 @@ class SizeForecastTest {
     }
 
     @Test
+    void theUpperFigureAllowsForATopicsRecordsInOtherLogs() {
+        long gib = 1 << 30;
+        Map<Integer, Long> disks = Map.of(0, 9 * gib, 1, 9 * gib, 2, 9 * gib, 3, 11 * gib, 4, 11 * gib, 5, 11 * gib);
+        List<LedgerExtent> ledgers = List.of(
+                new LedgerExtent(1, 10, 10, 0, List.of(0, 1, 2)), new LedgerExtent(2, 20, 10, 0, List.of(3, 4, 5)));
+
+        assertThat(String.join(" ", SizeForecast.describe(disks, ledgers, new Retention(limit.ageMs(), 10 * gib))))
+                .containsPattern("Up to 60(\\.0)? GiB may go");
+    }
+
+    @Test
     void noFigureIsGivenWhileANodeWithRecordsIsSilent() {
         List<LedgerExtent> ledgers = List.of(new LedgerExtent(1, 10, 10, 0, List.of(0, 1, 2)));
 

@@ -236,12 +236,13 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     /** Starts this node's share of expiring old ledgers, and the clearing of its own bookie, until {@link #close()}. */
     public void startRetention(LocalBookie bookie) {
-        Expirer expirer = new Expirer(config.number(Setting.NODE_ID), chains, scheduler, this::replayFrom, scheduler);
+        int node = config.number(Setting.NODE_ID);
+        Expirer expirer = new Expirer(node, chains, scheduler, this::replayFrom, scheduler);
         DiskMonitor monitor = new DiskMonitor(bookie, tables, this::endGrain, scheduler);
         monitor.start();
         diskMonitor = monitor;
         RetentionWorker started = new RetentionWorker(
-                tables, monitor::usage, expirer, new DiskSweeper(chains, bookie, scheduler), scheduler);
+                tables, monitor::usage, expirer, new DiskSweeper(node, chains, bookie, scheduler), scheduler);
         started.start();
         retentionWorker = started;
     }
@@ -324,8 +325,17 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
                                 ledger.id(),
                                 Math.max(1, (ledger.isOpen() ? durable : ledger.end()) - ledger.first()),
                                 ledger.ageMs(),
-                                ledger.nodes()))
+                                ledger.nodes(),
+                                awaitsRefill(ledger)))
                         .toList());
+    }
+
+    /** Whether repair has yet to bring a replaced disk's copy back from another. */
+    private boolean awaitsRefill(Ledger ledger) {
+        Table table = tables.get();
+        long replaced =
+                ledger.copies().stream().filter(copy -> copy.isReplaced(table)).count();
+        return replaced > 0 && replaced < ledger.copies().size();
     }
 
     @Override

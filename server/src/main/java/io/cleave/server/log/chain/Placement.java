@@ -32,11 +32,13 @@ public final class Placement {
         }
     }
 
-    private static final int DRAINING = 3;
     private static final int DOWN = 16;
 
-    /** Closing a ledger can need all three of its bookies, and one that was drained and switched off never answers. */
-    private static final int RETIRED = 50;
+    /**
+     * A drained node may be switched off for good at any moment. It must not hold what others lack, and closing a ledger
+     * can need all three of its bookies.
+     */
+    private static final int DRAINING = 50;
 
     private static final int BESIDE_WRITER = 1;
     private static final int SHARING_BY_NEED = 1;
@@ -109,9 +111,7 @@ public final class Placement {
     }
 
     private int costOfAdding(Member member, List<Member> chosen) {
-        int cost = member.live()
-                ? health.apply(member.id()).cost + (member.draining() ? DRAINING : 0)
-                : isRetired(member) ? RETIRED : DOWN;
+        int cost = (member.live() ? health.apply(member.id()).cost : DOWN) + (member.draining() ? DRAINING : 0);
         for (Member other : chosen) {
             cost += sameMachine(member, other) ? sharing : 0;
         }

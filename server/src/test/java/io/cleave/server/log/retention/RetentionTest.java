@@ -277,7 +277,7 @@ class RetentionTest {
         // As from listings that are out of date.
         for (List<Long> logIds : List.of(List.<Long>of(), List.of(old.id))) {
             for (int node = 0; node < 3; node++) {
-                new DiskSweeper(cluster.chains, cluster.bookie(node), Scheduler.SYSTEM)
+                new DiskSweeper(node, cluster.chains, cluster.bookie(node), Scheduler.SYSTEM)
                         .sweep(Members.withRetention(cluster.members.table(), AT_ONCE), logIds);
             }
         }
@@ -351,7 +351,7 @@ class RetentionTest {
     private void sweep(int... nodes) throws Exception {
         for (int node : nodes) {
             ChainStore chains = cluster.newChains();
-            new DiskSweeper(chains, cluster.bookie(node), Scheduler.SYSTEM)
+            new DiskSweeper(node, chains, cluster.bookie(node), Scheduler.SYSTEM)
                     .sweep(
                             Members.withRetention(cluster.members.table(), AT_ONCE),
                             chains.survey().join().logIds());

@@ -76,6 +76,19 @@ class SizeLimitTest {
     }
 
     @Test
+    void aCopyThatItsChainHasForgottenCostsNoRecords() throws Exception {
+        WrittenLog log = close(0, fillFiles(cluster.write(0), 8));
+        Ledger ledger = cluster.lastLedger(log);
+        cluster.chains
+                .update(log.id, chain -> chain.repair(ledger.id(), copied -> copied.without(DISK)))
+                .join();
+
+        limitTo(24);
+
+        assertThat(cluster.chain(log).firstKept()).isZero();
+    }
+
+    @Test
     void aLedgerThatIsLargerThanTheLimitLosesOnlyItsFront() throws Exception {
         WrittenLog log = close(0, fillFiles(cluster.write(0), 8));
 
@@ -279,7 +292,7 @@ class SizeLimitTest {
     private void limitTo(long entries, Table known, ChainStore chains) throws Exception {
         Table table = Members.withRetention(known, new Retention(Retention.DEFAULT.ageMs(), entries * ENTRY_BYTES));
         List<Long> logIds = chains.survey().join().logIds();
-        new DiskSweeper(chains, cluster.bookie(DISK), Scheduler.SYSTEM).sweep(table, logIds);
+        new DiskSweeper(DISK, chains, cluster.bookie(DISK), Scheduler.SYSTEM).sweep(table, logIds);
     }
 
     private long bytesOnDisk() throws Exception {

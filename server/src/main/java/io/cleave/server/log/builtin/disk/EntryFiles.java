@@ -147,7 +147,7 @@ final class EntryFiles implements AutoCloseable {
 
     /** Without what follows the entries, which is zeros or a reused file's expired ones, where this process knows that. */
     long bytesOf(FileId file) throws IOException {
-        long length = Math.max(0, Fingerprint.of(file.in(folder)).bytes());
+        long length = Math.max(0, Fingerprint.orMissing(file.in(folder)).bytes());
         return Math.min(length, writtenBytes.getOrDefault(file, length));
     }
 
@@ -158,8 +158,11 @@ final class EntryFiles implements AutoCloseable {
     List<FileId> finishedAndUntouchedFor(Duration age) throws IOException {
         List<FileId> old = new ArrayList<>();
         for (FileId file : list(folder)) {
-            long touchedAt = Files.getLastModifiedTime(file.in(folder)).toMillis();
-            if (isFinished(file) && System.currentTimeMillis() - touchedAt >= age.toMillis()) {
+            Fingerprint seen = Fingerprint.orMissing(file.in(folder));
+            long touchedAt = seen.modifiedMicros() / 1000;
+            if (isFinished(file)
+                    && !seen.equals(Fingerprint.MISSING)
+                    && System.currentTimeMillis() - touchedAt >= age.toMillis()) {
                 old.add(file);
             }
         }

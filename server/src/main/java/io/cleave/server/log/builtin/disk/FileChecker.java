@@ -119,7 +119,7 @@ final class FileChecker implements EntryFiles.Listener {
 
     /** Whether the file is finished, and every entry in it is either readable or noted as damaged. */
     boolean isAsChecked(FileId file) throws IOException {
-        return inventory.checkedAs(file).equals(Optional.of(Fingerprint.of(file.in(folder))));
+        return inventory.checkedAs(file).equals(Optional.of(Fingerprint.orMissing(file.in(folder))));
     }
 
     /** Newest first, since those hold what a failover needs. */
@@ -153,7 +153,7 @@ final class FileChecker implements EntryFiles.Listener {
 
     private void readThrough(FileId file) throws IOException, InterruptedException {
         boolean finished = files.isFinished(file);
-        Fingerprint seen = Fingerprint.of(file.in(folder));
+        Fingerprint seen = Fingerprint.orMissing(file.in(folder));
         List<FileLocation> places = index.placesIn(file);
         int lost = 0;
         long pacedUpTo = 0;

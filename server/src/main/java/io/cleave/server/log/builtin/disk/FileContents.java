@@ -26,7 +26,7 @@ final class FileContents {
     }
 
     synchronized List<Stretch> of(FileId file, long partBytes) throws IOException {
-        Fingerprint seen = Fingerprint.of(file.in(folder));
+        Fingerprint seen = Fingerprint.orMissing(file.in(folder));
         Known before = known.get(file);
         if (before != null && before.seen().equals(seen) && before.partBytes() == partBytes) {
             return before.stretches();

@@ -31,6 +31,7 @@ public final class DiskSweeper implements Sweeper {
     /** How finely the size limit cuts. */
     private static final int STRETCHES_PER_LIMIT = 128;
 
+    private final int node;
     private final ChainStore chains;
     private final DistrustingBookie bookie;
     private final Entries store;
@@ -41,7 +42,8 @@ public final class DiskSweeper implements Sweeper {
 
     private long fileBegunAtNanos;
 
-    public DiskSweeper(ChainStore chains, LocalBookie host, Scheduler scheduler) {
+    public DiskSweeper(int node, ChainStore chains, LocalBookie host, Scheduler scheduler) {
+        this.node = node;
         this.scheduler = scheduler;
         fileBegunAtNanos = scheduler.nanos();
 
@@ -58,7 +60,8 @@ public final class DiskSweeper implements Sweeper {
         ChainLookup lookup = new ChainLookup(logIds, chains, scheduler);
         forgetExpiredLedgers(lookup);
         if (retention.limitsSize()) {
-            new SizeLimiter(table, chains, lookup, bookie, scheduler).dropOldest(keptStretches(retention, lookup));
+            new SizeLimiter(node, table, chains, lookup, bookie, scheduler)
+                    .dropOldest(keptStretches(retention, lookup));
             forgetExpiredLedgers(lookup);
             deleteEmptiedFiles(retention, lookup);
         }

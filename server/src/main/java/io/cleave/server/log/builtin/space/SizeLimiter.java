@@ -29,6 +29,7 @@ import java.util.concurrent.TimeoutException;
  * younger meanwhile. It serves for one pass, and blocks.
  */
 final class SizeLimiter {
+    private final int node;
     private final Table table;
     private final ChainStore chains;
     private final ChainLookup lookup;
@@ -37,7 +38,14 @@ final class SizeLimiter {
     private final Map<Long, Ledger> ledgers = new HashMap<>();
     private final Map<Long, Chain> chainsByLog = new HashMap<>();
 
-    SizeLimiter(Table table, ChainStore chains, ChainLookup lookup, DistrustingBookie bookie, Scheduler scheduler) {
+    SizeLimiter(
+            int node,
+            Table table,
+            ChainStore chains,
+            ChainLookup lookup,
+            DistrustingBookie bookie,
+            Scheduler scheduler) {
+        this.node = node;
         this.table = table;
         this.chains = chains;
         this.lookup = lookup;
@@ -57,7 +65,10 @@ final class SizeLimiter {
         }
     }
 
-    /** What the store doesn't mention can't be dropped, and nothing else must go in its place. */
+    /**
+     * What the store doesn't mention can't be dropped, and nothing else must go in its place. Nor must the three copies
+     * that count go for the sake of a fourth, which repair has made again elsewhere.
+     */
     private List<Stretch> inChains(List<Stretch> onDisk)
             throws InterruptedException, ExecutionException, TimeoutException {
         List<Stretch> known = new ArrayList<>();
@@ -66,9 +77,10 @@ final class SizeLimiter {
             if (logId != null && !chainsByLog.containsKey(logId)) {
                 Chain chain = lookup.chain(logId);
                 chainsByLog.put(logId, chain);
-                chain.ledgers().forEach(ledger -> ledgers.put(ledger.id(), ledger));
+                chain.ledgers().forEach(each -> ledgers.put(each.id(), each));
             }
-            if (ledgers.containsKey(stretch.ledgerId())) {
+            Ledger ledger = ledgers.get(stretch.ledgerId());
+            if (ledger != null && (ledger.isOpen() || ledger.copyOn(node).isPresent())) {
                 known.add(stretch);
             }
         }

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -200,6 +201,25 @@ class FileCheckerTest {
         assertThatThrownBy(() -> store.read(LEDGER, 3)).isInstanceOf(IOException.class);
 
         assertThat(store.damagedLedgers()).containsExactly(LEDGER);
+    }
+
+    /** A link to itself fails as a damaged inode does: with another error than that there is no such file. */
+    @Test
+    void aFileThatCannotBeLookedAtCountsAsLostAndHoldsUpNoOther() throws Exception {
+        Path file = fileOf(3);
+        store.beginAnotherFile();
+        assertThat(firstMissingOnceChecked()).isEqualTo(20);
+        Path aside = Files.move(file, root.resolve("aside"));
+        Files.createSymbolicLink(file, file);
+
+        assertThat(firstMissingOnceChecked()).isZero();
+        assertThat(store.damagedLedgers()).containsExactly(LEDGER);
+        assertThat(store.fileSizes()).hasSize(2);
+        assertThat(store.filesUntouchedFor(Duration.ZERO)).hasSize(1);
+
+        Files.delete(file);
+        Files.move(aside, file);
+        assertThat(firstMissingOnceChecked()).isEqualTo(20);
     }
 
     private void open() throws IOException {

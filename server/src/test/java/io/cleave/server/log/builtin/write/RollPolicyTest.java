@@ -131,6 +131,22 @@ class RollPolicyTest {
         }
     }
 
+    @Test
+    void drainedNodesThatStillRunGetNoLedgerThoughTheOtherDisksAreFullOrDown() {
+        Members members = Members.on("a", "b", "c", "d", "e").drain(3).drain(4);
+        RollPolicy policy = policy(members, 3);
+        WriteQuorum writing = new WriteQuorum(
+                Ledger.on(Ledger.id(members.table().version(), 0, 0), List.of(0, 1, 2))
+                        .startingAt(0),
+                1);
+        for (int node = 0; node < 5; node++) {
+            policy.fullDisks().note(node, node < 3, 0);
+        }
+
+        assertThat(policy.next(members.table(), writing, 0, 0, 0)).isEmpty();
+        assertThat(firstEnsemble(members.evict(1).evict(2), 3)).containsExactlyInAnyOrder(0, 1, 2);
+    }
+
     private static List<Integer> firstEnsemble(Members members, int foundingNodes) {
         return policy(members, foundingNodes)
                 .first(members.table())

@@ -19,4 +19,13 @@ public record Fingerprint(long bytes, long modifiedMicros) {
             return MISSING;
         }
     }
+
+    /** A file that can't be looked at, as with a damaged inode, is as good as gone, and must not hold up the others. */
+    public static Fingerprint orMissing(Path file) {
+        try {
+            return of(file);
+        } catch (IOException unreadable) {
+            return MISSING;
+        }
+    }
 }
