@@ -13,4 +13,4 @@ and about 2,400 records were lost when they were switched off.
 
 **The test.** `RollPolicyTest.drainedNodesThatStillRun…` fails without the fix.
 
-**What was run.** RUN1
+**What was run.** The tester's script, once. Appends were refused once the disks were full, and all 6,209 acknowledged records were read back.

@@ -13,4 +13,4 @@ While a replaced disk awaits its copies, it gives no figure. The deletion is unc
 
 **The tests.** `SizeForecastTest.theUpperFigureAllows…` and `SizeDryRunTest.aDiskThatRepairHasYetToFill…` fail without the fix.
 
-**What was run.** RUN3
+**What was run.** The tester's two scripts, once each. The same records go as before. The first is now told of up to 5.9 GiB, and the second that nobody can say.

@@ -13,4 +13,4 @@ When the node came back, 236 of 620 records went from every copy.
 
 **The test.** `SizeLimitTest.aCopyThatItsChainHasForgotten…` fails without the fix.
 
-**What was run.** RUN2
+**What was run.** The tester's script, once, without the drain. No record went.

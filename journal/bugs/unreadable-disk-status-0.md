@@ -12,4 +12,4 @@ Found by an independent tester of the core, with a library that answers for one 
 
 **The test.** `FileCheckerTest.aFileThatCannotBeLookedAt…` fails without the fix.
 
-**What was run.** RUN4
+**What was run.** The tester's script, once. The loss was reported and repaired.
