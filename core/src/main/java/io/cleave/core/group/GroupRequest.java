@@ -35,6 +35,7 @@ public sealed interface GroupRequest<R> {
      * @param subscriptions by protocol, with the preferred one first
      * @param takesIdFirst whether the client can be given its id and join again, so that a lost answer adds no member
      * @param canSkipAssignment whether the client can lead without assigning
+     * @param findsPartitionsUnread whether a static member that restarts subscribes to partitions that nobody is assigned
      */
     record Join(
             String groupId,
@@ -43,8 +44,25 @@ public sealed interface GroupRequest<R> {
             String protocolType,
             Subscriptions subscriptions,
             boolean takesIdFirst,
-            boolean canSkipAssignment)
+            boolean canSkipAssignment,
+            boolean findsPartitionsUnread)
             implements GroupRequest<Joined> {
+        public Join(
+                String groupId,
+                Sender sender,
+                GroupMember.Client client,
+                String protocolType,
+                Subscriptions subscriptions,
+                boolean takesIdFirst,
+                boolean canSkipAssignment) {
+            this(groupId, sender, client, protocolType, subscriptions, takesIdFirst, canSkipAssignment, false);
+        }
+
+        public Join findingPartitionsUnread() {
+            return new Join(
+                    groupId, sender, client, protocolType, subscriptions, takesIdFirst, canSkipAssignment, true);
+        }
+
         @Override
         public Joined failure(GroupError error) {
             return Joined.failed(error, sender.memberId());

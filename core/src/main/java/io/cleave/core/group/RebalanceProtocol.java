@@ -119,7 +119,9 @@ final class RebalanceProtocol {
             editor.apply(
                     new Enter(phase.state(), phase.generation(), phase.protocolType(), phase.protocol(), member.id()));
         }
-        if (phase.state() != STABLE || !JoinRules.electProtocol(group).equals(phase.protocol())) {
+        if (phase.state() != STABLE
+                || join.findsPartitionsUnread()
+                || !JoinRules.electProtocol(group).equals(phase.protocol())) {
             awaitRebalance(member, answer);
         } else if (leads(member) && join.canSkipAssignment() && knowsAllSubscriptions()) {
             answer.accept(joined(member, member.id(), true));

@@ -118,7 +118,9 @@ final class GroupScript implements Script {
     private static void restartStaticMember(Session session, GroupWire wire) throws Exception {
         var first = join(session, wire, "as a static member", join -> join.setGroupInstanceId("one"));
         Member earlier = new Member(first.memberId(), "one", first.generationId());
-        wire.sync(wire.syncRequest(earlier, session.name("orders")));
+        // Unlike Kafka, Cleave would rebalance at the restart if a partition were left unassigned.
+        String topic = session.name("orders");
+        wire.sync(wire.syncRequest(earlier, List.of(new TopicPartition(topic, 0), new TopicPartition(topic, 1))));
         join(session, wire, "after a restart", join -> join.setGroupInstanceId("one"));
         everythingAs(session, wire, "as a replaced member", earlier);
         session.ask("remove an unknown instance", () -> wire.leave(new Member("", "two", -1)));

@@ -90,8 +90,11 @@ record GroupWire(String group, RawClient client) implements AutoCloseable {
 
     /** It assigns the topic's first partition to the member. */
     SyncGroupRequestData syncRequest(Member member, String topic) {
-        byte[] assignment = Utils.toArray(
-                ConsumerProtocol.serializeAssignment(new Assignment(List.of(new TopicPartition(topic, 0)))));
+        return syncRequest(member, List.of(new TopicPartition(topic, 0)));
+    }
+
+    SyncGroupRequestData syncRequest(Member member, List<TopicPartition> partitions) {
+        byte[] assignment = Utils.toArray(ConsumerProtocol.serializeAssignment(new Assignment(partitions)));
         return new SyncGroupRequestData()
                 .setGroupId(group)
                 .setMemberId(member.id())

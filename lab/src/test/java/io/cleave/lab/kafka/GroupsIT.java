@@ -30,6 +30,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.consumer.CooperativeStickyAssignor;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -191,6 +192,26 @@ class GroupsIT {
                 until(() -> second.read().size() >= 2);
                 assertThat(second.read()).containsExactlyInAnyOrderElementsOf(later.subList(2, 4));
             }
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aStaticMemberThatRestartsReadsThePartitionsThatWereAddedMeanwhile(Via via) throws Exception {
+        String group = "grown-" + via;
+        write(List.of(group), new ArrayList<>());
+        Map<String, Object> named = Map.of("group.instance.id", "one", "session.timeout.ms", 240_000);
+        try (JavaMember first = new JavaMember(servers(via), group, group, named)) {
+            until(() -> first.read().size() == 1);
+        }
+        try (Admin admin = stock.admin()) {
+            admin.createPartitions(Map.of(group, NewPartitions.increaseTo(3)))
+                    .all()
+                    .get();
+        }
+
+        try (JavaMember second = new JavaMember(servers(via), group, group, named)) {
+            until(() -> second.assignment().size() == 3);
         }
     }
 

@@ -35,7 +35,7 @@ public final class GroupApis {
         this.thread = thread;
         this.tables = tables;
         GroupCalls calls = new GroupCalls(broker, thread);
-        membership = new MembershipApi(calls, relay);
+        membership = new MembershipApi(calls, relay, new UnreadPartitions(calls, directory));
         offsets = new OffsetsApi(calls, directory, new RepeatedCommits());
         admin = new GroupAdminApi(calls, shares);
     }
@@ -44,6 +44,8 @@ public final class GroupApis {
         request.on(thread, () -> {
             if (request.api() == Api.OFFSET_COMMIT) {
                 inTurn(request, offsets.prepareCommit(request).thenCompose(step -> afterCatchingUp(request, step)));
+            } else if (request.api() == Api.JOIN_GROUP) {
+                inTurn(request, membership.prepareJoin(request).thenCompose(step -> afterCatchingUp(request, step)));
             } else if (request.api() == Api.OFFSET_DELETE) {
                 // It reads every member's assignment, on the node's thread.
                 inTurn(
@@ -92,7 +94,6 @@ public final class GroupApis {
         switch (request.api()) {
             case FIND_COORDINATOR ->
                 FindCoordinatorApi.handle(request, group -> FindCoordinatorApi.ownerIn(tables.get(), group));
-            case JOIN_GROUP -> membership.join(request);
             case SYNC_GROUP -> membership.sync(request);
             case HEARTBEAT -> membership.heartbeat(request);
             case LEAVE_GROUP -> membership.leave(request);

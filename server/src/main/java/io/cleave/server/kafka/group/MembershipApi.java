@@ -47,13 +47,16 @@ final class MembershipApi {
 
     private final GroupCalls calls;
     private final HeartbeatRelay relay;
+    private final UnreadPartitions unread;
 
-    MembershipApi(GroupCalls calls, HeartbeatRelay relay) {
+    MembershipApi(GroupCalls calls, HeartbeatRelay relay, UnreadPartitions unread) {
+        this.unread = unread;
         this.calls = calls;
         this.relay = relay;
     }
 
-    void join(KafkaRequest request) {
+    /** Gives the step that puts the join to the group. */
+    CompletableFuture<Runnable> prepareJoin(KafkaRequest request) {
         JoinGroupRequestData asked = request.parse(new JoinGroupRequestData());
         Map<String, Bytes> offered = new LinkedHashMap<>();
         asked.protocols().forEach(protocol -> offered.putIfAbsent(protocol.name(), Bytes.wrap(protocol.metadata())));
@@ -71,7 +74,11 @@ final class MembershipApi {
                 Subscriptions.of(offered),
                 request.version() >= FIRST_JOIN_THAT_TAKES_AN_ID,
                 request.version() >= FIRST_JOIN_THAT_SKIPS_ASSIGNMENT);
-        calls.askAndWait(request, join, joined -> joinResponse(joined, request.version()));
+        return unread.existFor(request, join)
+                .thenApply(exist -> () -> calls.askAndWait(
+                        request,
+                        exist ? join.findingPartitionsUnread() : join,
+                        joined -> joinResponse(joined, request.version())));
     }
 
     private static JoinGroupResponseData joinResponse(GroupResponse.Joined joined, short version) {

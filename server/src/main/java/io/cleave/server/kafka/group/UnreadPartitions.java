@@ -1,0 +1,108 @@
+package io.cleave.server.kafka.group;
+
+import io.cleave.core.access.Permission;
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.group.Bytes;
+import io.cleave.core.group.GroupRequest;
+import io.cleave.core.group.GroupResponse.Description;
+import io.cleave.core.group.GroupResponse.Subscriber;
+import io.cleave.core.group.GroupState;
+import io.cleave.core.group.OffsetKey;
+import io.cleave.core.ring.TopicNames;
+import io.cleave.server.kafka.common.TopicDirectory;
+import io.cleave.server.kafka.wire.KafkaRequest;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Finds out whether a static consumer that restarts subscribes to a partition that nobody is assigned. A group's leader asks for a
+ * rebalance when it sees a topic appear or grow, but a new process takes the topics as it finds them.
+ */
+record UnreadPartitions(GroupCalls calls, TopicDirectory directory) {
+    private static final String CONSUMERS = "consumer";
+
+    /** Only so many of a subscription's topics are looked up. */
+    private static final int MAX_TOPICS = 4096;
+
+    private static final CompletableFuture<Boolean> NONE = CompletableFuture.completedFuture(false);
+
+    /** False also if it can't be told. */
+    CompletableFuture<Boolean> existFor(KafkaRequest request, GroupRequest.Join join) {
+        if (join.sender().instanceId().isEmpty()
+                || !join.sender().memberId().isEmpty()
+                || !join.protocolType().equals(CONSUMERS)
+                || !request.scope().permits(Permission.USE_GROUP, join.groupId())) {
+            return NONE;
+        }
+        CompletableFuture<Description> described = new CompletableFuture<>();
+        calls.broker().coordinate(new GroupRequest.Describe(join.groupId()), described::complete);
+        return described
+                .thenComposeAsync(group -> compare(request, join, group), calls.thread())
+                .exceptionally(cause -> {
+                    request.fail(cause);
+                    return false;
+                });
+    }
+
+    private CompletableFuture<Boolean> compare(KafkaRequest request, GroupRequest.Join join, Description group) {
+        Bytes subscription = join.subscriptions().byProtocol().get(group.protocol());
+        if (group.state() != GroupState.STABLE || subscription == null || request.hasLostItsClient()) {
+            return NONE;
+        }
+        Map<String, Integer> assigned;
+        try {
+            assigned = subscribedTopics(request, subscription);
+            for (Subscriber each : group.members()) {
+                count(each.member().assignment(), assigned);
+            }
+            request.holdEntries(assigned.size());
+        } catch (MalformedException unreadableOrNoMemory) {
+            return NONE;
+        }
+        List<OffsetKey> topics =
+                assigned.keySet().stream().map(name -> new OffsetKey(name, 0)).toList();
+        return CurrentTopics.lookUp(directory, topics, request)
+                .thenApply(found -> found.existing().values().stream()
+                        .anyMatch(topic -> assigned.getOrDefault(topic.name(), 0) < topic.partitions()));
+    }
+
+    /** Each with a count of 0. Every version of a subscription begins with its number and a list of topics. */
+    private static Map<String, Integer> subscribedTopics(KafkaRequest request, Bytes subscription) {
+        Map<String, Integer> topics = new HashMap<>();
+        ByteReader in = afterVersion(subscription);
+        for (int left = Math.min(in.int32(), MAX_TOPICS); left > 0; left--) {
+            String name = name(in);
+            if (TopicNames.isLegal(name) && request.scope().permits(Permission.DESCRIBE, name)) {
+                topics.put(name, 0);
+            }
+        }
+        return topics;
+    }
+
+    private static void count(Bytes assignment, Map<String, Integer> assigned) {
+        if (assignment.size() == 0) {
+            return;
+        }
+        ByteReader in = afterVersion(assignment);
+        for (int left = in.int32(); left > 0; left--) {
+            String name = name(in);
+            int partitions = in.int32();
+            in.slice(partitions * Integer.BYTES);
+            assigned.computeIfPresent(name, (topic, before) -> before + partitions);
+        }
+    }
+
+    private static ByteReader afterVersion(Bytes bytes) {
+        ByteReader in = new ByteReader(bytes.array());
+        in.slice(Short.BYTES);
+        return in;
+    }
+
+    private static String name(ByteReader in) {
+        return new String(in.raw(in.int8() << Byte.SIZE | in.int8()), StandardCharsets.UTF_8);
+    }
+}
