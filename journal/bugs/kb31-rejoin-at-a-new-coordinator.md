@@ -4,7 +4,9 @@ Status: partly fixed.
 
 **Found by** the tests with other people's clients.
 
-**How it shows.** After a move or a failover their group has a new generation, and they read again from its last commit. Nothing is skipped.
+**How it shows.** After a move or a failover their group has a new generation, and they read again from its last commit. An independent tester of the clients showed that they also skip records, which this file used to deny.
+Both commit a partition only once they have read a record from it, and by default start one without a commit at its end. Of 100 records written to such partitions, kafkajs missed 47 to 94 after a kill and 97 after a move.
+Sarama missed up to 100 after a kill, and 10 after its gateway's restart. Once, with nothing to commit, it kept dialling the dead node for the two minutes that the run lasted.
 
 **Cause.** These clients end their session when the coordinator changes, although the new one knows the member and its generation. Sarama 1.22's heartbeat loop ends on `NOT_COORDINATOR`, and after a lost connection it tries the same node three more times and ends. It then starts again from the committed offsets.
 
@@ -15,7 +17,12 @@ and its heartbeats follow. In three moves, one idle and two under load, its grou
 **Why the rest isn't fixed.** After a kill it is decided in the client before it reaches the new coordinator, so no answer can prevent it. kafkajs looks for a coordinator only when it joins, so the old node would have to pass on its commits too, for good.
 A commit could then be held up between the nodes and overtaken by a direct one, and nothing orders those two. That would trade records that are read twice for [offsets that go back](commit-goes-back.md).
 The new coordinator could keep the generation if a leader that rejoins assigns the same as before. But each of these clients starts again from its last commit anyway, so its user would gain nothing.
+Nor can Cleave give a partition without a commit the position that the client has dropped: a fetch names no group, and no request says where a consumer wants to start. Any offset that it made up would make the other kind of consumer skip records or read old ones.
+Sarama's `EOF` is the price of [refusing a late commit after a group's return](late-change-meets-returning-partition.md). It loses nothing, so that safeguard was left as it is.
 
-**Tests.** `MovedGroupIT.theOldNodePassesSaramasHeartbeatsOn` shows the fix. The last assertion of `OtherClientsIT` is expected to fail.
+**Tests.** `MovedGroupIT.theOldNodePassesSaramasHeartbeatsOn` shows the fix. The last assertion of `OtherClientsIT` is expected to fail. It shows the rejoining, and not the skipped records that follow from it.
+`MovedGroupIT.saramaKeepsItsConnectionWhenItsGroupReturns` is expected to fail too, and shows the closed connection.
 
-Known issue: kafkajs rejoins its group when that moves or fails over, and Sarama when its group's node stops or fails. The group then rebalances, and they read the records since its last commit again. No record is skipped. Sarama also reports `EOF` and stops reading for 2 s when its group returns to a node that it is fetching from. Connect them through a gateway, which prevents it.
+Known issue: kafkajs rejoins its group when that moves or fails over, and Sarama when its group's node stops or fails, or its gateway restarts. The group then rebalances, and they read the records since its last commit again.
+A partition that has no commit yet starts at its end by default, so they skip what was written to it meanwhile, without an error. Set `fromBeginning: true` in kafkajs, and `Consumer.Offsets.Initial = OffsetOldest` in Sarama.
+A Sarama consumer with nothing to commit may not find its group again until the failed node is back. Sarama also reports `EOF` and stops reading for 2 s when its group returns to a node that it is fetching from. Connect both through a gateway, which hides the nodes' moves and failures from them.

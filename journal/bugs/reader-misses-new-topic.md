@@ -3,7 +3,7 @@
 Status: partly fixed.
 
 Known issue: An offset doesn't say which topic of a name it belongs to. If a topic is deleted, created again and written past a reader's offset, the reader skips the new topic's first records without an error.
-This affects Kafka clients that fetch by name, and an offset that you pass to a new `read` or `follow` of Cleave's client. A tail or `readAll` that is already running is told. Don't keep offsets across a deletion.
+This affects Kafka's consumers, including Java's, and an offset that you pass to a new `read` or `follow` of Cleave's client. A tail or `readAll` that is already running is told. Don't keep offsets across a deletion.
 
 **Who found it.** An independent reader of the documents, which admitted it.
 
@@ -13,7 +13,8 @@ This affects Kafka clients that fetch by name, and an offset that you pass to a 
 
 **What it costs.** 11 bytes for each partition in an answer to a tail.
 
-**Why the rest is open.** A name and an offset are the same request whichever topic the offset came from, so no server can tell. Kafka's clients that fetch by id aren't affected.
+**Why the rest is open.** A name and an offset are the same request whichever topic the offset came from, so no server can tell. Kafka's Java consumer fetches by id, but an independent tester showed that it takes the new id and keeps its position.
+A node could refuse that position if it had seen the same connection read the old topic. But the consumer would then start where `auto.offset.reset` says, which by default skips more, so that wasn't built.
 
 **The tests.** `ReadersTest.aTailFailsIfItsTopicWasDeletedAndHasGrownPastItsOffset` and `GatewayPollTest.aLiveReaderIsToldTheLifeOfItsTopic` show the fix.
 `ReadersTest.aReadInANewCallCannotTellThatItsOffsetIsFromADeletedTopic` is expected to fail.

@@ -6,8 +6,8 @@ Status: fixed.
 
 **How it showed.** A group's only member was static. It was killed, its topic grew from two partitions to four, and it was started again. Twenty seconds later it still had two, with librdkafka 2.0.2 and with Java's consumer.
 
-**Cause.** A leader asks for a rebalance when it sees a topic change. A new process takes the topics as it finds them, and a static member's restart causes no rebalance. Kafka doesn't rebalance there either: in `KafkaOracleIT`
-it didn't when a member came back that had been assigned one partition of two.
+**Cause.** A leader asks for a rebalance when it sees a topic change. A new process takes the topics as it finds them, and a static member's restart causes no rebalance. Kafka has the same gap: `KafkaOracleIT` used to
+restart a member that had been assigned one partition of two, and Kafka answered as Cleave did.
 
 **Fix.** Before a static consumer's first join, the node counts the partitions that the group has assigned of each topic in that member's subscription, and asks how many there are (`UnreadPartitions`). If some are missing, the group rebalances.
 
