@@ -274,6 +274,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A librdkafka consumer with an instance id couldn't commit for partitions that it assigned itself](bugs/static-assigner-cannot-commit.md) | fixed |
 | [Static members never read added partitions](bugs/static-leader.md) | fixed |
 | [A static member that restarted never read the partitions that were added meanwhile](bugs/static-member-misses-growth.md) | fixed |
+| [A tail that had had no record yet skipped a new topic's first records](bugs/quiet-tail-misses-new-topic.md) | fixed |
 | [The status was 0 while all copies were on one machine](bugs/status-ignores-machines.md) | fixed |
 | [The status was healthy for a second after a store member had exited](bugs/status-misses-stopped-member.md) | fixed |
 | [The status said "serving" while no append could be acknowledged](bugs/status-serving-without-appends.md) | fixed |

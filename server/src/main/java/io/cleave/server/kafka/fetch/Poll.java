@@ -168,7 +168,7 @@ final class Poll {
             if (cursor.isNews(finding)) {
                 PollResult earlier = findings.put(cursor, finding);
                 backlogBytes += finding.backlogBytes() - (earlier == null ? 0 : earlier.backlogBytes());
-                worthAnswering |= finding.error() != Errors.NONE;
+                worthAnswering |= finding.error() != Errors.NONE || cursor.owesLife();
             } else {
                 cursor.reported(finding);
             }

@@ -139,7 +139,15 @@ final class SessionCursor {
 
     /** Whether the client would learn anything from this. A live reader has no use for the end of a quiet topic. */
     boolean isNews(PollResult finding) {
-        return finding.error() != Errors.NONE || finding.hasBacklog() || (!isLive() && hasOtherBounds(finding));
+        return finding.error() != Errors.NONE
+                || finding.hasBacklog()
+                || owesLife()
+                || (!isLive() && hasOtherBounds(finding));
+    }
+
+    /** A live reader must know which topic its offset belongs to, or it wouldn't notice a later one of the same name. */
+    boolean owesLife() {
+        return isLive() && offset > 0 && reportedEnd == UNREPORTED;
     }
 
     private boolean hasOtherBounds(PollResult finding) {

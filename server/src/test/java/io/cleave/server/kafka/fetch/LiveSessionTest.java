@@ -60,8 +60,9 @@ class LiveSessionTest {
     }
 
     @Test
-    void theEndOfAQuietTopicIsNotWorthTellingButItsNextRecordNeedsNoLook() {
+    void aQuietTopicIsListedOnlyOnceAndItsNextRecordNeedsNoLook() {
         session.follow(PartitionRef.named(TOPIC), 2, 1);
+        assertThat(poll(endingAt(2))).isEqualTo("NONE");
         assertThat(poll(endingAt(2))).isEqualTo("nothing");
 
         show(endingAt(3));

@@ -38,6 +38,7 @@ class GatewayPollTest {
     private final LoneNode node = new LoneNode();
     private int session;
     private int epoch;
+    private long offset;
 
     @Test
     void anOwnerSaysWhenItHasNotLookedAtEveryTopicThatIsDue() {
@@ -89,6 +90,20 @@ class GatewayPollTest {
         assertThat(CheckTags.lifeIn(read.unknownTaggedFields())).isPresent();
     }
 
+    @Test
+    void soIsOneThatStartsAtTheEndOfAQuietTopicButOnlyOnce() {
+        append();
+        offset = 1;
+        var live = new RawTaggedField(Tags.LIVE, new byte[0]);
+
+        assertThat(poll(List.of("t"), live).responses())
+                .singleElement()
+                .satisfies(topic -> assertThat(
+                                CheckTags.lifeIn(topic.partitions().get(0).unknownTaggedFields()))
+                        .isPresent());
+        assertThat(poll(List.of("t"), live).responses()).isEmpty();
+    }
+
     private void append() {
         ProduceRequestData append = new ProduceRequestData().setAcks((short) -1);
         append.topicData()
@@ -106,8 +121,10 @@ class GatewayPollTest {
 
     private FetchResponseData poll(List<String> topics, RawTaggedField... tags) {
         FetchRequestData request = new FetchRequestData().setSessionId(session).setSessionEpoch(epoch++);
-        topics.forEach(topic ->
-                request.topics().add(new FetchTopic().setTopic(topic).setPartitions(List.of(new FetchPartition()))));
+        topics.forEach(topic -> request.topics()
+                .add(new FetchTopic()
+                        .setTopic(topic)
+                        .setPartitions(List.of(new FetchPartition().setFetchOffset(offset)))));
         request.unknownTaggedFields().add(new RawTaggedField(Tags.RING_VERSION, Longs.toByteArray(2)));
         request.unknownTaggedFields().addAll(List.of(tags));
         FetchResponseData response = new FetchResponseData(call(request), VERSION);
