@@ -69,7 +69,7 @@ public final class Cleave {
                0  done
                1  refused, or the split was aborted
                2  the command line is wrong, or a server can't start as it is set up
-               4  no lease holder, or no node, answered in time
+               4  no lease holder, or no node, answered in time; a change may have been made
               10  status: serving, but something is wrong
               11  status: some partitions aren't being served""".split("\n");
 

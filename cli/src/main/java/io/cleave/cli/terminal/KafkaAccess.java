@@ -21,6 +21,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.LeaderNotAvailableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -117,6 +118,12 @@ public final class KafkaAccess {
         Throwable cause =
                 failure.getClass() == KafkaException.class && failure.getCause() != null ? failure.getCause() : failure;
         String message = String.valueOf(cause.getMessage());
+        if (cause instanceof LeaderNotAvailableException) {
+            // The node speaks only for the attempt that it saw, and Kafka's client repeats one whose answer is lost.
+            return Optional.of(
+                    AdminException.unavailable(
+                            "no node serves the topic just now, so any change that you asked for may or may not have been made; 'cleave status' says why"));
+        }
         return Optional.of(
                 cause instanceof TimeoutException
                         ? AdminException.unavailable(

@@ -17,9 +17,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.CreateTopicsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicCollection;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.UnknownTopicIdException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -119,13 +121,24 @@ public final class TopicCommands {
             @Mixin KafkaAccess kafka) {
         try (Admin admin = kafka.admin()) {
             NewTopic topic = new NewTopic(name, Optional.of(partitions), Optional.empty()).configs(settings);
-            String id = KafkaAccess.await(admin.createTopics(List.of(topic)).topicId(name))
-                    .toString();
+            String id = create(topic, admin).toString();
             kafka.terminal()
                     .show(
                             new Created(name, id, partitions),
                             created -> "Created the topic %s, with %s."
                                     .formatted(name, Columns.counted(partitions, "partition")));
+        }
+    }
+
+    /** Kafka's client repeats a creation whose answer is lost, so only a trial can show that the topic is somebody else's. */
+    private static Uuid create(NewTopic topic, Admin admin) {
+        KafkaAccess.await(admin.createTopics(List.of(topic), new CreateTopicsOptions().validateOnly(true))
+                .all());
+        try {
+            return KafkaAccess.await(admin.createTopics(List.of(topic)).topicId(topic.name()));
+        } catch (TopicExistsException e) {
+            throw AdminException.unavailable(
+                    "the topic has just been created, either by an attempt of this command whose answer was lost or by somebody else; 'cleave topic describe' shows it");
         }
     }
 

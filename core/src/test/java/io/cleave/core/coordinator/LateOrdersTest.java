@@ -173,6 +173,13 @@ class LateOrdersTest {
     }
 
     @Test
+    void aRepeatThatMeetsWhatItsFirstCopyDidIsNotRefusedAsIfNothingHadBeenDone() {
+        Sent first = give(ScriptedCluster.divide(1, 2, HELD));
+
+        assertRefused(stage.ask(first.request(), first.basis().again()), Reason.OVERTAKEN);
+    }
+
+    @Test
     void anOrderOlderThanWhatTheTableRemembersIsRefused() {
         Sent abandoned = send(retention(10_000));
         give(retention(WEEK));

@@ -32,6 +32,9 @@ public interface Call<T> {
     /** Takes a node's response, and returns the items that it refused because it isn't their owner. */
     List<T> answered(List<T> items, ApiMessage response);
 
+    /** An attempt got no answer. It may take effect, whatever a later one is told. */
+    default void wentUnanswered() {}
+
     /** These items will get no answer. If {@code inDoubt}, an attempt went unanswered and may have taken effect. */
     void failed(List<T> items, boolean inDoubt);
 

@@ -317,6 +317,7 @@ public final class Forwarder implements Activity {
             if (isOver) {
                 return;
             }
+            progress.guard.execute(call::wentUnanswered);
             if (isForAnyNode()) {
                 anyHash = random.nextLong();
             }

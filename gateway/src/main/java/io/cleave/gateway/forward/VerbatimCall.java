@@ -19,6 +19,7 @@ public final class VerbatimCall implements Call<RawMessage> {
     private Predicate<RawMessage> isRefusal = response -> false;
     private Consumer<RawMessage> onAnswer;
     private Runnable onFailure;
+    private Runnable onDoubt = () -> {};
     private @Nullable RawMessage lastResponse;
 
     private VerbatimCall(KafkaRequest request, OptionalLong hash, RetryPolicy policy) {
@@ -59,6 +60,17 @@ public final class VerbatimCall implements Call<RawMessage> {
     public VerbatimCall onFailure(Runnable handler) {
         onFailure = handler;
         return this;
+    }
+
+    /** Is run for each attempt that goes unanswered. */
+    public VerbatimCall onDoubt(Runnable handler) {
+        onDoubt = handler;
+        return this;
+    }
+
+    @Override
+    public void wentUnanswered() {
+        onDoubt.run();
     }
 
     @Override

@@ -118,9 +118,7 @@ public final class GroupRouter {
                 repeats.admit(request, asked).ifPresent(expectRepeat -> commit(request, asked.groupId(), expectRepeat));
             }
             case OFFSET_FETCH -> fetchOffsets(request);
-            case OFFSET_DELETE ->
-                line.add(persistently(
-                        request, OffsetDeleteRequest.parse(request).groupId(), GroupRouter::isRefusedDeletion));
+            case OFFSET_DELETE -> deleteOffsets(request);
             case LIST_GROUPS ->
                 forwarder.inTurn(request, () -> forwarder.forward(request, new RingRefresh(() -> list(request))));
             case DESCRIBE_GROUPS ->
@@ -132,8 +130,19 @@ public final class GroupRouter {
 
     private void fetchOffsets(KafkaRequest request) {
         OffsetFetchRequestData asked = request.parse(new OffsetFetchRequestData());
-        RequestLine.Persistent fetch = persistently(request, asked.groupId(), GroupRouter::isRefusedFetch);
+        RequestLine.Persistent fetch =
+                persistently(request, asked.groupId(), GroupRouter::isRefusedFetch, () -> {}, request::answer);
         line.add(asked.topics() == null ? done -> forwarder.inTurn(request, () -> fetch.send(done)) : fetch);
+    }
+
+    private void deleteOffsets(KafkaRequest request) {
+        EarlierAttempts earlier = new EarlierAttempts();
+        line.add(persistently(
+                request,
+                OffsetDeleteRequest.parse(request).groupId(),
+                GroupRouter::isRefusedDeletion,
+                earlier::mayBeStored,
+                response -> pass(request, earlier.answerToDeletion(response))));
     }
 
     private void list(KafkaRequest request) {
@@ -187,6 +196,7 @@ public final class GroupRouter {
     }
 
     private void commit(KafkaRequest request, String group, Runnable expectRepeat) {
+        EarlierAttempts earlier = new EarlierAttempts();
         Consumer<RawMessage> answer = response -> {
             if (commitHas(response, Errors.COORDINATOR_LOAD_IN_PROGRESS.code())) {
                 expectRepeat.run();
@@ -197,24 +207,38 @@ public final class GroupRouter {
                 outcome -> forwarder.forward(
                         request,
                         VerbatimCall.toOwnerOf(GroupIds.hash(group), request, ONCE)
-                                .onAnswer(response -> outcome.accept(
-                                        isRefusedCommit(response)
-                                                ? Optional.empty()
-                                                : Optional.of(() -> answer.accept(response))))
+                                .onDoubt(earlier::mayBeStored)
+                                .onAnswer(response -> {
+                                    // It is sent again all the same if one ahead of it fails.
+                                    if (commitHas(response, Errors.NONE.code())) {
+                                        earlier.mayBeStored();
+                                    }
+                                    outcome.accept(
+                                            isRefusedCommit(response)
+                                                    ? Optional.empty()
+                                                    : Optional.of(() -> answer.accept(response)));
+                                })
                                 .onFailure(() -> outcome.accept(Optional.empty()))),
-                persistently(request, group, GroupRouter::isRefusedCommit, answer));
-    }
-
-    private RequestLine.Persistent persistently(KafkaRequest request, String group, Predicate<RawMessage> isRefusal) {
-        return persistently(request, group, isRefusal, response -> pass(request, response));
+                persistently(request, group, GroupRouter::isRefusedCommit, earlier::mayBeStored, last -> {
+                    RawMessage response = earlier.answerToCommit(last);
+                    if (commitHas(response, Errors.REQUEST_TIMED_OUT.code())) {
+                        expectRepeat.run();
+                    }
+                    answer.accept(response);
+                }));
     }
 
     private RequestLine.Persistent persistently(
-            KafkaRequest request, String group, Predicate<RawMessage> isRefusal, Consumer<RawMessage> answer) {
+            KafkaRequest request,
+            String group,
+            Predicate<RawMessage> isRefusal,
+            Runnable onDoubt,
+            Consumer<RawMessage> answer) {
         return done -> forwarder.forward(
                 request,
                 VerbatimCall.toOwnerOf(GroupIds.hash(group), request, PROMPT)
                         .refusedIf(isRefusal)
+                        .onDoubt(onDoubt)
                         .onAnswer(response -> {
                             answer.accept(response);
                             done.run();

@@ -100,7 +100,7 @@ final class Operator {
             SplitView split = admin.startSplit(body);
             return "partition %d, as split %d".formatted(split.parent(), split.id());
         } catch (AdminException e) {
-            order.refused = e.isRefusal();
+            order.refused = e.isFinal();
             return refusal(e);
         }
     }
@@ -148,7 +148,7 @@ final class Operator {
     }
 
     private static String refusal(AdminException answer) {
-        if (!answer.isRefusal()) {
+        if (!answer.isFinal()) {
             throw answer;
         }
         return "refused: " + answer.getMessage();

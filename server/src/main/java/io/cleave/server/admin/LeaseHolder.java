@@ -87,6 +87,16 @@ final class LeaseHolder {
         return await((coordinator, reply) -> reply.accept(coordinator.overview()));
     }
 
+    /** Passing the call on now would make the change a second time, and report that one's refusal. */
+    Overview overviewAfterChange() {
+        try {
+            return overviewFromMemory();
+        } catch (Elsewhere e) {
+            throw AdminException.unavailable(
+                    "the change was made, but the lease holder was replaced or overloaded before it could say how things stand");
+        }
+    }
+
     BasisView basis(HttpCall call) {
         Optional<Integer> lossOf = call.parameter("node").map(node -> Orders.node(HttpCall.number(node, "'node'")));
         return confirmed(TIMEOUT, (coordinator, reply) -> {

@@ -165,7 +165,7 @@ public final class Routes implements HttpService {
     }
 
     private Views viewsAfterOrder() {
-        return new Views(leaseHolder.overviewFromMemory());
+        return new Views(leaseHolder.overviewAfterChange());
     }
 
     private Http.Reply live() {

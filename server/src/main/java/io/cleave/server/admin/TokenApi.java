@@ -102,7 +102,7 @@ final class TokenApi {
                 .orElseThrow(() -> unknown(call));
         List<Token> inFile = List.copyOf(directoryOf(Table.UNSEEDED).valid().values());
         TokenChangeView revoked = commit(new OperatorRequest.RevokeToken(token, inFile, call.caller()), call, "");
-        if (directoryOf(leaseHolder.overviewFromMemory().table()).valid().values().stream()
+        if (directoryOf(leaseHolder.overviewAfterChange().table()).valid().values().stream()
                 .anyMatch(other -> other.name().equals(token.name()) && other.inFile() != token.inFile())) {
             throw new AdminException(
                     409,
@@ -129,7 +129,7 @@ final class TokenApi {
 
     private TokenChangeView commit(OperatorRequest request, HttpCall call, String secret) {
         Token token = ((OperatorAnswer.OfToken) leaseHolder.ask(request, call)).token();
-        long version = leaseHolder.overviewFromMemory().table().version();
+        long version = leaseHolder.overviewAfterChange().table().version();
         long deadline = System.nanoTime() + SPREAD_TIMEOUT.toNanos();
         List<Integer> behind = nodesBehind(version);
         while (!behind.isEmpty() && System.nanoTime() - deadline < 0) {
@@ -140,7 +140,7 @@ final class TokenApi {
     }
 
     private List<Integer> nodesBehind(long version) {
-        Overview overview = leaseHolder.overviewFromMemory();
+        Overview overview = leaseHolder.overviewAfterChange();
         return overview.table().members().stream()
                 .filter(Member::live)
                 .map(Member::id)

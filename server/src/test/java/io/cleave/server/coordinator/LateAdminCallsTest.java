@@ -4,9 +4,13 @@ import static io.cleave.server.store.LocalEnsemble.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import io.cleave.core.ring.Address;
+import io.cleave.server.admin.AdminServer;
+import io.cleave.server.admin.Candidate;
 import io.cleave.server.admin.api.AdminClient;
 import io.cleave.server.admin.api.AdminException;
+import io.cleave.server.admin.api.Http;
 import io.cleave.server.admin.api.RetentionOrder;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.store.Lease;
@@ -14,6 +18,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -23,6 +28,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -73,6 +79,53 @@ class LateAdminCallsTest {
 
         assertThat(exchange(abandoned)).contains(" 409 ", "overtaken");
         assertThat(admin.retention().ageMs()).isEqualTo(WEEK);
+    }
+
+    @Test
+    void aChangeThatWasMadeIsNotCalledRefusedWhenItsRepeatIsOvertaken() throws Exception {
+        CompletableFuture<?> shortened;
+        try (ServerSocket slowLink = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
+            slowLink.setSoTimeout(30_000);
+            Address lossy = new Address("127.0.0.1", slowLink.getLocalPort());
+            AdminClient client = new AdminClient(List.of(lossy), Duration.ofSeconds(60), null);
+            shortened = CompletableFuture.runAsync(() -> client.setRetention(keep(10_000)));
+            assertThat(exchange(holdBackTheChange(slowLink))).contains(" 200 ");
+            admin.setRetention(keep(WEEK));
+            slowLink.setSoTimeout(100);
+            while (!shortened.isDone()) {
+                try {
+                    pass(slowLink, true);
+                } catch (SocketTimeoutException idle) {
+                    // The client may have had its answer.
+                }
+            }
+        }
+
+        assertThatThrownBy(shortened::join).cause().isInstanceOfSatisfying(AdminException.class, failure -> {
+            assertThat(failure.view().code()).isEqualTo("overtaken");
+            assertThat(failure.isRefusal()).isFalse();
+        });
+    }
+
+    /** Passed on to the next holder, it would be made again, and could be refused for what it did the first time. */
+    @Test
+    void aHolderThatIsReplacedJustAfterAChangeSaysThatItWasMade() throws IOException {
+        Candidate replaced = Reflection.newProxy(
+                Candidate.class,
+                (proxy, method, arguments) ->
+                        method.getName().equals("whileLeading") ? false : method.invoke(holder, arguments));
+        try (AdminServer server = AdminServer.start(new Address("127.0.0.1", 0), replaced, Optional.empty())) {
+            Http.Reply reply = Http.send(
+                    null,
+                    new Address("127.0.0.1", server.port()),
+                    "POST",
+                    "/v1/policy",
+                    Map.of(),
+                    "{\"split_above\": 1000}".getBytes(StandardCharsets.US_ASCII),
+                    Duration.ofSeconds(30));
+
+            assertThatThrownBy(() -> reply.read(Map.class)).hasMessageContaining("the change was made");
+        }
     }
 
     @Test
@@ -180,19 +233,27 @@ class LateAdminCallsTest {
     /** Passes reads on, and returns the first change instead of passing it on. */
     private String holdBackTheChange(ServerSocket link) throws IOException {
         while (true) {
-            try (Socket caller = link.accept()) {
-                StringBuilder request = new StringBuilder();
-                while (request.indexOf(request.indexOf("POST") == 0 ? "}" : "\r\n\r\n") < 0) {
-                    int next = caller.getInputStream().read();
-                    assertThat(next).isNotNegative();
-                    request.append((char) next);
-                }
-                String closing = request.toString().replace("keep-alive", "close");
-                if (closing.startsWith("POST")) {
-                    return closing;
-                }
+            String request = pass(link, false);
+            if (request.startsWith("POST")) {
+                return request;
+            }
+        }
+    }
+
+    /** Takes one request and returns it. */
+    private String pass(ServerSocket link, boolean changesToo) throws IOException {
+        try (Socket caller = link.accept()) {
+            StringBuilder request = new StringBuilder();
+            while (request.indexOf(request.indexOf("POST") == 0 ? "}" : "\r\n\r\n") < 0) {
+                int next = caller.getInputStream().read();
+                assertThat(next).isNotNegative();
+                request.append((char) next);
+            }
+            String closing = request.toString().replace("keep-alive", "close");
+            if (changesToo || !closing.startsWith("POST")) {
                 caller.getOutputStream().write(exchange(closing).getBytes(StandardCharsets.US_ASCII));
             }
+            return closing;
         }
     }
 

@@ -32,6 +32,11 @@ public final class Creations extends TopicRequestKind<Creations.Creation> {
     }
 
     @Override
+    boolean isChange(Creation order) {
+        return true;
+    }
+
+    @Override
     int maxPerRequest() {
         return wide ? MAX_WIDE_TOPICS : super.maxPerRequest();
     }
@@ -58,6 +63,7 @@ public final class Creations extends TopicRequestKind<Creations.Creation> {
         return order -> {
             var answer = ((CreateTopicsResponseData) response).topics().find(order.partition.topic());
             Errors error = answer == null ? Errors.REQUEST_TIMED_OUT : Errors.forCode(answer.errorCode());
+            order.inDoubt |= error == Errors.REQUEST_TIMED_OUT;
             return switch (error) {
                 case NONE -> order.answer(true);
                 case TOPIC_ALREADY_EXISTS -> order.answer(false);

@@ -24,6 +24,11 @@ public final class Deletions extends TopicRequestKind<TopicQuery<Boolean>> {
     }
 
     @Override
+    boolean isChange(TopicQuery<Boolean> order) {
+        return true;
+    }
+
+    @Override
     long destinationOf(TopicQuery<Boolean> order) {
         return CONTROLLER;
     }
@@ -47,6 +52,7 @@ public final class Deletions extends TopicRequestKind<TopicQuery<Boolean>> {
         return order -> {
             var answer = ((DeleteTopicsResponseData) response).responses().find(order.partition.topic());
             Errors error = answer == null ? Errors.REQUEST_TIMED_OUT : Errors.forCode(answer.errorCode());
+            order.inDoubt |= error == Errors.REQUEST_TIMED_OUT;
             if (error != Errors.NONE && error != Errors.UNKNOWN_TOPIC_OR_PARTITION) {
                 return order.retryOrFail(error);
             }

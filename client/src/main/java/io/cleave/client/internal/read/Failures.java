@@ -24,8 +24,4 @@ final class Failures {
             LoggerFactory.getLogger(Failures.class).warn("A record handler threw", e);
         }
     }
-
-    static CleaveException of(String topic, Errors error) {
-        return new CleaveException("topic '" + topic + "': " + error.message());
-    }
 }

@@ -58,7 +58,7 @@ public final class GroupOffsets extends TopicRequestKind<GroupOffsets.Operation<
                 String why = error == Errors.UNKNOWN_MEMBER_ID
                         ? "it has members, and only they may commit"
                         : error.message();
-                fail(new CleaveException(subject() + ": " + why));
+                fail(failure(why));
             }
             return Next.DONE;
         }
@@ -130,6 +130,11 @@ public final class GroupOffsets extends TopicRequestKind<GroupOffsets.Operation<
     @Override
     Function<Operation<?>, TopicRequest.Next> outcomes(ApiMessage response, int node, long askedAtNanos) {
         return operation -> operation.answered(response);
+    }
+
+    @Override
+    boolean isChange(Operation<?> operation) {
+        return operation.request() instanceof OffsetCommitRequestData;
     }
 
     @Override

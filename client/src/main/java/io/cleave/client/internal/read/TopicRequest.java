@@ -10,6 +10,9 @@ public abstract class TopicRequest {
     long deadlineNanos;
     int retries;
 
+    /** Whether it changes something, and an attempt has ended without saying if it did. */
+    boolean inDoubt;
+
     TopicRequest(PartitionRef partition) {
         this.partition = partition;
     }
@@ -26,6 +29,12 @@ public abstract class TopicRequest {
         return "topic '" + partition.label() + "'";
     }
 
+    /** A refusal speaks only for the last attempt. */
+    CleaveException failure(String reason) {
+        return new CleaveException(
+                subject() + ": " + reason + (inDoubt ? " (an unconfirmed attempt may have taken effect)" : ""));
+    }
+
     enum Next {
         DONE,
         /** It made headway, or there was no room for it in the answer. */
@@ -40,7 +49,7 @@ public abstract class TopicRequest {
         if (Failures.isPassing(error)) {
             return Next.RETRY;
         }
-        fail(Failures.of(partition.label(), error));
+        fail(failure(error.message()));
         return Next.DONE;
     }
 }

@@ -20,6 +20,10 @@ public abstract class TopicRequestKind<E extends TopicRequest> {
     /** Reads a response. What it returns is applied to each request that is still waiting for it. */
     abstract Function<E, TopicRequest.Next> outcomes(ApiMessage response, int node, long askedAtNanos);
 
+    boolean isChange(E request) {
+        return false;
+    }
+
     int maxPerRequest() {
         return MAX_REQUEST_TOPICS;
     }

@@ -1,6 +1,5 @@
 package io.cleave.client.internal.read;
 
-import io.cleave.client.CleaveException;
 import io.cleave.client.internal.transport.Activity;
 import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.BackoffQueue;
@@ -109,7 +108,7 @@ public final class TopicRequests<E extends TopicRequest> implements Activity {
 
     private void fail(E request, String reason) {
         unfinished--;
-        request.fail(new CleaveException(request.subject() + ": " + reason));
+        request.fail(request.failure(reason));
     }
 
     /** Takes requests back, whether queued or sent. An answer that still comes for one is ignored. */
@@ -117,7 +116,12 @@ public final class TopicRequests<E extends TopicRequest> implements Activity {
         List<E> taken = new ArrayList<>();
         for (NodeRequests ofNode : byNode.values()) {
             List<Collection<E>> places = new ArrayList<>(List.of(ofNode.queue));
-            ofNode.unanswered.forEach(sent -> places.add(sent.requests));
+            for (SentRequests sent : ofNode.unanswered) {
+                places.add(sent.requests);
+                sent.requests.stream()
+                        .filter(request -> chosen.test(ofNode.node, request))
+                        .forEach(this::goesUnanswered);
+            }
             for (Collection<E> place : places) {
                 place.stream()
                         .filter(request -> chosen.test(ofNode.node, request))
@@ -126,6 +130,10 @@ public final class TopicRequests<E extends TopicRequest> implements Activity {
             }
         }
         return taken;
+    }
+
+    private void goesUnanswered(E request) {
+        request.inDoubt |= kind.isChange(request);
     }
 
     /** The requests for one node. */
@@ -181,6 +189,7 @@ public final class TopicRequests<E extends TopicRequest> implements Activity {
 
         @Override
         public void lost() {
+            requests.forEach(TopicRequests.this::goesUnanswered);
             end(request -> TopicRequest.Next.RETRY);
         }
 

@@ -141,6 +141,9 @@ public final class PendingRequests {
             if (!waiting.basis.repeated() || !refusal.dependsOnTheTable()) {
                 throw refusal;
             }
+            if (subjects.orderedSince(waiting.basis, index.table())) {
+                throw refusal.asOvertaken();
+            }
             answer = refusal.answer();
         }
         List<String> toNote = subjects.notOrderedSince(waiting.basis, index.table());

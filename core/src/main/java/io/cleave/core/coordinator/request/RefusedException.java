@@ -29,6 +29,11 @@ public final class RefusedException extends RuntimeException {
                 "what this request would change has changed since it was made, and the newer state stands; look again, and make the request anew if it is still wanted");
     }
 
+    /** For a repeat, when what has changed since its basis may be its own earlier copy's doing. */
+    public RefusedException asOvertaken() {
+        return new RefusedException(OperatorAnswer.Reason.OVERTAKEN, String.valueOf(getMessage()));
+    }
+
     public static RefusedException needsBasis() {
         return new RefusedException(
                 OperatorAnswer.Reason.NEEDS_BASIS, "nothing shows that this request isn't an old one");

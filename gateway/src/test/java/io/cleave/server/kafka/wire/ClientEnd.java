@@ -48,6 +48,10 @@ public final class ClientEnd {
         channel.writeInbound(Unpooled.buffer().writeInt(body.remaining()).writeBytes(body));
     }
 
+    public void runTasks() {
+        channel.runPendingTasks();
+    }
+
     /** Fills in the next response, if there is one. */
     public <M extends ApiMessage> Optional<M> receive(M response, short version) {
         channel.runPendingTasks();

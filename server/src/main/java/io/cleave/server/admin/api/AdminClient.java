@@ -15,7 +15,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import javax.net.ssl.SSLContext;
@@ -33,7 +33,6 @@ public final class AdminClient {
 
     private static final Duration BETWEEN_ATTEMPTS = Duration.ofMillis(50);
 
-    private static final int FORBIDDEN = 403;
     private static final byte[] NO_BODY = new byte[0];
 
     private final List<Address> endpoints;
@@ -223,14 +222,19 @@ public final class AdminClient {
         long deadline = deadline();
         byte[] json = Json.write(body).getBytes(StandardCharsets.UTF_8);
         BasisView first = basisFor(path, deadline);
-        AtomicReference<BasisView> basis = new AtomicReference<>(first);
-        return call(deadline, (endpoint, wait) -> {
-            Map<String, String> based = new HashMap<>(headers);
-            based.put(
-                    Http.BASIS,
-                    basis.getAndSet(BasisView.of(first.toBasis().again())).basis());
-            return attempt(endpoint, "POST", path, based, json, wait, type);
-        });
+        AtomicInteger attempts = new AtomicInteger();
+        try {
+            return call(deadline, (endpoint, wait) -> {
+                BasisView basis = attempts.getAndIncrement() == 0
+                        ? first
+                        : BasisView.of(first.toBasis().again());
+                Map<String, String> based = new HashMap<>(headers);
+                based.put(Http.BASIS, basis.basis());
+                return attempt(endpoint, "POST", path, based, json, wait, type);
+            });
+        } catch (AdminException last) {
+            throw attempts.get() > 1 ? last.afterLostAnswer() : last;
+        }
     }
 
     /** A caller that may not even read sends its change all the same, so that the audit log shows what it tried. */
@@ -241,7 +245,7 @@ public final class AdminClient {
                     deadline,
                     (endpoint, wait) -> attempt(endpoint, "GET", target, headers, NO_BODY, wait, BasisView.class));
         } catch (AdminException e) {
-            if (e.status() == AdminException.UNAUTHENTICATED || e.status() == FORBIDDEN) {
+            if (e.status() == AdminException.UNAUTHENTICATED || e.status() == AdminException.FORBIDDEN) {
                 return BasisView.of(Basis.of(0));
             }
             throw e;
@@ -265,7 +269,7 @@ public final class AdminClient {
             } catch (AdminException e) {
                 preferred = (turn + 1) % endpoints.size();
                 boolean lastChance = deadline - System.nanoTime() < 2 * BETWEEN_ATTEMPTS.toNanos();
-                if (e.isRefusal() || lastChance || Thread.currentThread().isInterrupted()) {
+                if (e.isFinal() || lastChance || Thread.currentThread().isInterrupted()) {
                     throw e;
                 }
             }

@@ -27,6 +27,12 @@ public final class Http {
 
     private static final int CONNECT_TIMEOUT_MS = 1000;
 
+    static {
+        // When a connection breaks, the JDK would send a change again unseen, and only the copy's refusal would be
+        // heard.
+        System.setProperty("sun.net.http.retryPost", "false");
+    }
+
     /** @param location where a redirect leads, or empty */
     public record Reply(int status, String contentType, byte[] body, String location) {
         public Reply(int status, String contentType, byte[] body) {

@@ -56,7 +56,7 @@ record SettingsEditor(TopicDirectory directory) {
         List<TopicOrder> orders =
                 changes.stream().map(change -> change.order(validateOnly)).toList();
         return directory
-                .submitThroughFailover(orders, System.nanoTime() + TIMEOUT.toNanos(), requester)
+                .submitEdits(orders, System.nanoTime() + TIMEOUT.toNanos(), requester)
                 .thenAccept(results -> {
                     for (int i = 0; i < results.size(); i++) {
                         changes.get(i).take(results.get(i), validateOnly);

@@ -66,8 +66,8 @@ public record Refusal(Errors error, String message) {
     private static final Refusal PENDING = new Refusal(
             Errors.REQUEST_TIMED_OUT,
             "the topic's partitions are still being created or deleted; that goes on by itself");
-    private static final Refusal NO_OWNER =
-            new Refusal(Errors.LEADER_NOT_AVAILABLE, "no node serves the topic just now; nothing was changed");
+    private static final Refusal NO_OWNER = new Refusal(
+            Errors.LEADER_NOT_AVAILABLE, "no node serves the topic just now; nothing was changed by this attempt");
 
     /** Null for success. */
     public static @Nullable Refusal of(Outcome outcome) {

@@ -49,7 +49,7 @@ public final class TopicDirectory {
         TopicOrder order;
         TopicResult result = TopicResult.NOT_OWNER;
 
-        /** Whether an earlier owner may have carried it out. */
+        /** Whether an attempt or a copy that went unanswered may have been carried out, or may yet be. */
         boolean inDoubt;
 
         /** Whether an owner has said that it is being carried out, or will be looked at again. */
@@ -67,10 +67,10 @@ public final class TopicDirectory {
             return !result.isDecided();
         }
 
-        /** An answer that says "nothing was changed" is true only of the last attempt. */
+        /** A refusal is true only of the last attempt. To a deletion, "no such topic" is no refusal. */
         TopicResult resultOfAllAttempts() {
-            boolean deniesAnEffect = result.outcome() == Outcome.ALREADY_EXISTS
-                    || (result.outcome() == Outcome.NO_SUCH_TOPIC && order.action() == TopicAction.CREATE);
+            boolean deniesAnEffect =
+                    result.isDecided() && result.outcome() != Outcome.OK && order.action() != TopicAction.DELETE;
             return inDoubt && deniesAnEffect ? TopicResult.UNKNOWN : resultOfLastAttempt();
         }
 
@@ -83,6 +83,11 @@ public final class TopicDirectory {
                 return inDoubt || wasPending ? TopicResult.UNKNOWN : TopicResult.NOT_OWNER;
             }
             return result;
+        }
+
+        /** Only one copy's answer is heard. An owner whose log has stalled refuses the second while the first waits. */
+        void sentAgain() {
+            inDoubt |= order.isChangeForClient();
         }
 
         void prepareNextAttempt() {
@@ -202,6 +207,13 @@ public final class TopicDirectory {
                 orders, new Inquiry(new Deadline(SILENCE, deadlineNanos), true, requester), Item::resultOfLastAttempt);
     }
 
+    /** The same, for edits of settings. Each counts once, however often it is sent. */
+    public CompletableFuture<List<TopicResult>> submitEdits(
+            List<TopicOrder> orders, long deadlineNanos, Requester requester) {
+        return submit(
+                orders, new Inquiry(new Deadline(SILENCE, deadlineNanos), true, requester), Item::resultOfAllAttempts);
+    }
+
     private CompletableFuture<List<TopicResult>> submit(
             List<TopicOrder> orders, Inquiry inquiry, Function<Item, TopicResult> verdict) {
         List<Item> items = orders.stream().map(Item::new).toList();
@@ -292,7 +304,8 @@ public final class TopicDirectory {
         long senderLog = sender != null && sender.live() && orders.stream().anyMatch(TopicOrder::isChangeForClient)
                 ? sender.incarnation().logId()
                 : 0;
-        return ask(owner, id -> new Directory.Manage(id, orders, senderLog), inquiry, answer -> {
+        Runnable onCopy = () -> items.forEach(Item::sentAgain);
+        return ask(owner, id -> new Directory.Manage(id, orders, senderLog), inquiry, onCopy, answer -> {
             if (answer instanceof Directory.Managed managed && managed.results().size() == items.size()) {
                 for (int i = 0; i < items.size(); i++) {
                     items.get(i).result = managed.results().get(i);
@@ -320,7 +333,11 @@ public final class TopicDirectory {
 
     /** Completes when the node has answered or been evicted, or at the deadline. */
     private CompletableFuture<Void> ask(
-            Member node, LongFunction<Directory> question, Inquiry inquiry, Consumer<Directory> onAnswer) {
+            Member node,
+            LongFunction<Directory> question,
+            Inquiry inquiry,
+            Runnable onCopy,
+            Consumer<Directory> onAnswer) {
         long id = nextId++;
         CompletableFuture<Void> over = new CompletableFuture<>();
         unanswered.put(id, answer -> {
@@ -335,6 +352,7 @@ public final class TopicDirectory {
                 over.complete(null);
             } else if (inquiry.mayResend() && resending.isDue(inquiry.deadline().progressAtNanos)) {
                 // Under the same id, so that a slow owner's answer to the first copy still counts.
+                onCopy.run();
                 send.run();
             }
         };

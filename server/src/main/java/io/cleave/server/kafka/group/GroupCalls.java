@@ -4,12 +4,14 @@ import io.cleave.core.access.Permission;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupRequest;
+import io.cleave.core.node.state.Broker;
 import io.cleave.server.kafka.order.Ordering;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -94,12 +96,33 @@ record GroupCalls(GroupBroker broker, Executor thread) {
             answer.accept(question.failure(GroupError.GROUP_AUTHORIZATION_FAILED));
         } else if (!Ordering.of(request.api()).takesClaim() || isOwnLeave(question)) {
             broker.coordinate(0, question, written, answer);
-        } else if (request.actUnlessLate(() -> broker.coordinate(request.senderRing(), question, written, answer))
-                != null) {
+        } else if (request.actUnlessLate(() -> change(request, question, written, answer)) != null) {
             // Every client retries this. NOT_COORDINATOR would make a gateway do so, without asking its own client.
             request.closeAfterAnswer();
             answer.accept(question.failure(GroupError.COORDINATOR_NOT_AVAILABLE));
         }
+    }
+
+    /**
+     * A node that is deposed with a change in its log says NOT_COORDINATOR, as Kafka does. A gateway or Cleave's client would
+     * take that for a refusal, and pass the heir's on as the whole truth. So they get no answer.
+     */
+    private <R> void change(KafkaRequest request, GroupRequest<R> question, IntConsumer written, Consumer<R> answer) {
+        boolean concernsOffsets = question instanceof GroupRequest.CommitOffsets
+                || question instanceof GroupRequest.DeleteOffsets
+                || question instanceof GroupRequest.Delete;
+        if (!concernsOffsets || request.senderRing() == Broker.NO_RING) {
+            broker.coordinate(request.senderRing(), question, written, answer);
+            return;
+        }
+        AtomicBoolean isInLog = new AtomicBoolean();
+        broker.coordinate(request.senderRing(), question, written.andThen(bytes -> isInLog.set(true)), result -> {
+            if (isInLog.get() && question.failure(GroupError.NOT_COORDINATOR).equals(result)) {
+                request.hangUp("this node was deposed before it knew whether the change was stored");
+            } else {
+                answer.accept(result);
+            }
+        });
     }
 
     /** A consumer that is closing may not wait for the answer. Its id is never used again, so a late leave does no harm. */

@@ -21,6 +21,7 @@ import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicInfo;
+import io.cleave.core.topic.settings.SettingsEdit;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,7 +104,7 @@ class TopicDirectoryTest {
 
     /** If the heir has the topic, this very order may have created it. */
     @ParameterizedTest
-    @CsvSource({"OK, OK", "ALREADY_EXISTS, UNKNOWN"})
+    @CsvSource({"OK, OK", "ALREADY_EXISTS, UNKNOWN", "DISK_FULL, UNKNOWN"})
     void aCreationGoesToTheHeirOfAnEvictedOwner(Outcome heirSays, Outcome expected) throws Exception {
         var results = directory.submit(
                 List.of(order(TopicAction.CREATE)), TIMEOUT, () -> CompletableFuture.completedFuture(true));
@@ -119,6 +121,32 @@ class TopicDirectoryTest {
         answer(second, heirSays);
 
         assertThat(second.to()).isEqualTo(HEIR.info().peer());
+        assertThat(results.get().get(0).outcome()).isEqualTo(expected);
+    }
+
+    /** The first copy may be waiting for a stalled log, or its answer may have been lost. */
+    @ParameterizedTest
+    @CsvSource({"OK, OK", "NOT_OWNER, UNKNOWN", "DISK_FULL, UNKNOWN", "NO_SUCH_TOPIC, UNKNOWN"})
+    void theRefusalOfAnEditsSecondCopySaysNothingOfItsFirst(Outcome ownerSays, Outcome expected) throws Exception {
+        AtomicBoolean isWaiting = new AtomicBoolean(true);
+        var results = directory.submitEdits(
+                List.of(TopicOrder.toConfigure(PartitionRef.named(TOPIC.name()), SettingsEdit.NONE)),
+                System.nanoTime() + TIMEOUT.toNanos(),
+                () -> CompletableFuture.completedFuture(isWaiting.get()));
+        Sent first = sent.take();
+        directory.receive(
+                first.to(),
+                new Directory.Managed(
+                        first.question().id(),
+                        List.of(new TopicResult(Outcome.NEEDS_TICKET, TOPIC, 5, TopicSettings.NONE))));
+        while (sent.take().question().id() == first.question().id()) {
+            // On a slow machine the question for the ticket is sent twice too.
+        }
+        Sent copy = sent.take();
+
+        isWaiting.set(false);
+        answer(copy, ownerSays);
+
         assertThat(results.get().get(0).outcome()).isEqualTo(expected);
     }
 

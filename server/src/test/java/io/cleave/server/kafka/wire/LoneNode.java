@@ -37,6 +37,7 @@ import io.cleave.server.kafka.fetch.Fetcher;
 import io.cleave.server.kafka.fetch.LowWatermarks;
 import io.cleave.server.kafka.fetch.Watches;
 import io.cleave.server.kafka.group.FindCoordinatorApi;
+import io.cleave.server.kafka.group.GroupApis;
 import io.cleave.server.kafka.produce.ProduceApi;
 import io.cleave.server.kafka.topic.Caller;
 import io.cleave.server.kafka.topic.Controller;
@@ -56,6 +57,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** The real node and its Kafka APIs behind one connection, all on the caller's thread, with a log in memory. */
@@ -88,6 +90,7 @@ final class LoneNode implements ConnectionHandler, Clock {
     private final Caller caller;
     private final Fetcher fetcher;
     private final ProduceApi produce;
+    private Consumer<KafkaRequest> groups = request -> request.hangUp("groups need a real node");
     private long skippedNanos;
 
     LoneNode() {
@@ -117,6 +120,11 @@ final class LoneNode implements ConnectionHandler, Clock {
         caller = controller.newCaller();
         node.manage(List.of(TopicOrder.of(TopicAction.CREATE, PartitionRef.named("t"))), outcomes -> {});
         channel.pipeline().addLast(new Connection(channel, Limits.SMALL, budgets, this));
+    }
+
+    /** Lists and relayed heartbeats still need a real node. */
+    void serveOffsets() {
+        groups = new GroupApis(node, null, null, directory, () -> TABLE, thread)::handle;
     }
 
     void create(String topic, int partitions) {
@@ -192,7 +200,7 @@ final class LoneNode implements ConnectionHandler, Clock {
                 new AdminApis(INFO, "data", node, directory, logs, () -> TABLE).handle(request, thread);
             case INIT_PRODUCER_ID -> CoordinatorApis.initProducerId(request);
             case FIND_COORDINATOR -> FindCoordinatorApi.handle(request, group -> Optional.empty());
-            default -> request.hangUp("groups need a real node");
+            default -> groups.accept(request);
         }
     }
 
