@@ -11,6 +11,7 @@ When the first gateway woke, the offset went back to 20.
 [The guard against pauses](../requests-after-a-pause.md) covers only changes to topics.
 
 **Fix.** If a connection is accepted just after a pause, and its client didn't wait for a greeting, the gateway dates it back by the length of the pause. That date also decides whether it may delete a topic.
+It [mustn't decide what the connection overtakes](paused-gateway-backdates-repeat.md).
 
 **What it costs.** For 2 s after a gateway's pause, such a client's new connection can look older than its last one, and have a commit refused. Clients that wait for ApiVersions or log in aren't affected.
 

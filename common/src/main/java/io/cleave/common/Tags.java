@@ -101,6 +101,9 @@ public final class Tags {
      */
     public static final int DELETION_STAMP = 10_033;
 
+    /** With {@link #CLIENT_CONNECTION}, 8 bytes: by how many nanoseconds the connection may be older, since the gateway was paused. */
+    public static final int CLIENT_BACKLOG = 10_034;
+
     /**
      * In a SaslAuthenticate request, and empty: asks for a digest of the token's scope. In the response: that digest. A gateway
      * tells from it that the scope has changed.

@@ -61,19 +61,22 @@ final class ClientSession implements ConnectionHandler {
     private final PauseDetector pauses;
     private final LateRequestGuard lateRequests;
 
+    private final long acceptedAtNanos = System.nanoTime();
+
     /** The kernel takes a connection and its first bytes for a stopped process. */
     private final long earliestArrivalNanos;
 
     // These are set before the first query.
     private volatile long clientKey;
     private volatile long connectedAtNanos;
+    private volatile long backlogNanos;
     private volatile Deletions.@Nullable Client deleter;
 
     // These belong to the connection's I/O thread.
     private final ApiVersionsApi greeting = new ApiVersionsApi();
 
     /** A client that waits for its greeting or its login had sent no request by then. */
-    private long unansweredAtNanos = System.nanoTime();
+    private long unansweredAtNanos = acceptedAtNanos;
 
     private Optional<String> token = Optional.empty();
     private @Nullable Upstream acquired;
@@ -93,7 +96,7 @@ final class ClientSession implements ConnectionHandler {
         this.upstreams = upstreams;
         this.broker = broker;
         lateRequests = new LateRequestGuard(pauses);
-        earliestArrivalNanos = pauses.earliestArrival(unansweredAtNanos);
+        earliestArrivalNanos = pauses.earliestArrival(acceptedAtNanos);
     }
 
     @Override
@@ -135,8 +138,9 @@ final class ClientSession implements ConnectionHandler {
             default -> {
                 if (deleter == null) {
                     clientKey = sender.clientKey(request);
-                    connectedAtNanos = request.followsGreeting() ? unansweredAtNanos : earliestArrivalNanos;
-                    deleter = upstream.deletions.newClient(connectedAtNanos);
+                    connectedAtNanos = request.followsGreeting() ? unansweredAtNanos : acceptedAtNanos;
+                    backlogNanos = request.followsGreeting() ? 0 : acceptedAtNanos - earliestArrivalNanos;
+                    deleter = upstream.deletions.newClient(connectedAtNanos - backlogNanos);
                 }
                 if (request.api() == Api.DELETE_TOPICS || request.api().isHarmfulIfLate()) {
                     Retirable socket = request.retirable();
@@ -310,7 +314,8 @@ final class ClientSession implements ConnectionHandler {
     private Forwarder forwarder(Upstream upstream) {
         if (forwarder == null) {
             forwarder = upstream.newForwarder();
-            forwarder.actFor(new Guest(clientKey, ThreadLocalRandom.current().nextLong(), connectedAtNanos));
+            forwarder.actFor(
+                    new Guest(clientKey, ThreadLocalRandom.current().nextLong(), connectedAtNanos, backlogNanos));
         }
         return forwarder;
     }

@@ -168,6 +168,31 @@ class MovedGroupIT {
         }
     }
 
+    /** Such a connection may have lain in the backlog, or may be the youngest of all. */
+    @Test
+    void aRepeatAtAGatewayThatHasJustWokenIsNotUndoneByItsFirstAttempt() throws Exception {
+        String topic = createdBesideItsGroup("woken-gateway-");
+        List<Address> gateways = twoGateways(topic);
+        GatewayProcess paused = stock.cluster().gateways().get(0);
+        // So that the pause is clearly later than those commits, and isn't added to another test's.
+        Thread.sleep(3 * TIMEOUT_OF_THE_CLIENT_MS);
+        paused.pause();
+        Thread.sleep(2 * TIMEOUT_OF_THE_CLIENT_MS);
+        try (RawClient old = connect(gateways.get(1))) {
+            Thread.sleep(TIMEOUT_OF_THE_CLIENT_MS);
+            paused.resume();
+            try (RawClient withoutGreeting = new RawClient(gateways.get(0))) {
+                commit(withoutGreeting, topic, 100);
+                sendLate(old, Changes.commit(topic, 20));
+
+                assertThat(committed(topic)).isEqualTo(100);
+                commit(withoutGreeting, topic, 110);
+            }
+        } finally {
+            paused.resume();
+        }
+    }
+
     /** The client's routes were out of date when it connected, so it timed out there and went on at the owner. */
     @Test
     void changesThatWereSentWhileTheGroupWasAwayUndoNothingOnceItIsBack() throws Exception {

@@ -653,7 +653,7 @@ components:
     BasisView:
       type: object
       properties:
-        basis: {type: string, description: "add '; repeated' to it once an attempt has gone unanswered, and a refusal then holds for that attempt too"}
+        basis: {type: string, description: "add '; repeated' to it once an attempt has gone unanswered, and a `conflict` or `unknown` then holds for that attempt too"}
     StatusView:
       type: object
       properties:

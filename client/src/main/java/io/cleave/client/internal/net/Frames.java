@@ -64,6 +64,9 @@ final class Frames {
                 .putLong(guest.connectionId())
                 .putLong(System.nanoTime() - guest.connectedAtNanos());
         request.unknownTaggedFields().add(new RawTaggedField(Tags.CLIENT_CONNECTION, connection.array()));
+        if (guest.backlogNanos() > 0) {
+            request.unknownTaggedFields().add(tag(Tags.CLIENT_BACKLOG, guest.backlogNanos()));
+        }
         return request;
     }
 

@@ -5,5 +5,6 @@ package io.cleave.client.internal.transport;
  *
  * @param clientKey the same for all connections of that client, at any gateway
  * @param connectionId differs between any two connections
+ * @param backlogNanos how long it may have waited for a paused gateway to accept it
  */
-public record Guest(long clientKey, long connectionId, long connectedAtNanos) {}
+public record Guest(long clientKey, long connectionId, long connectedAtNanos, long backlogNanos) {}

@@ -23,6 +23,11 @@ final class Dates {
         return of(nanos) - Math.max(0, Math.min(ageNanos, MAX_AGE_NANOS));
     }
 
+    /** So much earlier than a guest's date, or 0 if there is no guest. */
+    static long back(long date, long nanos) {
+        return date == 0 ? 0 : date - Math.max(0, Math.min(nanos, MAX_AGE_NANOS / 2));
+    }
+
     /** A guest keeps its first date, so that it is the same on all of a gateway's connections. */
     synchronized long settle(long guest, long beganAt) {
         long first = Objects.requireNonNullElse(byGuest.get(guest), beganAt);

@@ -140,8 +140,8 @@ public final class Precedence implements Announcer.Listener {
         } else if (news instanceof Directory.Guests guests) {
             for (Directory.Guests.Change each : guests.changes()) {
                 if (each.kind() >= 0 && each.kind() < byKind.size()) {
-                    long beganAt = dates.before(guests.asOfNanos(), each.ageNanos());
-                    var origin = new Repeats.Origin(0, each.connection(), dates.settle(each.connection(), beganAt));
+                    long beganBy = dates.settle(each.connection(), dates.before(guests.asOfNanos(), each.ageNanos()));
+                    var origin = new Repeats.Origin(0, each.connection(), beganBy, beganBy);
                     byKind.get(each.kind()).note(each.subject(), each.asker(), origin);
                     touch(each.subject());
                 }
@@ -207,7 +207,7 @@ public final class Precedence implements Announcer.Listener {
             synchronized (this) {
                 for (long key : keys) {
                     if (youngest.note(key, asker, origin)) {
-                        takenOver.add(new Youngest.Guest(key, asker, origin.source(), origin.guestBeganAt()));
+                        takenOver.add(new Youngest.Guest(key, asker, origin.source(), origin.guestBeganBy()));
                     }
                     touch(key);
                 }
@@ -256,6 +256,7 @@ public final class Precedence implements Announcer.Listener {
         /** The gateway gives the age in its greeting too, and awaits the answer. One pause or cut can't delay both. */
         private long guestBeganBy = Long.MAX_VALUE;
 
+        private long guestsBacklogNanos;
         private long source = ThreadLocalRandom.current().nextLong();
         private long ring;
         private boolean isListed;
@@ -282,6 +283,8 @@ public final class Precedence implements Announcer.Listener {
                     ByteBuffer guest = ByteBuffer.wrap(field.data());
                     source = guest.getLong();
                     guestBeganBy = Math.min(guestBeganBy, dates.before(System.nanoTime(), guest.getLong()));
+                } else if (field.tag() == Tags.CLIENT_BACKLOG && field.size() == Long.BYTES) {
+                    guestsBacklogNanos = ByteBuffer.wrap(field.data()).getLong();
                 }
             }
             if (namedKey.isPresent() && guestBeganBy != Long.MAX_VALUE) {
@@ -328,7 +331,8 @@ public final class Precedence implements Announcer.Listener {
             long namedRing = ring;
             // Cleave's client repeats a change at its owner, and that one checks its ring.
             boolean isOwnClient = namedKey.isPresent() && guestBeganAt == 0;
-            Repeats.Origin origin = new Repeats.Origin(number, source, guestBeganAt);
+            Repeats.Origin origin =
+                    new Repeats.Origin(number, source, Dates.back(guestBeganAt, guestsBacklogNanos), guestBeganAt);
             CompletableFuture<Void> mayBegin = new CompletableFuture<>();
             queryThread.execute(() -> {
                 Subjects subjects = new Subjects(request, client);

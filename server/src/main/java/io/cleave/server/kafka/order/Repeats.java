@@ -20,9 +20,10 @@ final class Repeats {
      * The connection that a request came on.
      *
      * @param source an id of the client's own connection, which may be to a gateway
-     * @param guestBeganAt when that began if it is to a gateway, and otherwise 0
+     * @param guestBeganAt when that began at the earliest if it is to a gateway, and otherwise 0. It yields by this date.
+     * @param guestBeganBy when it began at the latest, which differs after a gateway's pause. It overtakes by this one.
      */
-    record Origin(long connection, long source, long guestBeganAt) {
+    record Origin(long connection, long source, long guestBeganAt, long guestBeganBy) {
         boolean predates(@Nullable Moment moment) {
             return moment != null
                     && (connection <= moment.connections() || (guestBeganAt != 0 && guestBeganAt < moment.nanos()));

@@ -43,9 +43,9 @@ final class Youngest {
             // Its gateway's connection may be a new one, but a late request mustn't overtake what has overtaken it.
             return false;
         }
-        Latest own = new Latest(asker, origin.connection(), origin.source(), origin.guestBeganAt());
+        Latest own = new Latest(asker, origin.connection(), origin.source(), origin.guestBeganBy());
         bySubject.put(subject, own.and(known == null ? forgottenOf(asker) : known));
-        return origin.guestBeganAt() > (known == null ? 0 : known.guestBeganAt);
+        return origin.guestBeganBy() > (known == null ? 0 : known.guestBeganAt);
     }
 
     boolean hasOvertaken(long subject, long asker, Repeats.Origin origin) {
