@@ -18,6 +18,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.message.IncrementalAlterConfigsResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -97,17 +98,17 @@ class StalledEditIT {
     }
 
     private static long retentionOf(Admin admin, String topic) {
-        var settings = Calls.settingsOf(topic);
-        return await().atMost(Stock.TIMEOUT)
+        Config settings = await().atMost(Stock.TIMEOUT)
                 .ignoreExceptions()
                 .pollDelay(Duration.ZERO)
                 .until(
-                        () -> Long.parseLong(admin.describeConfigs(List.of(settings))
+                        () -> admin.describeConfigs(List.of(Calls.settingsOf(topic)))
                                 .all()
-                                .get()
-                                .get(settings)
-                                .get("retention.ms")
-                                .value()),
-                        millis -> true);
+                                .get(),
+                        found -> true)
+                .values()
+                .iterator()
+                .next();
+        return Long.parseLong(settings.get("retention.ms").value());
     }
 }

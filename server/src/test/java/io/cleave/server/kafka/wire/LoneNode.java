@@ -123,6 +123,7 @@ final class LoneNode implements ConnectionHandler, Clock {
     }
 
     /** Lists and relayed heartbeats still need a real node. */
+    @SuppressWarnings("NullAway")
     void serveOffsets() {
         groups = new GroupApis(node, null, null, directory, () -> TABLE, thread)::handle;
     }
