@@ -16,7 +16,9 @@ alternately with b7274e2, on an otherwise idle machine with 32 cores. Nothing wa
 A cutover's pause has grown by about 4 ms, and the servers use about 6% more CPU in the median run. A failover takes no longer.
 
 The new code missed hot-split's limit on the worst second in one run of three. It did so too when the first fixes were timed at 46ab02f, with 10.9, 11.2 and **36.6** ms
-against 18.7, 11.6 and 9.3 ms. That makes two misses in six runs, against none for b7274e2 on that figure, so the fixes may have made a bad second likelier. The cause wasn't looked for.
+against 18.7, 11.6 and 9.3 ms. That makes two misses in six runs, against none for b7274e2 on that figure, so the fixes may have made a bad second likelier. The cause wasn't found.
+Six more alternated runs of hot-split at 9922aea2 didn't repeat the miss. Their worst seconds were 11.3, 13.6, 14.7, 12.1, 10.2 and 12.7 ms, against 11.0, 10.2, 11.0, 9.3, 10.4 and 10.2 ms for b7274e2.
+The cutover paused for 6.6 to 10.1 ms, against 3.2 to 5.4 ms.
 
 Both workloads use Cleave's own client, so they don't show what stock producers' digests, the ordering of stock requests or the gateway's confirmations cost. Those weren't timed.
 [On BookKeeper](bugs/kb38-read-back-on-bookkeeper.md), `node-loss.yaml` met its limits three times of three.
