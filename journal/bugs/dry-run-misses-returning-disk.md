@@ -10,6 +10,7 @@ When the node came back, 236 of 620 records went from every copy.
 **The fix.** It leaves out the ended ledgers that don't list its node.
 
 **The cost.** Such a disk can exceed the limit by its surplus copies, until those expire or another disk's limit drops them. Emptying it before it returns avoids that.
+That could [fill every disk](surplus-fills-disks.md), so they count again on a disk that is full, and the dry run names the absent nodes.
 
 **The test.** `SizeLimitTest.aCopyThatItsChainHasForgotten…` fails without the fix.
 

@@ -6,6 +6,7 @@ import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.state.Overview;
 import io.cleave.core.log.DiskUsage;
+import io.cleave.core.table.Member;
 import io.cleave.core.table.Retention;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.Json;
@@ -84,8 +85,22 @@ final class RetentionApi {
                     "Whenever a node holds more than %s, the oldest records would be deleted, however young they are."
                             .formatted(Units.bytes(wanted.maxBytes())));
             sentences.addAll(SizeForecast.describe(reportedBytes(overview), leaseHolder.extents(), wanted));
+            List<Integer> away = awayAndNotDrained(overview);
+            if (!away.isEmpty()) {
+                sentences.add(
+                        "If one of the nodes %s comes back with a full disk, its old copies count too, and more may go."
+                                .formatted(away));
+            }
         }
         return sentences;
+    }
+
+    private static List<Integer> awayAndNotDrained(Overview overview) {
+        Map<Integer, Long> reported = reportedBytes(overview);
+        return overview.table().members().stream()
+                .filter(member -> !member.draining() && !(member.live() && reported.containsKey(member.id())))
+                .map(Member::id)
+                .toList();
     }
 
     private static Map<Integer, Long> reportedBytes(Overview overview) {

@@ -62,6 +62,14 @@ class SizeDryRunTest {
     }
 
     @Test
+    void anAbsentNodeIsNamedThoughItsCopiesWereMadeElsewhere() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 4)) {
+            assertThat(dryRun(cluster, 500, 500, 500)).contains("nodes [3] comes back with a full disk");
+            assertThat(dryRun(cluster, 500, 500, 500, 500)).doesNotContain("comes back");
+        }
+    }
+
+    @Test
     void aDiskThatRepairHasYetToFillIsNotTakenAsItIs() throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
             cluster.write(0).save(10);

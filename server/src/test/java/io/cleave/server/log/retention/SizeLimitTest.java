@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
 import io.cleave.core.knownbugs.KnownBug;
+import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Retention;
@@ -13,6 +14,9 @@ import io.cleave.server.log.BadDiskTest;
 import io.cleave.server.log.LogCluster;
 import io.cleave.server.log.Members;
 import io.cleave.server.log.WrittenLog;
+import io.cleave.server.log.builtin.bookie.DiskSpace;
+import io.cleave.server.log.builtin.bookie.DistrustingBookie;
+import io.cleave.server.log.builtin.bookie.LocalBookie;
 import io.cleave.server.log.builtin.disk.Entries;
 import io.cleave.server.log.builtin.space.DiskSweeper;
 import io.cleave.server.log.builtin.wire.Bookies;
@@ -23,6 +27,7 @@ import io.cleave.server.log.time.Scheduler;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,13 +82,29 @@ class SizeLimitTest {
 
     @Test
     void aCopyThatItsChainHasForgottenCostsNoRecords() throws Exception {
-        WrittenLog log = close(0, fillFiles(cluster.write(0), 8));
-        Ledger ledger = cluster.lastLedger(log);
-        cluster.chains
-                .update(log.id, chain -> chain.repair(ledger.id(), copied -> copied.without(DISK)))
-                .join();
+        WrittenLog log = leaveSurplusCopy();
 
         limitTo(24);
+
+        assertThat(cluster.chain(log).firstKept()).isZero();
+    }
+
+    @Test
+    void aDiskThatSuchCopiesHaveFilledGetsItsRoomBack() throws Exception {
+        WrittenLog log = leaveSurplusCopy();
+
+        limitFullDiskTo(24);
+
+        assertThat(cluster.chain(log).firstKept()).isBetween(15L, 20L);
+        assertThat(bytesOnDisk()).isLessThan(26L * ENTRY_BYTES);
+    }
+
+    @Test
+    void theFullDiskOfADrainedNodeCostsNoRecords() throws Exception {
+        WrittenLog log = leaveSurplusCopy();
+        cluster.members.drain(DISK);
+
+        limitFullDiskTo(24);
 
         assertThat(cluster.chain(log).firstKept()).isZero();
     }
@@ -281,6 +302,31 @@ class SizeLimitTest {
                         .join());
     }
 
+    private WrittenLog leaveSurplusCopy() throws Exception {
+        WrittenLog log = close(0, fillFiles(cluster.write(0), 8));
+        Ledger ledger = cluster.lastLedger(log);
+        cluster.chains
+                .update(log.id, chain -> chain.repair(ledger.id(), copied -> copied.without(DISK)))
+                .join();
+        return log;
+    }
+
+    private void limitFullDiskTo(long entries) throws Exception {
+        DistrustingBookie full =
+                new DistrustingBookie(store(), new DiskSpace(1L << 30, () -> 0), (ledger, record) -> Optional.empty());
+        limitTo(entries, cluster.members.table(), cluster.newChains(), new LocalBookie() {
+            @Override
+            public DistrustingBookie bookie() {
+                return full;
+            }
+
+            @Override
+            public LatencyTotal syncLatency() {
+                return new LatencyTotal();
+            }
+        });
+    }
+
     private void limitTo(long entries) throws Exception {
         limitTo(entries, cluster.newChains());
     }
@@ -290,9 +336,13 @@ class SizeLimitTest {
     }
 
     private void limitTo(long entries, Table known, ChainStore chains) throws Exception {
+        limitTo(entries, known, chains, cluster.bookie(DISK));
+    }
+
+    private void limitTo(long entries, Table known, ChainStore chains, LocalBookie disk) throws Exception {
         Table table = Members.withRetention(known, new Retention(Retention.DEFAULT.ageMs(), entries * ENTRY_BYTES));
         List<Long> logIds = chains.survey().join().logIds();
-        new DiskSweeper(DISK, chains, cluster.bookie(DISK), Scheduler.SYSTEM).sweep(table, logIds);
+        new DiskSweeper(DISK, chains, disk, Scheduler.SYSTEM).sweep(table, logIds);
     }
 
     private long bytesOnDisk() throws Exception {

@@ -1,6 +1,7 @@
 package io.cleave.server.log.builtin.space;
 
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.bookie.DistrustingBookie;
 import io.cleave.server.log.builtin.disk.Stretch;
@@ -55,21 +56,27 @@ final class SizeLimiter {
 
     /** @param onDisk none of which has left its chain */
     void dropOldest(List<Stretch> onDisk) throws InterruptedException, ExecutionException, TimeoutException {
-        List<Stretch> stretches = inChains(onDisk);
+        boolean full = bookie.space().isFull();
+        List<Stretch> stretches = inChains(onDisk, full && !isDrained());
         SizePlan plan = new SizePlan(table.retention(), stretches);
         if (plan.isOverLimit()) {
             LedgerTimeline timeline = new LedgerTimeline(chainsByLog.values(), plan::isLarge);
-            drop(plan.excess(
-                    new OldestFirst(stretches, ledgers, timeline, this::cameByRepair),
-                    bookie.space().isFull()));
+            drop(plan.excess(new OldestFirst(stretches, ledgers, timeline, this::cameByRepair), full));
         }
+    }
+
+    private boolean isDrained() {
+        Member member = table.member(node);
+        return member == null || member.draining();
     }
 
     /**
      * What the store doesn't mention can't be dropped, and nothing else must go in its place. Nor must the three copies
-     * that count go for the sake of a fourth, which repair has made again elsewhere.
+     * that count go for the sake of a fourth, which repair has made again elsewhere, while appends have room.
+     *
+     * @param needsRoom whether such surplus copies count, since nothing else would give this disk's room back
      */
-    private List<Stretch> inChains(List<Stretch> onDisk)
+    private List<Stretch> inChains(List<Stretch> onDisk, boolean needsRoom)
             throws InterruptedException, ExecutionException, TimeoutException {
         List<Stretch> known = new ArrayList<>();
         for (Stretch stretch : onDisk) {
@@ -80,7 +87,8 @@ final class SizeLimiter {
                 chain.ledgers().forEach(each -> ledgers.put(each.id(), each));
             }
             Ledger ledger = ledgers.get(stretch.ledgerId());
-            if (ledger != null && (ledger.isOpen() || ledger.copyOn(node).isPresent())) {
+            if (ledger != null
+                    && (needsRoom || ledger.isOpen() || ledger.copyOn(node).isPresent())) {
                 known.add(stretch);
             }
         }
