@@ -14,3 +14,5 @@ Deleting only the surplus would keep more records, but it could race with a repa
 **What it costs.** When such a disk fills, its oldest records go from every copy until it is under the limit, although the other disks may have room.
 
 **Tests.** `SizeLimitTest.aDiskThatSuchCopiesHaveFilledGetsItsRoomBack` fails without the fix. `theFullDiskOfADrainedNodeCostsNoRecords` and `SizeDryRunTest` check the rest.
+
+**What was run.** The tester's script, once. It appended all its 1,200 MiB after the drains.
