@@ -3,7 +3,7 @@
 Status: partly fixed.
 
 Known issue: After a node has been evicted and has come back, it refuses changes on the connections that it had before, and closes them. An admin client that neither repeats calls nor notices a closed connection while idle, such as kafka-python's,
-then reports one error. The refused change does nothing, and a second call succeeds. librdkafka's idle admin connections are closed in time, and Java's AdminClient asks again by itself.
+then reports one error. The refused change does nothing, and a second call succeeds. librdkafka's idle admin connections are closed in time, and Java's AdminClient asks again by itself. Through a gateway, an edit or a deletion of records is likewise refused once if its connection is older than the cluster's start, or than a node that has only just joined. librdkafka reports that too.
 
 **Who found it.** An independent tester of [the ordering of late requests](../../docs/internals/late-requests.md), which caused it. The controller was paused for 3 s, and six seconds after the cluster was healthy again, `create_topics` failed with `_TRANSPORT`.
 

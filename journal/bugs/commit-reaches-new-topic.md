@@ -15,5 +15,12 @@ A gateway used to pass that answer on and keep its client's connection, so a cli
 **What it costs.** After a deletion, each older connection's first commit for that name is refused, unless a member has rejoined or sent two heartbeats on it first. Clients [other than kafkajs](kafkajs-commit-dropped.md) repeat a synchronous commit, and an asynchronous one reports a retriable error.
 
 **Why the rest is open.** No version of OffsetCommit that Cleave serves names a topic's id. A consumer that still wants its commit sends it again over a new connection, as the same bytes as one that has read the new topic up to there.
+Take two runs. In one the consumer has missed the deletion. In the other it knows of it, seeks to that offset of the new topic, as a tool that restores offsets does, and commits. Neither fetches anything, so no server sees a difference,
+and it must store both commits or refuse both. We looked for ways to narrow that, and built none:
+
+- Version 10 of the request can name a topic's id. But Kafka 4.4's consumer commits by name when it uses the group protocol that Cleave serves, as we saw in its code.
+- Batches could carry their topic's life as their leader epoch, which Java's consumer copies into its commits. A consumer that keeps running [skips the same records anyway](reader-misses-new-topic.md), and would then commit with the new life.
+- A commit could be refused if it repeats the offset that the group had in the deleted topic. That would also refuse, for good, a consumer that has read as many records of the new one.
+- Forcing a rebalance would have the consumer start where `auto.offset.reset` says, which by default skips more.
 
 **The tests.** `LateChangeIT.aLateCommitSkipsNoRecordsOfANewTopic` shows the fix, and `PrecedenceTest.aConsumerThatMissedTheDeletionCommitsNoOldOffset` is expected to fail.

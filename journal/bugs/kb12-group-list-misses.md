@@ -15,6 +15,9 @@ Kafka's Java admin client, which `cleave group list` uses, drops repeated groups
 Other clients may not: kafkajs and librdkafka string the answers together. They get only the node's own groups, and "ask again" for 5 s after such a move.
 
 What is left can't be closed without showing groups twice or refusing lists for minutes, because Kafka's request doesn't say when the other nodes were asked.
+Take a group that has moved from node A to node B, and a request that then reaches A on a new connection. In one run its client asked B before the move, and in the other after it. A can't tell which of B's callers it was, since they
+name nothing but a host and an id that others may share. Leaving the group out is wrong in the first run, and listing it is wrong in the second for a client that drops no repeats. Only an error is right in both,
+and kafkajs and librdkafka may take any time between two nodes, so no length of that error is enough. The attempts that we made are the 5 s of errors, and the overlap for Java.
 
 **Cost.** While any partition waits for an heir, direct lists wait too. At rest a list costs what it did. For 5 minutes after an eviction every node sends the evicted node's groups, and a node that has started sends all groups.
 A node gathers one list at a time for all who ask, in pages of about 128 KiB. Clients other than Java's get an error for 5 s after a move, an eviction or a start. There are two new messages between nodes, so Java's lists can fail while nodes of b7274e2 are running.

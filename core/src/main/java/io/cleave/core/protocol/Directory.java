@@ -41,6 +41,7 @@ public sealed interface Directory extends Message {
      */
     record Guests(List<Change> changes, long asOfNanos) implements News {
         /**
+         * @param kind of the subject, or 100 with only an age, which says how far back the news of a welcome was whole
          * @param subject a hash of who changed what
          * @param asker a hash that stands for the client once the subject has been forgotten
          * @param connection an id of the client's connection to its gateway

@@ -1,5 +1,8 @@
 package io.cleave.server.kafka.order;
 
+import static io.cleave.server.kafka.order.Parts.messagesFor;
+import static io.cleave.server.kafka.order.Parts.part;
+
 import com.google.common.collect.Lists;
 import io.cleave.common.Tags;
 import io.cleave.core.bytes.MalformedException;
@@ -46,7 +49,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Precedence implements Announcer.Listener {
     private static final int MAX_LOOKED_UP_EACH_TIME = 64;
-    private static final int MAX_TOLD = 4096;
 
     /** So that one token can't fill the memory of askers by making up clients' ids. */
     private static final int ASKERS_PER_TOKEN = 1024;
@@ -75,9 +77,9 @@ public final class Precedence implements Announcer.Listener {
     private final IdleAdmins admins = new IdleAdmins();
     private final OtherNodes otherNodes;
     private final Moves moves = new Moves();
+    private final Horizon horizon = new Horizon();
     private Loss eviction = new Loss(HashRange.ALL, 0, 0);
     private long connections;
-    private long connectionsBeforeAdmission;
 
     public Precedence(OtherNodes otherNodes) {
         this.otherNodes = otherNodes;
@@ -91,12 +93,14 @@ public final class Precedence implements Announcer.Listener {
     public synchronized void evicted(long ringVersion) {
         eviction = new Loss(HashRange.ALL, connections, ringVersion);
         moves.forget();
+        horizon.evicted();
         admins.retireAll();
     }
 
     @Override
     public synchronized void admitted() {
-        connectionsBeforeAdmission = connections;
+        horizon.admitted(now());
+        repeats.missedDeletionsUpTo(now());
         admins.retireAll();
     }
 
@@ -109,10 +113,16 @@ public final class Precedence implements Announcer.Listener {
     public void welcome(OtherNodes newcomers) {
         for (Subjects.Kind kind : Subjects.Kind.values()) {
             List<Youngest.Guest> guests;
+            long since;
             synchronized (this) {
                 guests = byKind.get(kind.ordinal()).guests();
+                since = horizon.date();
             }
-            var unused = tellOfGuests(newcomers, kind, guests);
+            var unused = tellOfGuests(newcomers, kind, guests).thenAccept(told -> {
+                if (told && kind == Subjects.Kind.TOPICS) {
+                    var unusedToo = newcomers.tell(Horizon.news(since, dates));
+                }
+            });
         }
     }
 
@@ -144,6 +154,8 @@ public final class Precedence implements Announcer.Listener {
                     var origin = new Repeats.Origin(0, each.connection(), beganBy, beganBy);
                     byKind.get(each.kind()).note(each.subject(), each.asker(), origin);
                     touch(each.subject());
+                } else if (each.kind() == Horizon.KIND) {
+                    horizon.toldBackTo(dates.before(guests.asOfNanos(), each.ageNanos()));
                 }
             }
         }
@@ -182,15 +194,6 @@ public final class Precedence implements Announcer.Listener {
                                         dates.of(asOf) - each.beganAt()))
                                 .toList(),
                         asOf));
-    }
-
-    private static int messagesFor(int items) {
-        return (items + MAX_TOLD - 1) / MAX_TOLD;
-    }
-
-    private static <T> List<T> part(List<T> all, int index) {
-        return List.copyOf(
-                all.subList(Math.min(all.size(), index * MAX_TOLD), Math.min(all.size(), (index + 1) * MAX_TOLD)));
     }
 
     private Repeats.Moment now() {
@@ -237,7 +240,7 @@ public final class Precedence implements Announcer.Listener {
     private static Runnable borrowForNews(KafkaRequest request, Subjects subjects, Claim claim) {
         boolean hasNews = claim.origin.guestBeganAt() != 0 || !subjects.changes.isEmpty();
         try {
-            return request.borrowEntries(hasNews && subjects.size() > MAX_TOLD ? subjects.size() / 2 : 0);
+            return request.borrowEntries(hasNews && subjects.size() > Parts.MAX_TOLD ? subjects.size() / 2 : 0);
         } catch (MalformedException noRoom) {
             claim.fail(UNTOLD);
             throw noRoom;
@@ -455,7 +458,7 @@ public final class Precedence implements Announcer.Listener {
             if (ring > 0 && places.length > 0) {
                 return null;
             }
-            if (predates(eviction) || (mayDeleteRecords && origin.connection() <= connectionsBeforeAdmission)) {
+            if (predates(eviction) || (mayDeleteRecords && horizon.isAfterConnectionOf(origin))) {
                 return EVICTED;
             }
             return moves.concernAnyOf(places, this::predates) ? MOVED : null;
@@ -463,8 +466,10 @@ public final class Precedence implements Announcer.Listener {
 
         /** Whether it would undo something if it were late, though nothing shows that it is. */
         private boolean isSuspect() {
-            return Arrays.stream(committed)
-                    .anyMatch(topic -> repeats.wasDeleted(topic, origin) && repeats.wasDeletedAfter(topic, sentAfter));
+            return (mayDeleteRecords && horizon.isAfterGuestOf(origin))
+                    || Arrays.stream(committed)
+                            .anyMatch(topic ->
+                                    repeats.wasDeleted(topic, origin) && repeats.wasDeletedAfter(topic, sentAfter));
         }
 
         private @Nullable String signThatItsClientWentOn() {

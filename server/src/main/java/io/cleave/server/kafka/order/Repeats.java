@@ -85,7 +85,7 @@ final class Repeats {
     private final Recent<Elsewhere> editsElsewhere = new Recent<>(this::supersede);
 
     private @Nullable Moment forgottenDeletion;
-    private final Recent<Moment> deletions = new Recent<>(moment -> forgottenDeletion = moment);
+    private final Recent<Moment> deletions = new Recent<>(this::missedDeletionsUpTo);
 
     void asked(long change, long source, Moment now) {
         changes.add(change, new Asked(source, now, null));
@@ -128,6 +128,11 @@ final class Repeats {
 
     void deleted(long topic, Moment now) {
         deletions.put(topic, now);
+    }
+
+    /** Any topic may have been deleted by then. */
+    void missedDeletionsUpTo(Moment moment) {
+        forgottenDeletion = moment.isAfter(forgottenDeletion) ? moment : forgottenDeletion;
     }
 
     boolean wasRepeated(long change, Origin origin) {

@@ -259,6 +259,40 @@ class PrecedenceTest {
     }
 
     @Test
+    void aGatewaysOlderClientMayEditOnlyOnceAnElderHasToldAllThatHappenedSince() {
+        here.admitted();
+        assertThat(Asker.throughGateway(here, 1, 60).isServed(edit("t", 1))).isFalse();
+        assertThat(Asker.throughGateway(here, 2, 60).isServed(commit("t", "member")))
+                .isTrue();
+
+        Precedence justAsNew = new Precedence(OtherNodes.NONE);
+        justAsNew.admitted();
+        justAsNew.welcome(this::tellHere);
+        assertThat(Asker.throughGateway(here, 3, 60).isServed(deletionToTheEnd("t")))
+                .isFalse();
+
+        new Precedence(OtherNodes.NONE).welcome(this::tellHere);
+        assertThat(Asker.throughGateway(here, 4, 60).isServed(edit("u", 1))).isTrue();
+
+        here.evicted(1);
+        here.admitted();
+        assertThat(Asker.throughGateway(here, 5, 60).isServed(edit("v", 1))).isFalse();
+    }
+
+    @Test
+    void aNewcomerRefusesARepeatedDeletionOfRecordsSinceItsTopicMayHaveBeenDeleted() {
+        var deletion = (DeleteRecordsRequestData) deletionToTheEnd("t");
+        deletion.topics().get(0).partitions().get(0).setOffset(5);
+        Precedence eldest = new Precedence(OtherNodes.NONE);
+        Asker.throughGateway(eldest, 2, 60).isServed(deletion);
+        eldest.deleting(List.of("t")).join();
+        here.admitted();
+        eldest.welcome(this::tellHere);
+
+        assertThat(Asker.throughGateway(here, 1, 120).isServed(deletion)).isFalse();
+    }
+
+    @Test
     void aMembersTwoHeartbeatsShowThatItsCommitIsYoungerThanTheDeletion() {
         Asker old = new Asker(here, "kafkajs", "one");
         elsewhere.deleting(List.of("t")).join();
