@@ -54,6 +54,12 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Two bad disks of an open ledger can end it early, and nothing notices](bugs/kb6-two-bad-disks-of-a-ledger.md) | open |
 | [A record that is too large can make librdkafka's idempotent producer store other records twice](bugs/large-record-duplicates-rdkafka.md) | open |
 | [Edits behind a malformed one kept their memory, until the node answered nobody](bugs/bad-edit-leaks-memory.md) | fixed |
+| [A malformed DescribeConfigs left its node answering nobody](bugs/bad-describe-configs-wedges-node.md) | fixed |
+| [A malformed OffsetDelete blocked its token's requests about groups](bugs/bad-offset-delete-blocks-groups.md) | fixed |
+| [A very long name with many partitions stalled shared threads](bugs/long-illegal-name-stalls-threads.md) | fixed |
+| [Idle fetch sessions had their node evicted](bugs/idle-sessions-evict-node.md) | fixed |
+| [Producers that hung up together stalled a gateway's appends](bugs/hang-ups-stall-gateway.md) | fixed |
+| [DescribeLogDirs requests of closed connections piled up](bugs/abandoned-log-dirs-pile-up.md) | fixed |
 | [The news of huge commits filled the heap, and had nodes evicted](bugs/commit-news-outlives-request.md) | fixed |
 | [A late change acted once its partition had come back to the node](bugs/late-change-meets-returning-partition.md) | fixed |
 | [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | partly fixed |

@@ -21,13 +21,17 @@ public final class TopicNames {
 
     private TopicNames() {}
 
+    /** The length comes first, since a request's name is checked for each of its partitions. */
     public static boolean isLegal(String name) {
+        if (name.isEmpty() || name.length() > MAX_LENGTH) {
+            return false;
+        }
         for (int i = 0; i < name.length(); i++) {
             if (name.charAt(i) <= ' ' || name.charAt(i) > '~') {
                 return false;
             }
         }
-        return !name.isEmpty() && name.length() <= MAX_LENGTH;
+        return true;
     }
 
     /**

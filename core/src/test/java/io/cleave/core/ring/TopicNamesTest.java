@@ -2,7 +2,10 @@ package io.cleave.core.ring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 public class TopicNamesTest {
     /** Two names with one hash, found by a birthday search of 4 billion names. Neither could be chosen. */
@@ -20,6 +23,16 @@ public class TopicNamesTest {
     void allOfTheLongestNameCounts() {
         assertThat(HashRange.format(TopicNames.hash("x".repeat(TopicNames.MAX_LENGTH))))
                 .isEqualTo("e1c28f9cebdaad58");
+    }
+
+    /** It takes a moment. Reading the name each time would take hours. */
+    @Test
+    @Timeout(value = 1, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void anOverlongNameIsRefusedUnread() {
+        String name = "x".repeat(10_000_000);
+
+        assertThat(IntStream.range(0, 1_000_000).anyMatch(partition -> TopicNames.isLegal(name)))
+                .isFalse();
     }
 
     @Test

@@ -81,7 +81,7 @@ public final class Forwarder implements Activity {
         if (turn.isDone()) {
             send.run();
         } else {
-            var unused = turn.thenRun(() -> request.on(thread, send));
+            request.after(turn, thread, send);
         }
     }
 

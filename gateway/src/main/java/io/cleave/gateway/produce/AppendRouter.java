@@ -50,6 +50,7 @@ public final class AppendRouter implements Activity {
      */
     private final Set<Route> recovering = new HashSet<>();
 
+    private Set<Object> gone = new HashSet<>();
     private Ring ring;
     private long sweptAtNanos;
 
@@ -86,14 +87,27 @@ public final class AppendRouter implements Activity {
         }
     }
 
-    /** Its producer will send the batches again on a new connection, and these copies mustn't follow later ones. */
+    /** It takes effect in the next poll, before anything more is sent. */
     public void disconnected(Object source) {
-        giveUpIf(queue -> queue.key.source().equals(source) && queue.batches.get(0).production.isAwaited);
-        gaps.forget(source);
+        gone.add(source);
+    }
+
+    /**
+     * Their producers will send the batches again on new connections, and these copies mustn't follow later ones. It goes through
+     * every queue, so it does that once for all who have hung up since the last poll.
+     */
+    private void dropBatchesOfTheGone() {
+        Set<Object> sources = gone;
+        gone = new HashSet<>();
+        giveUpIf(queue -> sources.contains(queue.key.source()) && queue.batches.get(0).production.isAwaited);
+        gaps.forget(sources);
     }
 
     @Override
     public long poll() {
+        if (!gone.isEmpty()) {
+            dropBatchesOfTheGone();
+        }
         long now = clock.nanos();
         boolean crowded = heldBytes.get() > crowdedBytes;
         long sweepGap = crowded ? SWEEP_WHEN_CROWDED_NANOS : SWEEP_NANOS;

@@ -4,6 +4,7 @@ import io.cleave.server.kafka.common.Batches;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The idempotent batches that the gateway has given up or an owner has refused, until their producers send them again.
@@ -51,7 +52,7 @@ final class SequenceGaps {
         return behind;
     }
 
-    void forget(Object source) {
-        gaps.keySet().removeIf(key -> key.source().equals(source));
+    void forget(Set<Object> sources) {
+        gaps.keySet().removeIf(key -> sources.contains(key.source()));
     }
 }

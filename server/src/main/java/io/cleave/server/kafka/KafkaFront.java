@@ -305,7 +305,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         }
 
         private void after(CompletableFuture<Void> mayBegin, KafkaRequest request, Runnable work) {
-            var unused = mayBegin.thenRun(() -> request.on(thread, work));
+            request.after(mayBegin, thread, work);
         }
 
         @Override

@@ -37,7 +37,7 @@ public final class AdminApis {
 
     private void describeConfigs(KafkaRequest request, Executor thread) {
         if (describesMany(request)) {
-            var unused = request.awaitTurn().thenRunAsync(() -> describeConfigs.handle(request, thread), thread);
+            request.after(request.awaitTurn(), thread, () -> describeConfigs.handle(request, thread));
         } else {
             describeConfigs.handle(request, thread);
         }

@@ -70,7 +70,8 @@ record AlterConfigsApi(SettingsEditor editor, Supplier<SettingRules> rules) {
                                     .map(change -> change.topic)
                                     .toList())
                             .thenRun(() -> thread.execute(() -> request.answer(
-                                    isIncremental(request) ? incrementalResponse(outcomes) : response(outcomes))));
+                                    isIncremental(request) ? incrementalResponse(outcomes) : response(outcomes))))
+                            .exceptionally(request::fail);
                 }))
                 .exceptionally(request::fail);
     }

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsResponseData;
@@ -46,6 +47,8 @@ final class DescribeLogDirsApi {
 
     /** A report on all partitions is large, so they are made one after the other. */
     private CompletableFuture<?> lastFullReport = CompletableFuture.completedFuture(null);
+    /** The one that hasn't begun yet. All who ask meanwhile share it, so no line of requests can form. */
+    private @Nullable CompletableFuture<DescribeLogDirsResult> nextFullReport;
 
     DescribeLogDirsApi(Broker broker, Logs logs, String directory) {
         this.broker = broker;
@@ -55,18 +58,37 @@ final class DescribeLogDirsApi {
 
     void handle(KafkaRequest request, Executor thread) {
         Struct asked = SchemaReader.read(request, DescribeLogDirsRequestData.SCHEMAS);
-        Report report = new Report(request, thread);
+        CompletableFuture<DescribeLogDirsResult> result;
         if (asked.get("topics") == null) {
-            reportAllInTurn(report);
+            result = joinNextFullReport(thread);
         } else {
             List<PartitionRef> partitions = partitionsIn(asked);
             request.holdEntries(partitions.size());
-            var unused = report.answerAfter(report.add(partitions));
+            Report report = new Report(thread, request::hasLostItsClient);
+            result = report.resultAfter(report.add(partitions));
         }
+        // A connection with many open requests isn't read, so its hang-up must be looked for.
+        request.after(result.thenCompose(done -> request.catchUpWithClient()), thread, () -> {
+            if (request.hasLostItsClient()) {
+                request.answerNothing();
+            } else {
+                request.answer(new DescribeLogDirsResponseData().setResults(List.of(result.join())));
+            }
+        });
     }
 
-    private synchronized void reportAllInTurn(Report report) {
-        lastFullReport = report.answerAfter(lastFullReport.thenCompose(earlier -> report.addFrom(Long.MIN_VALUE)));
+    private synchronized CompletableFuture<DescribeLogDirsResult> joinNextFullReport(Executor thread) {
+        if (nextFullReport == null) {
+            nextFullReport = lastFullReport.thenComposeAsync(earlier -> beginFullReport(thread), thread);
+            lastFullReport = nextFullReport.handle((result, failure) -> null);
+        }
+        return nextFullReport;
+    }
+
+    private synchronized CompletableFuture<DescribeLogDirsResult> beginFullReport(Executor thread) {
+        nextFullReport = null;
+        Report report = new Report(thread, () -> false);
+        return report.resultAfter(report.addFrom(Long.MIN_VALUE));
     }
 
     private static List<PartitionRef> partitionsIn(Struct asked) {
@@ -86,13 +108,14 @@ final class DescribeLogDirsApi {
     }
 
     private final class Report {
-        private final KafkaRequest request;
         private final Executor thread;
+        private final BooleanSupplier isAbandoned;
+        private final long begunAtNanos = System.nanoTime();
         private final Map<String, DescribeLogDirsTopic> topics = new TreeMap<>();
 
-        Report(KafkaRequest request, Executor thread) {
-            this.request = request;
+        Report(Executor thread, BooleanSupplier isAbandoned) {
             this.thread = thread;
+            this.isAbandoned = isAbandoned;
         }
 
         CompletableFuture<Void> addFrom(long firstHash) {
@@ -114,8 +137,11 @@ final class DescribeLogDirsApi {
         }
 
         private CompletableFuture<Void> look(List<PartitionRef> partitions) {
+            if (isAbandoned.getAsBoolean()) {
+                return CompletableFuture.completedFuture(null);
+            }
             CompletableFuture<List<TopicStateResult>> seen = new CompletableFuture<>();
-            broker.readState(Broker.NO_RING, request.arrivedAtNanos(), partitions, seen::complete);
+            broker.readState(Broker.NO_RING, begunAtNanos, partitions, seen::complete);
             return seen.thenComposeAsync(
                     results -> CompletableFuture.allOf(IntStream.range(0, partitions.size())
                             .mapToObj(i ->
@@ -139,12 +165,8 @@ final class DescribeLogDirsApi {
                             thread);
         }
 
-        CompletableFuture<?> answerAfter(CompletableFuture<Void> gathering) {
-            return gathering.handle((done, failure) -> {
-                thread.execute(() ->
-                        request.answer(new DescribeLogDirsResponseData().setResults(List.of(result(failure == null)))));
-                return null;
-            });
+        CompletableFuture<DescribeLogDirsResult> resultAfter(CompletableFuture<Void> gathering) {
+            return gathering.handleAsync((done, failure) -> result(failure == null), thread);
         }
 
         private DescribeLogDirsResult result(boolean whole) {

@@ -59,7 +59,7 @@ public final class ListOffsetsApi {
         Entries.hold(request, topics, ListOffsetsTopic::partitions);
         topics.forEach(listing::add);
         if (listing.questions.stream().anyMatch(Question::isSearch)) {
-            var unused = request.awaitTurn().thenRunAsync(listing::step, listing.thread);
+            request.after(request.awaitTurn(), thread, listing::step);
         } else {
             listing.step();
         }

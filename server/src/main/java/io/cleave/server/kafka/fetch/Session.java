@@ -101,6 +101,7 @@ final class Session {
     }
 
     void close() {
+        cursors.values().forEach(SessionCursor::forget);
         cursors.values().forEach(watches::remove);
         cursors.clear();
         watches.remove(this);
@@ -114,8 +115,9 @@ final class Session {
 
     /** The topics that have waited longest for their turn. */
     List<SessionCursor> takeDue(int limit) {
+        watches.finishDismissals();
         for (SessionCursor cursor = signalled.poll(); cursor != null; cursor = signalled.poll()) {
-            cursor.signalTaken();
+            cursor.signalTaken(watches);
             enqueue(cursor);
         }
         List<SessionCursor> taken = new ArrayList<>();
@@ -166,15 +168,19 @@ final class Session {
 
     /** From the node's thread, which has no time to go through the topics. */
     void left(HashRange range) {
-        try {
-            thread.execute(() -> {
-                for (SessionCursor cursor : cursors.values()) {
-                    if (range.contains(cursor.hash())) {
-                        cursor.signal();
-                    }
+        onItsThread(() -> {
+            for (SessionCursor cursor : cursors.values()) {
+                if (range.contains(cursor.hash())) {
+                    cursor.signal();
                 }
-                wake();
-            });
+            }
+            wake();
+        });
+    }
+
+    void onItsThread(Runnable task) {
+        try {
+            thread.execute(task);
         } catch (RejectedExecutionException e) {
             // The front has stopped, and so has this session's reader.
         }

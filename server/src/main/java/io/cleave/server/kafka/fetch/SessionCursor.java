@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** One session's place in one partition of a topic. All but {@link #signal} and {@link #show} belongs to the session's thread. */
+/** One session's place in one partition of a topic. All but {@link #signal}, {@link #show} and {@link #dismiss} belongs to the session's thread. */
 final class SessionCursor {
     private static final long UNREPORTED = -1;
 
@@ -17,6 +17,7 @@ final class SessionCursor {
     private final AtomicReference<@Nullable TopicStateResult> shown = new AtomicReference<>();
     private volatile boolean changed = true;
     private volatile boolean signalled;
+    private volatile boolean dismissed;
 
     private long offset;
     private int maxBytes;
@@ -78,8 +79,22 @@ final class SessionCursor {
         }
     }
 
-    void signalTaken() {
+    /** From any thread: it is no longer told of changes, so what it was last shown may be untrue. */
+    void dismiss() {
+        shown.set(null);
+        dismissed = true;
+        signal();
+        session.wake();
+    }
+
+    /** A cursor that was dismissed is watched again before it looks at its topic, so that it misses no change. */
+    void signalTaken(Watches watches) {
         signalled = false;
+        if (dismissed && !forgotten) {
+            dismissed = false;
+            watches.addAgain(this);
+            changed = true;
+        }
     }
 
     void moveTo(long newOffset, int newMaxBytes) {

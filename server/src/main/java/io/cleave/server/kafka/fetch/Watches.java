@@ -10,28 +10,21 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Finds the readers of a topic that changed, from the node's thread, without a lock. */
+/** Finds the readers of a topic that changed, from the node's thread. */
 public final class Watches implements Broker.Watcher {
-    private static final Set<SessionCursor> NOBODY = Set.of();
-
-    /** Most topics have one reader, which is kept in an immutable set to save memory. Any more share a concurrent one. */
-    private final ConcurrentHashMap<Long, Set<SessionCursor>> byHash = new ConcurrentHashMap<>();
+    private final CursorsByHash looking = new CursorsByHash();
+    private final CursorsByHash live = new CursorsByHash();
 
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
     private final AtomicInteger cursors = new AtomicInteger();
 
     @Override
     public boolean changed(long hash) {
-        boolean live = false;
-        for (SessionCursor cursor : byHash.getOrDefault(hash, NOBODY)) {
-            if (cursor.isLive()) {
-                live = true;
-            } else {
-                cursor.signal();
-                cursor.session().wake();
-            }
-        }
-        return live;
+        looking.tell(hash, cursor -> {
+            cursor.signal();
+            cursor.session().wake();
+        });
+        return live.hasAny(hash);
     }
 
     /** Wakes nobody until all is shown, so that one response carries the whole entry. */
@@ -39,12 +32,12 @@ public final class Watches implements Broker.Watcher {
     public void durable(Map<PartitionRef, TopicStateResult> topics) {
         Set<Session> concerned = new HashSet<>();
         topics.forEach((found, result) -> {
-            for (SessionCursor cursor : byHash.getOrDefault(found.hash(), NOBODY)) {
-                if (cursor.isLive() && cursor.partition().matches(found.topic(), found.index(), found.life())) {
+            live.tell(found.hash(), cursor -> {
+                if (cursor.partition().matches(found.topic(), found.index(), found.life())) {
                     cursor.show(result);
                     concerned.add(cursor.session());
                 }
-            }
+            });
         });
         concerned.forEach(Session::wake);
     }
@@ -52,6 +45,12 @@ public final class Watches implements Broker.Watcher {
     @Override
     public void left(HashRange range) {
         sessions.forEach(session -> session.left(range));
+    }
+
+    /** A poll calls it before it asks what has changed. */
+    void finishDismissals() {
+        looking.finishDismissals();
+        live.finishDismissals();
     }
 
     int cursors() {
@@ -68,28 +67,20 @@ public final class Watches implements Broker.Watcher {
 
     void add(SessionCursor cursor) {
         cursors.incrementAndGet();
-        byHash.merge(cursor.hash(), Set.of(cursor), (readers, added) -> {
-            Set<SessionCursor> more = readers.size() == 1 ? concurrentCopyOf(readers) : readers;
-            more.add(cursor);
-            return more;
-        });
+        watchersLike(cursor).add(cursor);
+    }
+
+    /** For one that was dismissed. */
+    void addAgain(SessionCursor cursor) {
+        watchersLike(cursor).add(cursor);
     }
 
     void remove(SessionCursor cursor) {
         cursors.decrementAndGet();
-        byHash.computeIfPresent(cursor.hash(), (hash, readers) -> {
-            if (readers.size() == 1) {
-                return null;
-            }
-            readers.remove(cursor);
-            // A concurrent set never shrinks, and is slow to go through once it has been large.
-            return readers.size() == 1 ? Set.copyOf(readers) : readers;
-        });
+        watchersLike(cursor).remove(cursor);
     }
 
-    private static Set<SessionCursor> concurrentCopyOf(Set<SessionCursor> readers) {
-        Set<SessionCursor> copy = ConcurrentHashMap.newKeySet(2);
-        copy.addAll(readers);
-        return copy;
+    private CursorsByHash watchersLike(SessionCursor cursor) {
+        return cursor.isLive() ? live : looking;
     }
 }

@@ -48,7 +48,8 @@ public record CreatePartitionsApi(TopicCreator creator) {
                                             !validateOnly && errorOf(change) == Errors.UNKNOWN_TOPIC_OR_PARTITION)
                                     .map(Change::topic)
                                     .toList())
-                            .thenRun(() -> request.on(thread, () -> request.answer(response(changes.values()))));
+                            .thenRun(() -> request.on(thread, () -> request.answer(response(changes.values()))))
+                            .exceptionally(request::fail);
                 }))
                 .exceptionally(request::fail);
     }

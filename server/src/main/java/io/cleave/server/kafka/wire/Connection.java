@@ -395,6 +395,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         }
         arriving = null;
         open.start(slot, request.api());
+        ForgottenRequests.watch(request, slot, channel.eventLoop());
         slot.revealsJavaProducer = clientKind.note(request.api());
         clientKind.noteCorrelationId(frame.getInt(4), slot.admittedAtNanos);
         retirable.note(request.api());

@@ -31,9 +31,10 @@ public final class CostlyRequests {
             this.kind = kind;
         }
 
-        /** Whether it has begun or not. */
+        /** One that ends before it has begun, as when its request has failed, mustn't keep those waiting that follow it. */
         void end() {
             Turn next = leave(this);
+            begun.complete(null);
             if (next != null) {
                 next.begun.complete(null);
             }

@@ -21,11 +21,9 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
 import org.apache.kafka.common.message.RequestHeaderData;
 import org.apache.kafka.common.message.ResponseHeaderData;
-import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.Errors;
@@ -417,6 +415,11 @@ public final class KafkaRequest {
         }
     }
 
+    /** Use this and not {@code thenRunAsync}, whose future would keep the work's exception to itself. */
+    public void after(CompletableFuture<?> mayBegin, Executor thread, Runnable work) {
+        var unused = mayBegin.thenRun(() -> on(thread, work)).exceptionally(this::fail);
+    }
+
     public void onIoThread(Runnable work) {
         on(connection.thread(), work);
     }
@@ -467,31 +470,10 @@ public final class KafkaRequest {
             slot.partBytes = 0;
         }
         try {
-            return encode(bytes -> connection.allocate(slot, bytes), correlationId, response, layout);
+            return Responses.encode(bytes -> connection.allocate(slot, bytes), correlationId, response, layout);
         } catch (MalformedException tooLarge) {
             connection.hangUp(api.key().name + " v" + version + " failed: " + tooLarge.getMessage());
             return Unpooled.EMPTY_BUFFER;
-        }
-    }
-
-    static ByteBuf encode(IntFunction<ByteBuf> allocate, int correlationId, ApiMessage response, short layout) {
-        ResponseHeaderData header = new ResponseHeaderData().setCorrelationId(correlationId);
-        short headerLayout = ApiKeys.forId(response.apiKey()).responseHeaderVersion(layout);
-        ObjectSerializationCache cache = new ObjectSerializationCache();
-        int size = header.size(cache, headerLayout) + response.size(cache, layout);
-        if (size < 0 || size > Limits.MAX_RESPONSE_BYTES) {
-            throw new MalformedException("its response would have over " + Limits.MAX_RESPONSE_BYTES + " bytes");
-        }
-        ByteBuf encoded = allocate.apply(Integer.BYTES + size);
-        try {
-            ByteBufferAccessor out = new ByteBufferAccessor(encoded.nioBuffer(0, Integer.BYTES + size));
-            out.writeInt(size);
-            header.write(out, cache, headerLayout);
-            response.write(out, cache, layout);
-            return encoded.writerIndex(Integer.BYTES + size);
-        } catch (RuntimeException e) {
-            encoded.release();
-            throw e;
         }
     }
 }

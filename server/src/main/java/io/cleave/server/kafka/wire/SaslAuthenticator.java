@@ -251,7 +251,7 @@ final class SaslAuthenticator extends ByteToMessageDecoder {
     }
 
     private static void answer(ChannelHandlerContext context, RequestHeaderData header, ApiMessage response) {
-        context.writeAndFlush(KafkaRequest.encode(
+        context.writeAndFlush(Responses.encode(
                         context.alloc()::ioBuffer, header.correlationId(), response, header.requestApiVersion()))
                 .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
     }

@@ -16,9 +16,12 @@ import io.cleave.server.audit.AuditLog;
 import io.cleave.server.kafka.common.TopicDirectory;
 import io.cleave.server.kafka.group.GroupApis;
 import io.cleave.server.kafka.group.HeartbeatRelay;
+import io.cleave.server.kafka.order.OtherNodes;
+import io.cleave.server.kafka.order.Precedence;
 import io.cleave.server.listing.GroupShares;
 import io.cleave.server.security.Principal;
 import io.cleave.server.security.Throttles;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
@@ -70,6 +73,7 @@ class CostlyRequestsTest implements GroupBroker {
     private String software = ApiVersionsApi.KAFKAS_JAVA_CLIENT;
     private int bytesWrittenByEach;
     private @Nullable Throttles throttles;
+    private @Nullable Precedence precedence;
 
     static List<ApiMessage> costly() {
         return List.of(
@@ -120,6 +124,24 @@ class CostlyRequestsTest implements GroupBroker {
                 .allMatch(channel -> client.equals("another")
                         ? !channel.isOpen()
                         : channel.outboundMessages().size() == 1);
+        assertThat(budgets.arrived().used()).isZero();
+    }
+
+    @Test
+    void oneThatFailsWhileItWaitsForItsTurnKeepsNoTurnsForThoseBehindIt() {
+        ApiMessage deletion = new OffsetDeleteRequestData().setGroupId("g");
+        sendOnManyConnections(deletion);
+        precedence = new Precedence(OtherNodes.NONE);
+        ByteBuf burst = UnansweredRequestsTest.truncated(UnansweredRequestsTest.frame(deletion));
+        for (int i = 0; i < CostlyRequests.AT_ONCE; i++) {
+            burst.writeBytes(UnansweredRequestsTest.frame(new ListGroupsRequestData()));
+        }
+        connect("a").writeInbound(burst);
+        answerAll();
+
+        send(connect("a"), new ListGroupsRequestData());
+
+        assertThat(answerAll()).isOne();
         assertThat(budgets.arrived().used()).isZero();
     }
 
@@ -340,6 +362,9 @@ class CostlyRequestsTest implements GroupBroker {
             @Override
             public void handle(KafkaRequest request) {
                 request.noteSoftware(software);
+                if (precedence != null) {
+                    var unused = precedence.connected().admit(request, task -> request.on(channel.eventLoop(), task));
+                }
                 groups.handle(request);
             }
 

@@ -61,7 +61,7 @@ import java.util.function.Supplier;
 /** The real node and its Kafka APIs behind one connection, all on the caller's thread, with a log in memory. */
 final class LoneNode implements ConnectionHandler, Clock {
     private static final Address HERE = new Address("here", 1);
-    private static final NodeInfo INFO = new NodeInfo(0, "", HERE, HERE, HERE);
+    static final NodeInfo INFO = new NodeInfo(0, "", HERE, HERE, HERE);
     private static final Table TABLE = owningEverything();
 
     final MemoryPools budgets = MemoryPools.of(Limits.SMALL);

@@ -1,0 +1,37 @@
+package io.cleave.server.kafka.wire;
+
+import io.cleave.server.kafka.wire.OpenRequests.Slot;
+import io.netty.channel.EventLoop;
+import java.time.Duration;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A backstop. Only an answer gives a request's memory and its turn back, so a handler that lost track of its requests would
+ * in the end stop the process from reading any. Joins and syncs, which may wait for longer, hold neither by then.
+ */
+final class ForgottenRequests {
+    private static final Logger LOG = LoggerFactory.getLogger(ForgottenRequests.class);
+    /** Far longer than any client waits. */
+    static final Duration AFTER = Duration.ofMinutes(5);
+
+    private ForgottenRequests() {}
+
+    /** It goes on after the connection has closed. An append is left alone, since the log may still be using its bytes. */
+    static void watch(KafkaRequest request, Slot slot, EventLoop thread) {
+        if (slot.isQuery()) {
+            Future<?> timer = thread.schedule(() -> giveUp(request), AFTER.toNanos(), TimeUnit.NANOSECONDS);
+            slot.whenReleased(() -> timer.cancel(false));
+        }
+    }
+
+    private static void giveUp(KafkaRequest request) {
+        LOG.warn(
+                "A {} request has had no answer for {} minutes, and is given up",
+                request.api().key().name,
+                AFTER.toMinutes());
+        request.hangUp("its request went unanswered");
+    }
+}
