@@ -4,7 +4,7 @@ Status: fixed.
 
 **Found by** an independent tester of the bounds on requests. Its write-up was lost, so the bug was found again from its name, and shown on real processes.
 
-**How it showed.** A tenant opened 8,000 fetch sessions for 100 of its topics, and never polled them. One Produce with 10,000 batches for one of those topics then held the node's thread for 3.8 s, and the node was evicted.
+**How it showed.** A tenant opened 8,000 fetch sessions for 100 of its topics, and never polled them. One Produce with 10,000 batches for one of those topics then held the node's thread for 3.8 s, and the node was evicted. With live sessions, two batches for each topic were enough.
 
 **Cause.** For every batch, the node's thread went through all sessions that follow its topic, even if they knew of a change already.
 

@@ -7,12 +7,14 @@ import io.cleave.core.ring.Address;
 import io.cleave.server.config.Setting;
 import io.cleave.server.kafka.wire.Api;
 import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.ApiMessageType;
@@ -60,15 +62,23 @@ class MalformedRequestsIT {
             sendAmongSoundOnes(server, api);
 
             for (Api costly : COSTLY) {
-                try (RawClient client = new RawClient(server)) {
-                    client.send(frame(costly, 0));
-                    assertThat(client.receiveFrame()).isNotNull();
-                }
+                // A list of groups is refused with a hang-up while the cluster is starting.
+                await().atMost(Stock.TIMEOUT)
+                        .pollDelay(Duration.ZERO)
+                        .ignoreException(EOFException.class)
+                        .until(() -> isAnswered(server, costly));
             }
         }
         await().atMost(Stock.TIMEOUT)
                 .untilAsserted(() ->
                         assertThat(metricsOfNode()).containsPattern("(?m)^cleave_request_backlog_bytes 0(\\.0)?$"));
+    }
+
+    private static boolean isAnswered(Address server, Api api) throws IOException {
+        try (RawClient client = new RawClient(server)) {
+            client.send(frame(api, 0));
+            return client.receiveFrame().hasRemaining();
+        }
     }
 
     private static void sendAmongSoundOnes(Address server, Api api) throws IOException {
