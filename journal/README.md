@@ -76,6 +76,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A rebuilt disk can hold twice the size limit](bugs/rebuilt-disk-exceeds-limit.md) | open |
 | [An edit that was said to have changed nothing took effect](bugs/refused-edit-takes-effect.md) | fixed |
 | [Splits and failovers wait for half of the nodes after the store restarts or elects](bugs/restarted-store-waits-for-nodes.md) | open |
+| [After a new epoch, every move refused a healthy kafkajs consumer's join](bugs/restored-cluster-refuses-kafkajs-joins.md) | fixed |
 | [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
 | [A wiped store is seeded again if every process that is asked is empty too](bugs/second-ring-beside-unlisted-nodes.md) | open |
 | [A slow failover made librdkafka's group rebalance and skip records](bugs/slow-failover-skips-rdkafka.md) | partly fixed |

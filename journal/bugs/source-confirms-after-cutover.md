@@ -10,7 +10,7 @@ Once the move was over, a commit of 20 came on that connection, and the offset w
 **Cause.** From the cutover on, clients are sent to the destination, but the source serves until it is sealed. Nodes don't tell each other of direct clients' commits. So for that time two nodes took the group's changes, and neither could order them.
 [The rule about a returning partition](late-change-meets-returning-partition.md) didn't help: it leaves out a range that the node has never had, and connections that begin after the cutover.
 
-**Fix.** A source that has heard of the cutover refuses direct stock clients' commits, joins and deletions for that range, as it does on their connections after the seal. Their repeats then go to the destination, which orders them.
+**Fix.** A source that has heard of the cutover refuses direct stock clients' commits, deletions and static members' first joins for that range, as it does on their connections after the seal. Their repeats then go to the destination, which orders them.
 Appends and heartbeats go on until the seal. So does all that Cleave's client and gateways send, since their rings never go back.
 
 **What it costs.** Those clients are refused from the cutover instead of the seal, which is usually milliseconds earlier. If the destination fails in between, they look for their coordinator until it has been evicted.

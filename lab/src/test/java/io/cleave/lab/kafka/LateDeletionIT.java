@@ -9,6 +9,7 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -165,8 +166,14 @@ class LateDeletionIT {
             client.append("forgotten", new byte[1]).join();
             stock.move(TopicNames.CONTROLLER);
 
-            assertThat(delete(slow, "forgotten")).isEqualTo(Errors.NOT_CONTROLLER);
-            assertThat(client.endOffset("forgotten").join()).isEqualTo(1);
+            try {
+                assertThat(delete(slow, "forgotten")).isEqualTo(Errors.NOT_CONTROLLER);
+            } catch (EOFException unanswered) {
+                // The gateway heard of the move only after passing it on, so the former controller may still be at it.
+            }
+            await().during(Duration.ofSeconds(2))
+                    .atMost(Stock.TIMEOUT)
+                    .until(() -> client.endOffset("forgotten").join() == 1);
         }
     }
 

@@ -13,7 +13,7 @@ final class Moves {
     private static final int MAX_HAND_OVERS = 1024;
 
     /** @param connections how many had begun when this node stopped serving the range, or got it back */
-    record Loss(HashRange range, long connections, long ringVersion) {}
+    record Loss(HashRange range, long connections, long ringVersion, long date) {}
 
     /** The newest comes first. */
     private final Deque<Loss> handOvers = new ArrayDeque<>();

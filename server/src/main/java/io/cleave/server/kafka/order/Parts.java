@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.order;
 
+import io.cleave.core.protocol.Directory;
 import java.util.List;
 
 /** Divides long news among messages. */
@@ -10,6 +11,10 @@ final class Parts {
 
     static int messagesFor(int items) {
         return (items + MAX_TOLD - 1) / MAX_TOLD;
+    }
+
+    static Directory.Edited edited(Subjects all, long source, int index) {
+        return new Directory.Edited(part(all.settings, index), part(all.edits, index), part(all.others, index), source);
     }
 
     static <T> List<T> part(List<T> all, int index) {

@@ -78,7 +78,7 @@ public final class Precedence implements Announcer.Listener {
     private final OtherNodes otherNodes;
     private final Moves moves = new Moves();
     private final Horizon horizon = new Horizon();
-    private Loss eviction = new Loss(HashRange.ALL, 0, 0);
+    private Loss eviction = new Loss(HashRange.ALL, 0, 0, 0);
     private long connections;
 
     public Precedence(OtherNodes otherNodes) {
@@ -91,7 +91,7 @@ public final class Precedence implements Announcer.Listener {
     }
 
     public synchronized void evicted(long ringVersion) {
-        eviction = new Loss(HashRange.ALL, connections, ringVersion);
+        eviction = new Loss(HashRange.ALL, connections, ringVersion, dates.now());
         moves.forget();
         horizon.evicted();
         admins.retireAll();
@@ -128,7 +128,7 @@ public final class Precedence implements Announcer.Listener {
 
     /** Call it when the range leaves this node, and again if it comes back. */
     public synchronized void moved(HashRange range, long ringVersion) {
-        moves.add(new Loss(range, connections, ringVersion));
+        moves.add(new Loss(range, connections, ringVersion, dates.now()));
     }
 
     /** Clients are sent to these ranges' next owners, who couldn't tell that a change had been repeated here since. */
@@ -173,11 +173,7 @@ public final class Precedence implements Announcer.Listener {
 
     private CompletableFuture<Boolean> tellOfChanges(Subjects subjects, long source) {
         int messages = messagesFor(Math.max(subjects.edits.size(), subjects.others.size()));
-        return otherNodes.tellInTurn(messages, index -> edited(subjects, source, index));
-    }
-
-    private static Directory.Edited edited(Subjects all, long source, int index) {
-        return new Directory.Edited(part(all.settings, index), part(all.edits, index), part(all.others, index), source);
+        return otherNodes.tellInTurn(messages, index -> Parts.edited(subjects, source, index));
     }
 
     private CompletableFuture<Boolean> tellOfGuests(OtherNodes nodes, Subjects.Kind kind, List<Youngest.Guest> guests) {
@@ -206,7 +202,7 @@ public final class Precedence implements Announcer.Listener {
         List<Youngest.Guest> takenOver = new ArrayList<>();
         for (int index = 0; index < messagesFor(subjects.size()); index++) {
             List<Long> keys = part(subjects.decides, index);
-            Directory.Edited edited = edited(subjects, origin.source(), index);
+            Directory.Edited edited = Parts.edited(subjects, origin.source(), index);
             synchronized (this) {
                 for (long key : keys) {
                     if (youngest.note(key, asker, origin)) {
@@ -373,6 +369,7 @@ public final class Precedence implements Announcer.Listener {
         private final long sentAfter;
         private final long ring;
         private final boolean mayDeleteRecords;
+        private final boolean yieldsToMoves;
         private final Youngest youngest;
         private final long[] yieldsOn;
         private final long[] places;
@@ -394,6 +391,7 @@ public final class Precedence implements Announcer.Listener {
             this.origin = origin;
             this.ring = ring;
             mayDeleteRecords = subjects.mayDeleteRecords();
+            yieldsToMoves = subjects.yieldsToMoves;
             youngest = byKind.get(subjects.kind.ordinal());
             yieldsOn = subjects.yieldsOn.toLongArray();
             places = subjects.places.longStream().sorted().toArray();
@@ -461,7 +459,9 @@ public final class Precedence implements Announcer.Listener {
             if (predates(eviction) || (mayDeleteRecords && horizon.isAfterConnectionOf(origin))) {
                 return EVICTED;
             }
-            return moves.concernAnyOf(places, this::predates) ? MOVED : null;
+            boolean hasMoved =
+                    yieldsToMoves && moves.concernAnyOf(places, move -> predates(move) && move.date() >= sentAfter);
+            return hasMoved ? MOVED : null;
         }
 
         /** Whether it would undo something if it were late, though nothing shows that it is. */

@@ -48,6 +48,9 @@ final class Subjects {
 
     Kind kind = Kind.TOPICS;
 
+    /** False if it can cost no more than a rebalance, which kafkajs also pays for a refusal, after 10 s without commits. */
+    boolean yieldsToMoves = true;
+
     /** What this request has the last word on, over older connections. */
     final LongList decides = new LongArrayList();
 
@@ -242,6 +245,7 @@ final class Subjects {
         }
         long group = GroupIds.hash(asked.groupId());
         places.add(group);
+        yieldsToMoves = asked.memberId().isEmpty() && asked.groupInstanceId() != null;
         if (!asked.memberId().isEmpty()) {
             contest(key("join", group, asked.memberId()));
         } else if (asked.groupInstanceId() != null) {

@@ -167,6 +167,31 @@ class PrecedenceTest {
         assertThat(new Asker(here, JAVA, "one").isServed(commit("t", "member"))).isTrue();
     }
 
+    @Test
+    void aReturnStopsOnlyAJoinThatCouldFenceAnInstance() {
+        Asker old = new Asker(here, "kafkajs", "one");
+        here.moved(HashRange.ALL, 1);
+        var join = new JoinGroupRequestData().setGroupId("readers");
+
+        assertThat(old.isServed(join)).isTrue();
+        assertThat(old.isServed(join.duplicate().setMemberId("member"))).isTrue();
+        assertThat(old.isServed(join.duplicate().setGroupInstanceId("instance")))
+                .isFalse();
+    }
+
+    @Test
+    void aJoinAndItsSyncShowThatACommitIsYoungerThanTheReturnsBeforeThem() {
+        Asker old = new Asker(here, "kafkajs", "one");
+        here.moved(HashRange.ALL, 1);
+        old.isServed(new JoinGroupRequestData().setGroupId("readers").setMemberId("member"));
+        assertThat(old.isServed(commit("t", "member"))).isFalse();
+        old.isServed(new SyncGroupRequestData().setGroupId("readers").setMemberId("member"));
+        assertThat(old.isServed(commit("t", "member"))).isTrue();
+
+        here.moved(HashRange.ALL, 2);
+        assertThat(old.isServed(commit("t", "member"))).isFalse();
+    }
+
     /** The source hadn't heard of the cutover, and the destination has never had the group before. */
     @Test
     void aRepeatAtASourceWithAnOldTableStopsTheFirstAttemptAtTheDestination() {
