@@ -153,7 +153,8 @@ public final class ServerMain {
             SymptomReporter.start(
                     process,
                     asNode.map(NodeRole::logWriteLatencies),
-                    () -> asNode.filter(NodeRole::diskHangs).isPresent());
+                    () -> asNode.filter(NodeRole::diskHangs).isPresent(),
+                    () -> asNode.filter(NodeRole::expiryFails).isPresent());
         }
         folders.rolesHaveStarted();
         LOG.info("started as {} in {}", new TreeSet<>(roles), config.dataDir());

@@ -37,13 +37,14 @@ public final class NodeCommands {
             footer = {
                 "%nExample:",
                 "  cleave node drain 4 --wait",
+                "%nIf its process is also a member of the store or a coordinator, replace those before you switch it off.",
                 "%nA restart needs no drain. On SIGTERM a node hands its partitions over before it stops."
             })
     int drain(
             @Parameters(paramLabel = "NODE") int id,
             @Option(
                             names = "--wait",
-                            description = "Return once it can be switched off for good. Ctrl-C leaves it draining.")
+                            description = "Return once nothing counts on it as a node. Ctrl-C leaves it draining.")
                     boolean wait,
             @Mixin Terminal terminal)
             throws InterruptedException {
@@ -153,7 +154,9 @@ public final class NodeCommands {
             return "Node %d is no longer draining.".formatted(node.id());
         }
         if (isDrained(node, ledgers, splits)) {
-            return "Node %d is drained: it owns and stores nothing, and can be switched off.".formatted(node.id());
+            return ("Node %d is drained: it owns no partition and holds no copy. It can be switched off, unless its process"
+                            + " is also a member of the store or a coordinator. A drain moves neither role, so replace those first.")
+                    .formatted(node.id());
         }
         List<Long> held = splits.stream()
                 .filter(SplitView::held)

@@ -108,7 +108,9 @@ public final class TableCommands {
                                         taken,
                                         table.version(),
                                         backup.table().retention().describe(),
-                                        since.acceptLoss ? " unless its nodes remember a longer one" : ""));
+                                        since.acceptLoss
+                                                ? " unless its nodes remember a longer one. If one of them is late, nothing expires until you set the retention again"
+                                                : ""));
             }
         } catch (IOException e) {
             return refused(file + " is not a whole backup that this version can read: "

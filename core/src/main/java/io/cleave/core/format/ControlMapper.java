@@ -84,6 +84,7 @@ final class ControlMapper {
                 .addAllUnreachableNodes(symptoms.unreachableNodes())
                 .setSlowWriteMs(symptoms.slowWriteMs())
                 .setDiskHangs(symptoms.diskHangs())
+                .setExpiryFails(symptoms.expiryFails())
                 .build();
     }
 
@@ -92,7 +93,8 @@ final class ControlMapper {
                 proto.getCutFromStore(),
                 List.copyOf(proto.getUnreachableNodesList()),
                 proto.getSlowWriteMs(),
-                proto.getDiskHangs());
+                proto.getDiskHangs(),
+                proto.getExpiryFails());
     }
 
     private static ControlProto.Heartbeat toProto(Control.Heartbeat heartbeat) {

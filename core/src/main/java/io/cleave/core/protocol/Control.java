@@ -141,10 +141,16 @@ public sealed interface Control extends Message {
      * @param unreachableNodes live nodes whose machines the sender can't connect to
      * @param slowWriteMs how long the writes to its log take, if that is far too long, and otherwise 0
      * @param diskHangs whether a write to its own disk has gone unanswered for seconds
+     * @param expiryFails whether its passes over old records keep failing
      */
-    record Symptoms(boolean cutFromStore, List<Integer> unreachableNodes, long slowWriteMs, boolean diskHangs)
+    record Symptoms(
+            boolean cutFromStore,
+            List<Integer> unreachableNodes,
+            long slowWriteMs,
+            boolean diskHangs,
+            boolean expiryFails)
             implements Control {
-        public static final Symptoms NONE = new Symptoms(false, List.of(), 0, false);
+        public static final Symptoms NONE = new Symptoms(false, List.of(), 0, false, false);
     }
 
     /** Asks a range's owner how its topics and load are spread. */

@@ -146,7 +146,8 @@ class OperatorIT {
     @Test
     void aNodeIsDrainedRestartedAndFilledAgain() throws Exception {
         try (CheckedWriter writer = writer("rolled")) {
-            assertThat(cleave("node drain 2 --wait").succeeded().output()).contains("is drained");
+            assertThat(cleave("node drain 2 --wait").succeeded().output())
+                    .contains("is drained", "unless its process is also a member of the store");
             assertThat(cleave("node drain 1")).satisfies(refusal("2 machines"));
             cluster.node(2).kill();
             writer.awaitProgress();

@@ -121,6 +121,11 @@ final class HealthDiagnosis {
                 reporting(symptoms, Symptoms::diskHangs),
                 "its disk doesn't answer, so the copies on it can't be relied on; it exits after a minute of that",
                 problems);
+        name(
+                "node",
+                reporting(symptoms, each -> each.expiryFails() && !each.cutFromStore()),
+                "nothing expires for now, so disks may fill; its log says why",
+                problems);
         if (symptoms.coordinatorsMissing() > 0) {
             problems.add("only %d of %d coordinators are heard, at %s; start the others, or lower coordinator.count"
                     .formatted(

@@ -57,6 +57,7 @@ import org.slf4j.LoggerFactory;
 /** A candidate for the lease: one thread that campaigns, serves a {@link Term} when it wins, and campaigns again. */
 public final class CoordinatorRole implements Candidate, Monitored, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(CoordinatorRole.class);
+    private static final Duration WHILE_NODES_ARE_HEARD = Duration.ofMillis(200);
     private static final Duration LOOK_AGAIN = Duration.ofSeconds(5);
     private static final Duration AFTER_STORE_ERROR = Duration.ofMillis(50);
     private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
@@ -357,6 +358,9 @@ public final class CoordinatorRole implements Candidate, Monitored, AutoCloseabl
                 takeover.checkFitToLead();
                 if (!takeover.awaitConfirmedStore()) {
                     return AFTER_STORE_ERROR;
+                }
+                if (takeover.awaitsSettings()) {
+                    return WHILE_NODES_ARE_HEARD;
                 }
                 Thread.sleep(headStartForOthersMs() + (madeWay ? STAND_ASIDE.toMillis() : 0));
                 OptionalLong fence = lease.take();

@@ -1,7 +1,6 @@
 package io.cleave.server.coordinator;
 
 import io.cleave.core.ring.Address;
-import io.cleave.core.rollback.LostSettings;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.FormatLevel;
@@ -36,6 +35,7 @@ final class Takeover {
     private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
     private static final Duration WAIT_FOR_PEERS = Duration.ofSeconds(5);
     private static final Duration WAIT_FOR_WITNESSES = Duration.ofSeconds(5);
+    private static final Duration WAIT_FOR_SETTINGS = Duration.ofSeconds(15);
     private static final Duration ASK_PEERS_EVERY = Duration.ofMillis(100);
 
     /** Leading would risk data. The message says what an operator can do about it. */
@@ -54,6 +54,11 @@ final class Takeover {
     private final boolean founding;
     private final TableReader reader;
     private final ForkGuard forkGuard;
+
+    /** The first version of the epoch whose nodes are being waited for, and since when. */
+    private long awaitedEpoch;
+
+    private long awaitedSinceNanos;
 
     /** @param founding whether an operator says that the cluster is new */
     Takeover(ProcessContext process, boolean founding) {
@@ -90,6 +95,24 @@ final class Takeover {
         return trust.isAtLeast(StoreTrust.Level.CONFIRMED)
                 || reader.version() == 0
                 || trust.await(StoreTrust.Level.CONFIRMED);
+    }
+
+    /** Whether a new epoch's first commit should wait a little longer for the nodes to say which retention they remember. */
+    boolean awaitsSettings() {
+        long epoch = process.store().trust().epochBeganAt();
+        if (epoch == 0 || reader.version() != epoch) {
+            return false;
+        }
+        if (awaitedEpoch != epoch) {
+            awaitedEpoch = epoch;
+            awaitedSinceNanos = System.nanoTime();
+        }
+        return System.nanoTime() - awaitedSinceNanos < WAIT_FOR_SETTINGS.toNanos()
+                && new CarriedSettings(process.store())
+                        .pending()
+                        .flatMap(pending -> reader.load().map(pending::unheard))
+                        .filter(nodes -> !nodes.isEmpty())
+                        .isPresent();
     }
 
     /**
@@ -132,8 +155,9 @@ final class Takeover {
         }
         if (forkGuard.isOriginal(stored.get(), WAIT_FOR_WITNESSES)) {
             throw new Unfit(("refusing to lead: data.dir was forked, but store.members names a store that cluster %s"
-                            + " uses. Give the copy a store of its own, at addresses that the original never had, and"
-                            + " run 'cleave fork' on each of its members that is embedded")
+                            + " uses, or has barred. Give the copy a store of its own, at addresses that the original never had, and"
+                            + " run 'cleave fork' on each of its members that is embedded. If the original's store"
+                            + " is barred, settle that and take the snapshots again")
                     .formatted(original));
         }
         return Optional.of(original);
@@ -150,6 +174,7 @@ final class Takeover {
                 process.peers().self(),
                 process.config().advertised(Setting.ADMIN_PORT));
         CarriedSettings carried = new CarriedSettings(process.store());
+        Optional<CarriedSettings.Pending> pending = Optional.empty();
         List<Change> settings = List.of();
         Commit commit;
         if (before.version() > 0) {
@@ -157,7 +182,8 @@ final class Takeover {
             if (!mayChange(before)) {
                 return Optional.empty();
             }
-            settings = carried.read().map(LostSettings::changes).orElse(List.of());
+            pending = before.tableEpoch() > 0 ? carried.pending() : Optional.empty();
+            settings = pending.map(each -> each.changesTo(before)).orElse(List.of());
             List<Change> changes = new ArrayList<>(settings);
             changes.add(new Change.Lead(self));
             commit = next(before, self, "took the lease", changes);
@@ -166,8 +192,9 @@ final class Takeover {
         } else {
             return Optional.empty();
         }
-        TableWriter.Verdict verdict =
-                settings.isEmpty() ? new TableWriter(process.store()).write(commit) : carried.applyWith(commit);
+        TableWriter.Verdict verdict = pending.isEmpty()
+                ? new TableWriter(process.store()).write(commit)
+                : carried.applyWith(commit, pending.get());
         if (verdict != TableWriter.Verdict.COMMITTED) {
             return Optional.empty();
         }
@@ -178,6 +205,12 @@ final class Takeover {
                     after.retention().describe(),
                     settings.size() - 1);
         }
+        pending.filter(each -> !each.unheard(before).isEmpty())
+                .ifPresent(each -> LOG.warn(
+                        "nothing will expire until you run 'cleave retention set', because nodes {} weren't heard and may"
+                                + " remember a longer retention. The longest that the others know is {}",
+                        each.unheard(before),
+                        each.settings().retention().describe()));
         process.identity().adopt(after.clusterId());
         return Optional.of(new Lead(commit, after));
     }

@@ -20,22 +20,32 @@ public final class SymptomReporter {
     private final ProcessContext process;
     private final Optional<LatencyTotal> logWrites;
     private final BooleanSupplier diskHangs;
+    private final BooleanSupplier expiryFails;
     private final ReachabilityProbe reachability;
     private final SlowWriteDetector slowWrites = new SlowWriteDetector();
     private Symptoms reported = Symptoms.NONE;
     private long checks;
     private long checksWithoutStore;
 
-    private SymptomReporter(ProcessContext process, Optional<LatencyTotal> logWrites, BooleanSupplier diskHangs) {
+    private SymptomReporter(
+            ProcessContext process,
+            Optional<LatencyTotal> logWrites,
+            BooleanSupplier diskHangs,
+            BooleanSupplier expiryFails) {
         this.diskHangs = diskHangs;
+        this.expiryFails = expiryFails;
         this.process = process;
         this.logWrites = logWrites;
         reachability = new ReachabilityProbe(process.peers().self(), process.peers()::machineAnswers);
     }
 
     /** @param logWrites empty in a process that isn't a node */
-    public static void start(ProcessContext process, Optional<LatencyTotal> logWrites, BooleanSupplier diskHangs) {
-        process.peers().repeat(CHECK_INTERVAL, new SymptomReporter(process, logWrites, diskHangs)::check);
+    public static void start(
+            ProcessContext process,
+            Optional<LatencyTotal> logWrites,
+            BooleanSupplier diskHangs,
+            BooleanSupplier expiryFails) {
+        process.peers().repeat(CHECK_INTERVAL, new SymptomReporter(process, logWrites, diskHangs, expiryFails)::check);
     }
 
     private void check() {
@@ -53,7 +63,8 @@ public final class SymptomReporter {
                 checksWithoutStore >= CHECKS_WITHOUT_STORE,
                 unreachable,
                 slowWrites.slowWriteMs(),
-                diskHangs.getAsBoolean());
+                diskHangs.getAsBoolean(),
+                expiryFails.getAsBoolean());
         boolean isDue = !now.equals(reported) || (isNewSecond && !now.equals(Symptoms.NONE));
         if (isDue && table.leader().fence() > 0) {
             process.peers().send(table.leader().peer(), now);

@@ -24,6 +24,9 @@ public interface NodeLogs extends AutoCloseable {
         return false;
     }
 
+    /** Whether this node's passes over old records keep failing. Any thread may call it. */
+    boolean expiryFails();
+
     /** Adds the metrics that only this engine has, such as those of a disk. Any thread may call it. */
     default void collect(Samples samples) {}
 

@@ -182,6 +182,10 @@ public final class NodeRole implements Monitored, AutoCloseable {
         return logs.diskHangs();
     }
 
+    public boolean expiryFails() {
+        return logs.expiryFails();
+    }
+
     public LatencyTotal logWriteLatencies() {
         return node.latencies().logWrites();
     }

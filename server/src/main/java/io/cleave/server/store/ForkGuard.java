@@ -14,7 +14,8 @@ import java.util.function.BooleanSupplier;
 /**
  * Keeps a forked process from taking the original's store, under another name, for a copy. An embedded store's
  * members say whether they were forked. Otherwise only the original's nodes can tell the two apart, and their word ends
- * with the store's run. So the addresses at which either was once heard are kept.
+ * with the store's run. So the addresses at which either was once heard are kept. No node vouches for a store that is
+ * barred, so such a store is always taken for the original's.
  */
 public final class ForkGuard {
     private final StoreSession session;
@@ -59,7 +60,8 @@ public final class ForkGuard {
 
     /** The members are asked again after the wait, since one that is catching up gives no answer. */
     private boolean isInUse(StoreRecord.Stored record, Duration patience) throws InterruptedException {
-        return hasUnforkedMember.getAsBoolean()
+        return NewEpoch.isBarredByOriginal(record.value())
+                || hasUnforkedMember.getAsBoolean()
                 || Witnesses.open(session, record).hasAny(patience)
                 || hasUnforkedMember.getAsBoolean();
     }

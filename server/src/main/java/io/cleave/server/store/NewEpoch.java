@@ -20,6 +20,8 @@ public final class NewEpoch {
 
     private static final String UNFINISHED = "a new epoch was begun in it, and not finished";
 
+    private static final String UNFINISHED_FORK = "a fork was begun in it, and not finished";
+
     private final StoreSession session;
     private final Layout layout;
 
@@ -53,7 +55,7 @@ public final class NewEpoch {
                     + record.location() + ". A copy needs 'cleave fork' instead");
         }
         Claim.checkNoneTakenSince(session, Fence.ofRecord(session, found), startedAtNanos);
-        Claim claim = bar(found, record);
+        Claim claim = bar(found, record, UNFINISHED);
         Snapshot before = load();
         new CarriedSettings(session).begin(claim, before);
         Snapshot next =
@@ -69,13 +71,16 @@ public final class NewEpoch {
     /** Makes a copy of one cluster's store the store of another. The caller must hold the lease. */
     public void fork(String originalId, String clusterId) {
         StoreRecord.Stored found = recordOf(originalId);
+        if (isBarredByOriginal(found.value())) {
+            throw new StoreException("cluster " + originalId + " has barred this store, so it can't be forked");
+        }
         Snapshot before = load();
         // After an interrupted attempt the table may be the new cluster's already, and only the record knows the
         // original's.
         StoreRecord record = before.clusterId().equals(originalId)
                 ? found.value().forking(new TableMark(before.tableEpoch(), before.version(), before.commitId()))
                 : found.value();
-        Claim claim = bar(found, record);
+        Claim claim = bar(found, record, UNFINISHED_FORK);
         Snapshot copied = load();
         new CarriedSettings(session).begin(claim, copied);
         Snapshot next = EpochChange.keepingEverything(EpochChange.forked(copied, clusterId, versionsSkipped));
@@ -86,14 +91,19 @@ public final class NewEpoch {
                 session.creation(layout.marker(clusterId), RollbackFormats.STORE_RECORD.encode(fresh))));
     }
 
-    private Claim bar(StoreRecord.Stored found, StoreRecord next) {
+    /** Whether it is barred by anything but an interrupted fork. */
+    static boolean isBarredByOriginal(StoreRecord record) {
+        return record.isRetired() || (record.isBarred() && !record.objection().equals(UNFINISHED_FORK));
+    }
+
+    private Claim bar(StoreRecord.Stored found, StoreRecord next, String why) {
         if (next.isRetired()) {
             throw new StoreException("this store is retired: the table was moved to " + next.movedTo());
         }
         return Claim.take(
                 session,
                 Fence.ofRecord(session, found),
-                StoreRecord.replacement(session, found, next.withObjection(UNFINISHED, TableMark.NONE)));
+                StoreRecord.replacement(session, found, next.withObjection(why, TableMark.NONE)));
     }
 
     private StoreRecord.Stored recordOf(String clusterId) {

@@ -55,6 +55,8 @@ public class StoreSession implements AutoCloseable {
     private volatile boolean connected;
     private volatile boolean repeatsLostCalls;
     private final AtomicLong connections = new AtomicLong();
+    private final AtomicLong connectionAttempts = new AtomicLong();
+    private final MemberAgreement agreement = new MemberAgreement(this);
     private long clients;
     private long lastConnectedNanos;
 
@@ -118,6 +120,28 @@ public class StoreSession implements AutoCloseable {
         return connections.get();
     }
 
+    /** Unlike {@link #connections}, it has risen before any answer comes over a new connection. */
+    long connectionAttempts() {
+        return connectionAttempts.get();
+    }
+
+    MemberAgreement agreement() {
+        return agreement;
+    }
+
+    InetSocketAddress member() {
+        return Objects.requireNonNull(member);
+    }
+
+    /** The session goes on at the next member. */
+    void hangUp() {
+        try {
+            current().getTestable().closeSocket();
+        } catch (IOException e) {
+            LOG.debug("the connection to the store had ended", e);
+        }
+    }
+
     public StoreLocation location() {
         return location;
     }
@@ -175,7 +199,7 @@ public class StoreSession implements AutoCloseable {
 
     /** Asks the server that has just answered. Its data can't tell, since that may have been an ensemble's. Blocks. */
     boolean isStandalone() {
-        InetSocketAddress asked = Objects.requireNonNull(member);
+        InetSocketAddress asked = member();
         try {
             ServerReport report = ServerReport.of(asked, settings);
             if (!report.text().isBlank() && !report.isOutsideQuorum()) {
@@ -331,11 +355,16 @@ public class StoreSession implements AutoCloseable {
                     timeoutMs,
                     event -> stateChanged(number, event),
                     false,
-                    new MemberRotation(members, tried -> member = tried),
+                    new MemberRotation(members, this::trying),
                     settings);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private void trying(InetSocketAddress next) {
+        connectionAttempts.incrementAndGet();
+        member = next;
     }
 
     private synchronized void stateChanged(long clientNumber, WatchedEvent event) {

@@ -31,8 +31,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableReader {
     private static final int COMMITS_AT_ONCE = 256;
+    private static final int TERMS_AT_ONCE = 16;
     private static final int LOAD_ATTEMPTS = 3;
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+
+    private record Term(long firstVersion, int id) {}
 
     private final StoreSession session;
     private final Layout layout;
@@ -83,6 +86,10 @@ public final class TableReader {
      * Consecutive commits from {@code version + 1}. Empty if there are none yet, or if the history no longer has it.
      */
     public List<Commit> commitsAfter(long version, int limit) {
+        return session.agreement().read(() -> readCommitsAfter(version, limit));
+    }
+
+    private List<Commit> readCommitsAfter(long version, int limit) {
         long last = Math.min(version(), version + limit);
         List<Commit> commits = new ArrayList<>();
         for (long first = version + 1; first <= last; first += COMMITS_AT_ONCE) {
@@ -117,7 +124,7 @@ public final class TableReader {
 
     /** The history as it is now, for marks that were made before this session last {@linkplain StoreSession#catchUp caught up}. */
     public TableMark.History history(long tableEpoch) {
-        long newest = version();
+        long newest = session.agreement().read(this::version);
         return new TableMark.History() {
             @Override
             public long tableEpoch() {
@@ -131,21 +138,49 @@ public final class TableReader {
 
             @Override
             public OptionalLong commitIdAt(long version) {
-                return readWhilePresent(List.of(layout.commit(version))).stream()
+                return session.agreement().read(() -> readWhilePresent(List.of(layout.commit(version)))).stream()
                         .mapToLong(bytes -> Formats.COMMIT.decode(bytes).id())
                         .findFirst();
             }
 
             @Override
             public OptionalInt termAt(long version) {
-                return session.children(layout.terms()).stream()
-                        .map(name -> name.split("_", 2))
-                        .filter(parts -> Long.parseLong(parts[0]) <= version)
-                        .max(Comparator.comparingLong(parts -> Long.parseLong(parts[0])))
-                        .map(parts -> OptionalInt.of(Integer.parseInt(parts[1])))
+                return termsNewestFirst().stream()
+                        .filter(term -> term.firstVersion() <= version)
+                        .findFirst()
+                        .map(term -> OptionalInt.of(term.id()))
                         .orElse(OptionalInt.empty());
             }
         };
+    }
+
+    /** As far as the history goes back. A term is listed in the same transaction as its first commit. */
+    boolean termsBeginWithTheirCommits() {
+        List<Term> terms = termsNewestFirst();
+        for (int from = 0; from < terms.size(); from += TERMS_AT_ONCE) {
+            List<Term> some = terms.subList(from, Math.min(terms.size(), from + TERMS_AT_ONCE));
+            List<byte[]> found = readWhilePresent(some.stream()
+                    .map(term -> layout.commit(term.firstVersion()))
+                    .toList());
+            for (int index = 0; index < found.size(); index++) {
+                if (Commit.termOf(Formats.COMMIT.decode(found.get(index)).id())
+                        != some.get(index).id()) {
+                    return false;
+                }
+            }
+            if (found.size() < some.size()) {
+                break;
+            }
+        }
+        return true;
+    }
+
+    private List<Term> termsNewestFirst() {
+        return session.children(layout.terms()).stream()
+                .map(name -> name.split("_", 2))
+                .map(parts -> new Term(Long.parseLong(parts[0]), Integer.parseInt(parts[1])))
+                .sorted(Comparator.comparingLong(Term::firstVersion).reversed())
+                .toList();
     }
 
     /** The history begins here. */

@@ -10,6 +10,7 @@ import io.cleave.core.table.Commit;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.TopicMemory;
+import io.cleave.server.health.ClusterSymptoms;
 import io.cleave.server.log.Members;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,16 @@ class ClusterHealthTest {
         assertThat(isServing(0, 0)).isTrue();
         assertThat(isServing(0, 15_000)).as("the stalled node owns nothing").isTrue();
         assertThat(isServing(15_000, 0)).isFalse();
+    }
+
+    @Test
+    void aNodeWhoseRecordsDoNotExpireIsNamed() {
+        Control.Symptoms failing = new Control.Symptoms(false, List.of(), 0, false, true);
+
+        assertThat(HealthDiagnosis.ofSymptoms(new ClusterSymptoms(Map.of(2, failing), List.of(), List.of(), 0)))
+                .singleElement()
+                .asString()
+                .startsWith("node 2: nothing expires for now");
     }
 
     private static boolean isServing(long ownerStalledMs, long otherStalledMs) {

@@ -2,8 +2,10 @@ package io.cleave.server.store;
 
 import static io.cleave.server.store.LocalEnsemble.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.core.knownbugs.KnownBug;
+import io.cleave.core.rollback.TableMark;
 import io.cleave.core.rollback.WitnessQuorum.Witness;
 import io.cleave.server.config.Config;
 import io.cleave.server.store.member.StoreFork;
@@ -100,6 +102,22 @@ class ForkGuardTest {
         assertThat(isRefused(Duration.ZERO)).isFalse();
     }
 
+    @Test
+    void aStoreThatTheOriginalHasBarredIsRefusedAlsoOnceThatIsSettled() throws Exception {
+        elect();
+        StoreSession node = original.connect();
+        StoreRecord.Stored found = StoreRecord.read(node, CLUSTER, null).orElseThrow();
+        StoreRecord.Stored barred =
+                StoreRecord.replace(node, found, found.value().withObjection("it went back", TableMark.NONE));
+
+        assertThat(isRefused(Duration.ZERO)).isTrue();
+        assertThatThrownBy(() -> new NewEpoch(node, 10).fork(CLUSTER, "staging"))
+                .hasMessageContaining("has barred");
+
+        StoreRecord.replace(node, barred, found.value());
+        assertThat(isRefused(Duration.ZERO)).isTrue();
+    }
+
     private void askTheMembers() {
         Config config = original.configOf(1, Map.of());
         await().until(() -> StoreFork.namesUnforkedMember(config, "another"));
@@ -129,7 +147,7 @@ class ForkGuardTest {
                 0,
                 new StoreLocation(List.of("127.0.0.1:1"), fork.root()),
                 "",
-                "",
+                record.objection(),
                 record.newestMissing(),
                 record.forkedFrom());
         return new ForkGuard(fork, folder, hasUnforkedMember)

@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.core.access.Right;
 import io.cleave.core.access.Token;
+import io.cleave.core.format.Formats;
+import io.cleave.core.ring.Address;
 import io.cleave.core.rollback.LostSettings;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
@@ -16,6 +21,7 @@ import io.cleave.server.store.verify.MarkFile;
 import io.cleave.server.store.verify.OwnLedgers;
 import io.cleave.server.store.verify.SettingsFile;
 import io.cleave.server.store.verify.StoreVerifier;
+import io.cleave.server.util.Disk;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -80,6 +86,29 @@ class NewEpochTest {
     }
 
     @Test
+    void aNewEpochKeepsEverythingUnlessEveryNodeHasSaidWhichRetentionItRemembers() throws Exception {
+        Retention longer = Retention.of(Duration.ofDays(30));
+        admit(0);
+        admit(1);
+        Table copied = stored();
+        Table lost = copied.apply(Commits.commit(4, copied.leader().fence(), new Change.PutRetention(longer)));
+        Table first = new Table(new NewEpoch(tool, SKIPPED).acceptLoss());
+        CarriedSettings carried = new CarriedSettings(tool);
+
+        check(0, copied);
+        CarriedSettings.Pending early = carried.pending().orElseThrow();
+        assertThat(early.unheard(first)).containsExactly(1);
+        assertThat(early.changesTo(first)).containsExactly(new Change.PutRetention(Retention.LONGEST));
+
+        check(1, lost);
+        CarriedSettings.Pending whole = carried.pending().orElseThrow();
+        assertThat(whole.changesTo(first)).containsExactly(new Change.PutRetention(longer));
+        Commit lead = Commits.leadAfter(first, new Lease(tool, "holder").take().orElseThrow());
+        assertThat(carried.applyWith(lead, early)).isEqualTo(TableWriter.Verdict.OUTDATED_VERSION);
+        assertThat(carried.applyWith(lead, whole)).isEqualTo(TableWriter.Verdict.COMMITTED);
+    }
+
+    @Test
     void aCommandThatWakesOnlyAfterASecondRunBeginsNoFurtherEpoch() {
         long longAgo = System.nanoTime() - Duration.ofHours(1).toNanos();
         long version = new NewEpoch(tool, SKIPPED).acceptLoss(longAgo).version();
@@ -91,6 +120,31 @@ class NewEpochTest {
         assertThat(StoreRecord.read(tool, CLUSTER, null).orElseThrow().value().isBarred())
                 .isFalse();
         assertThat(new NewEpoch(tool, SKIPPED).acceptLoss().version()).isGreaterThan(version);
+    }
+
+    private void admit(int node) {
+        Table before = stored();
+        Address at = new Address("127.0.0.1", 1 + node);
+        long version = before.version() + 1;
+        Member member = new Member(
+                new NodeInfo(node, "machine" + node, at, at, at), 0, new Incarnation(node, version), true, false);
+        assertThat(new TableWriter(tool)
+                        .write(Commits.commit(version, before.leader().fence(), new Change.PutMember(member))))
+                .isEqualTo(TableWriter.Verdict.COMMITTED);
+    }
+
+    /** Runs a node that last saw that table until it has checked the store. */
+    private void check(int node, Table remembered) throws Exception {
+        Path data = Files.createDirectories(folder.resolve("node" + node));
+        Disk.save(data.resolve("last-settings"), Formats.SNAPSHOT, remembered.snapshot());
+        Config config = new Config(Map.of(
+                "roles", "node", "node.id", "" + node, "data.dir", data.toString(), "store.members", store.members()));
+        try (StoreSession session = new StoreSession(config, () -> CLUSTER);
+                MarkFile marks = new MarkFile(data);
+                StoreVerifier verifier =
+                        verifier(config, session, marks, CLUSTER).start()) {
+            await().until(verifier::awaitChecked);
+        }
     }
 
     private Table stored() {

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.core.knownbugs.KnownBug;
+import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Table;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
@@ -17,6 +19,7 @@ import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -66,10 +69,73 @@ class OwnZooKeeperTest {
             leaveOnOneMember(store, () -> commit(store, 2));
 
             assertThat(versionAt(store, OTHERS.get(0))).isEqualTo(1);
-            long version = versionAt(store, HOLDER);
+            assertThat(versionAt(store, HOLDER)).isEqualTo(2);
+            assertIsNotReadAt(store, HOLDER);
+
+            StoreSession moving =
+                    store.connect(Map.of("store.members", addressOf(store, HOLDER) + "," + addressOf(store, 1)));
+            await().until(() -> {
+                moving.hangUp();
+                moving.awaitConnection(Duration.ofSeconds(1));
+                return moving.member().getPort() == portOf(HOLDER);
+            });
+            assertThat(tableFor(moving).version()).isEqualTo(1);
+        }
+    }
+
+    @Test
+    void aCommitThatNoQuorumTookIsNotReadInPlaceOfTheTrueOne() throws Exception {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 3)) {
+            commit(store, 1);
+            leaveOnOneMember(store, () -> commit(store, 2));
+
+            StoreSession holder = sessionAt(store, OTHERS.get(0));
+            Lease lease = new Lease(holder, "another");
+            long fence = await().until(lease::take, taken -> taken.isPresent()).orElseThrow();
+            Commit truly = Commits.lead(2, fence);
+            assertThat(new TableWriter(holder).write(truly)).isEqualTo(TableWriter.Verdict.COMMITTED);
+
+            assertThat(tableFor(holder).snapshot().commitId()).isEqualTo(truly.id());
+            assertThat(versionAt(store, HOLDER)).isEqualTo(2);
+            assertIsNotReadAt(store, HOLDER);
+        }
+    }
+
+    @Test
+    void aCommitThatNoQuorumTookIsNotReadWhileItsHolderLeads() throws Exception {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 3)) {
+            commit(store, 1);
+            leaveOnOneMember(store, () -> commit(store, 2));
+            makeHolderLead(store);
+
+            long version = tableFor(sessionAt(store, HOLDER)).version();
+
             KnownBug.stillShows(
                     "uncommitted-write-returns", () -> assertThat(version).isEqualTo(1));
         }
+    }
+
+    @Test
+    void anotherProcessDoesNotReadAJoinThatNoQuorumTook() throws Exception {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 3)) {
+            leaveJoinOnOneMember(store, false);
+
+            long last = lastLedgerFor(new ChainStore(sessionAt(store, HOLDER)));
+
+            KnownBug.stillShows(
+                    "uncommitted-write-returns", () -> assertThat(last).isEqualTo(FIRST.id()));
+        }
+    }
+
+    private static void assertIsNotReadAt(LocalEnsemble store, int id) {
+        TableReader reader = new TableReader(sessionAt(store, id));
+        await().untilAsserted(() -> assertThatThrownBy(reader::load).hasMessageContaining("hold different tables"));
+    }
+
+    private static Table tableFor(StoreSession session) {
+        return await().ignoreExceptionsInstanceOf(StoreException.class)
+                .until(() -> new TableReader(session).load(), Optional::isPresent)
+                .orElseThrow();
     }
 
     @ParameterizedTest
@@ -203,7 +269,11 @@ class OwnZooKeeperTest {
     }
 
     private static StoreSession sessionAt(LocalEnsemble store, int id) {
-        return store.connect(Map.of("store.members", store.host() + ":" + portOf(id)));
+        return store.connect(Map.of("store.members", addressOf(store, id)));
+    }
+
+    private static String addressOf(LocalEnsemble store, int id) {
+        return store.host() + ":" + portOf(id);
     }
 
     private void awaitServing() {

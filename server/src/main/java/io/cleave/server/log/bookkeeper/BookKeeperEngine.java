@@ -95,6 +95,11 @@ public final class BookKeeperEngine implements LogEngine {
         }
 
         @Override
+        public boolean expiryFails() {
+            return logs.expiryFails();
+        }
+
+        @Override
         public void warmUp(long logId) {
             var unused = logs.knownDurable(logId);
         }

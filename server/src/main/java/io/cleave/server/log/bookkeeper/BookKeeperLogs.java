@@ -191,6 +191,11 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
         retentionWorker = started;
     }
 
+    public boolean expiryFails() {
+        RetentionWorker worker = retentionWorker;
+        return worker != null && worker.keepsFailing();
+    }
+
     /** Keeps this node ready to read the newest so many ledgers without either store, until {@link #close()}. */
     public ChainFollower startFollowingChains(int self, int ledgers) {
         Scheduler scheduler = Scheduler.SYSTEM;

@@ -247,6 +247,11 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         retentionWorker = started;
     }
 
+    public boolean expiryFails() {
+        RetentionWorker worker = retentionWorker;
+        return worker != null && worker.keepsFailing();
+    }
+
     /** Starts this node's share of restoring missing copies, which goes on until {@link #close()}. */
     public void startRepair() {
         Pacer pacer = new Pacer(repairBytesPerSecond(), writeLatency, scheduler.nanos());

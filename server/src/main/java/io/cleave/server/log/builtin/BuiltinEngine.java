@@ -140,6 +140,11 @@ public final class BuiltinEngine implements LogEngine {
             return bookie.diskHangs();
         }
 
+        @Override
+        public boolean expiryFails() {
+            return logs.expiryFails();
+        }
+
         /** A node that lived on without its bookie would hide the loss of its copies from repair. */
         @Override
         public void checkHealth() {

@@ -13,6 +13,7 @@ final class PassSchedule {
     private static final Duration PAUSE_AFTER_START = Duration.ofMinutes(1);
 
     private static final Duration PAUSE_AFTER_CHANGE = Duration.ofSeconds(1);
+    private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(5);
     private static final int PASSES_PER_GRAIN = 4;
 
     private @Nullable Retention retention;
@@ -40,6 +41,12 @@ final class PassSchedule {
         retention = current;
         pauseNanos = Math.min(pauseNanos, current.grain().toNanos() / PASSES_PER_GRAIN);
         return passedAtNanos + pauseNanos - nowNanos;
+    }
+
+    /** The status reports passes that keep failing, so their end must show soon. */
+    void failed(long nowNanos) {
+        passed(nowNanos);
+        pauseNanos = Math.min(pauseNanos, PAUSE_AFTER_FAILURE.toNanos());
     }
 
     /** Ledgers age only between two passes of one process, so a short run needs short pauses. */

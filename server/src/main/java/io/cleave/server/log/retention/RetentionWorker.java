@@ -17,6 +17,9 @@ public final class RetentionWorker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RetentionWorker.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
+    /** Far longer than the store takes to elect a leader. */
+    private static final Duration REPORT_AFTER = Duration.ofSeconds(30);
+
     private final Supplier<Table> tables;
     private final Supplier<DiskUsage> disk;
     private final Expirer expirer;
@@ -25,6 +28,8 @@ public final class RetentionWorker implements AutoCloseable {
     private final PassSchedule schedule;
     private Scheduler.Task task = () -> {};
     private boolean failing;
+    private long failingSinceNanos;
+    private volatile boolean keepsFailing;
 
     public RetentionWorker(
             Supplier<Table> tables, Supplier<DiskUsage> disk, Expirer expirer, Sweeper sweeper, Scheduler scheduler) {
@@ -38,6 +43,11 @@ public final class RetentionWorker implements AutoCloseable {
 
     public void start() {
         task = scheduler.repeat("log-retention", Duration.ZERO, this::round);
+    }
+
+    /** Whether every pass has failed for a while. Any thread may ask. */
+    public boolean keepsFailing() {
+        return keepsFailing;
     }
 
     /** Waits, so that nothing is deleted once the bookie has let go of its folder. */
@@ -57,7 +67,12 @@ public final class RetentionWorker implements AutoCloseable {
             return Duration.ofNanos(Math.min(waitNanos, CHECK_INTERVAL.toNanos()));
         }
         pass();
-        schedule.passed(scheduler.nanos());
+        keepsFailing = failing && scheduler.nanos() - failingSinceNanos >= REPORT_AFTER.toNanos();
+        if (failing) {
+            schedule.failed(scheduler.nanos());
+        } else {
+            schedule.passed(scheduler.nanos());
+        }
         return Duration.ZERO;
     }
 
@@ -70,6 +85,7 @@ public final class RetentionWorker implements AutoCloseable {
             if (!failing && !Thread.currentThread().isInterrupted()) {
                 LOG.warn("nothing expires for now: {}", e.toString());
             }
+            failingSinceNanos = failing ? failingSinceNanos : scheduler.nanos();
             failing = true;
         }
     }

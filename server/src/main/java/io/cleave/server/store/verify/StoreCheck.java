@@ -106,6 +106,9 @@ final class StoreCheck {
         }
         settings.fromBefore(clusterId, record.tableEpoch())
                 .ifPresent(remembered -> new CarriedSettings(session).add(remembered, checked));
+        if (record.tableEpoch() > 0 && config.roles().contains(Role.NODE)) {
+            new CarriedSettings(session).noteHeard(config.number(Setting.NODE_ID), checked);
+        }
         accept(checked, marks, run);
         return Optional.empty();
     }

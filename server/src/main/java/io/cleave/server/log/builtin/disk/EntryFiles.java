@@ -15,6 +15,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -43,6 +44,8 @@ final class EntryFiles implements AutoCloseable {
 
     private record Unfilled(FileId file, long writtenBytes) {}
 
+    private record Sighting(Fingerprint seen, long firstAtNanos) {}
+
     private final Path folder;
     private final OwnFolder own;
     private final Access access;
@@ -62,6 +65,9 @@ final class EntryFiles implements AutoCloseable {
 
     /** For the files that this process has begun. */
     private final Map<FileId, Long> writtenBytes = new ConcurrentHashMap<>();
+
+    /** Since when each finished file has looked as it does. Its own date says too little once the clock is set back. */
+    private final Map<FileId, Sighting> sightings = new ConcurrentHashMap<>();
 
     private @Nullable FileAppender current;
 
@@ -157,16 +163,24 @@ final class EntryFiles implements AutoCloseable {
 
     List<FileId> finishedAndUntouchedFor(Duration age) throws IOException {
         List<FileId> old = new ArrayList<>();
-        for (FileId file : list(folder)) {
+        List<FileId> all = list(folder);
+        sightings.keySet().retainAll(new HashSet<>(all));
+        for (FileId file : all) {
             Fingerprint seen = Fingerprint.orMissing(file.in(folder));
-            long touchedAt = seen.modifiedMicros() / 1000;
-            if (isFinished(file)
-                    && !seen.equals(Fingerprint.MISSING)
-                    && System.currentTimeMillis() - touchedAt >= age.toMillis()) {
+            if (isFinished(file) && !seen.equals(Fingerprint.MISSING) && untouchedMs(file, seen) >= age.toMillis()) {
                 old.add(file);
             }
         }
         return old;
+    }
+
+    private long untouchedMs(FileId file, Fingerprint seen) {
+        Sighting first = sightings.merge(
+                file,
+                new Sighting(seen, System.nanoTime()),
+                (old, fresh) -> old.seen().equals(seen) ? old : fresh);
+        long watchedMs = (System.nanoTime() - first.firstAtNanos()) / 1_000_000;
+        return Math.max(watchedMs, System.currentTimeMillis() - seen.modifiedMicros() / 1000);
     }
 
     void delete(FileId file) throws IOException, InterruptedException {

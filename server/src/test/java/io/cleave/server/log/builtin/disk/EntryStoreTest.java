@@ -14,7 +14,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -271,6 +273,18 @@ class EntryStoreTest {
 
         assertThat(read(LEDGER, 0)).isEqualTo(entry(LEDGER, 0, 100));
         assertThat(marker).doesNotExist();
+    }
+
+    @Test
+    void aFileGrowsOldAlthoughTheClockWasSetBack() throws Exception {
+        save(entry(LEDGER, 0, 100));
+        store.beginAnotherFile();
+        Files.setLastModifiedTime(fileOf(0), FileTime.from(Instant.now().plus(Duration.ofDays(365))));
+
+        assertThat(store.filesUntouchedFor(Duration.ZERO)).hasSize(1);
+        assertThat(store.filesUntouchedFor(Duration.ofHours(1))).isEmpty();
+        Awaitility.await()
+                .until(() -> store.filesUntouchedFor(Duration.ofMillis(200)).size() == 1);
     }
 
     @Test
