@@ -54,7 +54,13 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Two bad disks of an open ledger can end it early, and nothing notices](bugs/kb6-two-bad-disks-of-a-ledger.md) | open |
 | [A record that is too large can make librdkafka's idempotent producer store other records twice](bugs/large-record-duplicates-rdkafka.md) | open |
 | [Edits behind a malformed one kept their memory, until the node answered nobody](bugs/bad-edit-leaks-memory.md) | fixed |
+| [After the clock was set back, files of expired records weren't deleted](bugs/clock-set-back-keeps-files.md) | fixed |
 | [The news of huge commits filled the heap, and had nodes evicted](bugs/commit-news-outlives-request.md) | fixed |
+| [A drain said that a process could be switched off, although it was a member of the store](bugs/drain-forgets-other-roles.md) | fixed |
+| [A store of five on uneven slow links kept losing its new leader](bugs/early-follower-leaves.md) | fixed |
+| [The status was healthy while a node could delete nothing](bugs/failing-expiry-status-0.md) | fixed |
+| [A new epoch took its retention from whichever node answered first, and deleted records](bugs/fork-forgets-retention.md) | fixed |
+| [A fork took the original's store while that was barred](bugs/fork-takes-barred-store.md) | fixed |
 | [A late change acted once its partition had come back to the node](bugs/late-change-meets-returning-partition.md) | fixed |
 | [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | partly fixed |
 | [A restore gives up a moved ledger whose holders aren't running](bugs/moved-ledger-of-absent-node.md) | partly fixed |

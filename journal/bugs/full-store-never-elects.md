@@ -17,6 +17,4 @@ Links that can't carry the copies in 160 s, which is about 7 Mbit/s for this sto
 
 **What was run.** The tester's script, once, with this fix. One attempt timed out, and all 48 topics took appends within 30 s of the restart.
 
-**Five members on uneven links take longer.** The first follower to have the tree waits only 10 s for the second, and may not rejoin while the others are still receiving. The leader can then lose its
-new quorum, and start again from 10 s. With 49 MiB and followers' links of 1,000, 15, 3 and 3 Mbit/s, two full restarts had a lasting leader after 142 and 156 s. With 15 Mbit/s on the last three it took 65 s.
-Doubling the follower's wait too gave 69 and 148 s, since it misses attempts and so counts fewer than its leader, and that change wasn't kept.
+Five members on uneven links needed [a further fix](early-follower-leaves.md).

@@ -12,7 +12,8 @@ before it. If one lagging disk was left, the log ended where that copy did, alth
 From then on every node that the table lists is asked, and waited for, unless it was drained.
 
 **What can't be fixed.** A node that joined or was undrained after the backup isn't known to the restored table. While it is away, the store and the
-disks that answer hold just what they would if it had never existed, and the operator has said to go on without the old disks.
+disks that answer hold just what they would if it had never existed, and the operator has said to go on without the old disks. The same goes for
+[a longer retention](fork-forgets-retention.md) that only such nodes remember.
 
 **The cost.** In that rare case the log waits for a node that is down, until it or a stand-in with an empty disk is started.
 
@@ -22,5 +23,5 @@ fail. It now empties the disks, where it used to delete the ledger from disks th
 **What was run.** Those tests.
 
 Known issue: after a restore, records from shortly before the backup can be missing if two of the three disks that held them have been emptied since,
-and the only nodes that have them now were added or undrained after the backup and aren't running yet. Take a new backup after draining nodes, and
+and the only nodes that have them now were added or undrained after the backup and aren't running yet. A retention that was lengthened since is lost if only such nodes remember it. Take a new backup after draining nodes, and
 after a restore start every node before you run `cleave node accept-loss`.

@@ -88,10 +88,13 @@ class NewEpochTest {
     @Test
     void aNewEpochKeepsEverythingUnlessEveryNodeHasSaidWhichRetentionItRemembers() throws Exception {
         Retention longer = Retention.of(Duration.ofDays(30));
-        admit(0);
-        admit(1);
+        Lease lease = new Lease(tool, "test");
+        long fence = lease.take().orElseThrow();
+        admit(0, fence);
+        admit(1, fence);
+        lease.release(fence);
         Table copied = stored();
-        Table lost = copied.apply(Commits.commit(4, copied.leader().fence(), new Change.PutRetention(longer)));
+        Table lost = copied.apply(Commits.commit(4, 0, new Change.PutRetention(longer)));
         Table first = new Table(new NewEpoch(tool, SKIPPED).acceptLoss());
         CarriedSettings carried = new CarriedSettings(tool);
 
@@ -103,7 +106,8 @@ class NewEpochTest {
         check(1, lost);
         CarriedSettings.Pending whole = carried.pending().orElseThrow();
         assertThat(whole.changesTo(first)).containsExactly(new Change.PutRetention(longer));
-        Commit lead = Commits.leadAfter(first, new Lease(tool, "holder").take().orElseThrow());
+        Commit lead = Commits.leadAfter(
+                first, new Lease(store.connect(), "holder").take().orElseThrow());
         assertThat(carried.applyWith(lead, early)).isEqualTo(TableWriter.Verdict.OUTDATED_VERSION);
         assertThat(carried.applyWith(lead, whole)).isEqualTo(TableWriter.Verdict.COMMITTED);
     }
@@ -122,14 +126,13 @@ class NewEpochTest {
         assertThat(new NewEpoch(tool, SKIPPED).acceptLoss().version()).isGreaterThan(version);
     }
 
-    private void admit(int node) {
+    private void admit(int node, long fence) {
         Table before = stored();
         Address at = new Address("127.0.0.1", 1 + node);
         long version = before.version() + 1;
         Member member = new Member(
                 new NodeInfo(node, "machine" + node, at, at, at), 0, new Incarnation(node, version), true, false);
-        assertThat(new TableWriter(tool)
-                        .write(Commits.commit(version, before.leader().fence(), new Change.PutMember(member))))
+        assertThat(new TableWriter(tool).write(Commits.commit(version, fence, new Change.PutMember(member))))
                 .isEqualTo(TableWriter.Verdict.COMMITTED);
     }
 
