@@ -10,6 +10,8 @@ Status: fixed.
 
 **Fix.** Both now begin through `KafkaRequest.after`, which closes the connection if the wait or the work fails. As a backstop for any such mistake, a request other than an append that still holds its memory after five minutes loses its connection, and gives everything back.
 
-**Cost.** A timer for each request other than an append. Its cost was not measured.
+The new test then showed that a gateway passed a malformed DescribeConfigs on unread, took the node's hang-up for a failure, and tried again for 20 s while the request kept its turn. A gateway now parses DescribeConfigs and DescribeCluster first.
 
-**Tests.** `UnansweredRequestsTest` has one for the fix and one for the backstop, and both fail without them. `MalformedRequestsIT` truncates every kind of request, at a node and at a gateway. On real processes the node now serves after 4,000 such connections.
+**Cost.** A timer for each request other than an append. Its cost was not measured. A gateway parses two more kinds of request.
+
+**Tests.** `UnansweredRequestsTest` has one for the fix and one for the backstop, and both fail without them. `MalformedRequestsIT` truncates every kind of request, at a node and at a gateway, and one of its tests fails without the gateway's check. On real processes the node now serves after 4,000 such connections.

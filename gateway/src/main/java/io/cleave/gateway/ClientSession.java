@@ -38,7 +38,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
 /** Decides where each request of one client's connection goes. A new Kafka API gets its case in {@link #query}. */
@@ -199,7 +202,7 @@ final class ClientSession implements ConnectionHandler {
                 forward(
                         upstream,
                         request,
-                        VerbatimCall.toAnyNode(request, RetryPolicy.READ)
+                        readIfSound(request, new DescribeClusterRequestData())
                                 .onAnswer(response -> request.answer(broker.cluster(response))));
             case DESCRIBE_LOG_DIRS ->
                 forwarder(upstream)
@@ -227,12 +230,18 @@ final class ClientSession implements ConnectionHandler {
     }
 
     private static void describeConfigs(Forwarder forwarder, KafkaRequest request) {
-        Runnable send = () -> forwarder.forward(request, VerbatimCall.toAnyNode(request, RetryPolicy.READ));
+        Runnable send = () -> forwarder.forward(request, readIfSound(request, new DescribeConfigsRequestData()));
         if (AdminApis.describesMany(request)) {
             forwarder.inTurn(request, send);
         } else {
             send.run();
         }
+    }
+
+    /** A node would hang up on a malformed one, which would then be tried again and again, and keep its turn meanwhile. */
+    private static VerbatimCall readIfSound(KafkaRequest request, ApiMessage empty) {
+        request.parse(empty);
+        return VerbatimCall.toAnyNode(request, RetryPolicy.READ);
     }
 
     private static void deleteRecords(Forwarder forwarder, KafkaRequest request, BooleanSupplier wasPaused) {

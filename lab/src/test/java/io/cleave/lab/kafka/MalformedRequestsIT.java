@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.cleave.core.ring.Address;
+import io.cleave.lab.cluster.GatewayProcess;
 import io.cleave.server.config.Setting;
 import io.cleave.server.kafka.wire.Api;
 import java.io.ByteArrayOutputStream;
@@ -13,6 +14,7 @@ import java.io.InputStream;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,12 +42,12 @@ class MalformedRequestsIT {
     private static final int CONNECTIONS = 12;
 
     private static Stock stock;
-    private static Address gateway;
+    private static GatewayProcess gateway;
 
     @BeforeAll
     static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
         stock = Stock.start(folder);
-        gateway = stock.cluster().startGateway().address();
+        gateway = stock.cluster().startGateway();
     }
 
     @AfterAll
@@ -58,7 +60,7 @@ class MalformedRequestsIT {
     @ParameterizedTest
     @EnumSource(Api.class)
     void itsServerGoesOnAsBefore(Api api) throws IOException {
-        for (Address server : List.of(stock.cluster().kafkaAddresses().get(0), gateway)) {
+        for (Address server : List.of(stock.cluster().kafkaAddresses().get(0), gateway.address())) {
             sendAmongSoundOnes(server, api);
 
             for (Api costly : COSTLY) {
@@ -72,6 +74,19 @@ class MalformedRequestsIT {
         await().atMost(Stock.TIMEOUT)
                 .untilAsserted(() ->
                         assertThat(metricsOfNode()).containsPattern("(?m)^cleave_request_backlog_bytes 0(\\.0)?$"));
+    }
+
+    /** A node would hang up on it, and the gateway would take that for a failure and go on trying. */
+    @ParameterizedTest
+    @EnumSource(names = {"DESCRIBE_CONFIGS", "DESCRIBE_CLUSTER"})
+    void aGatewayRefusesItWithoutAskingANode(Api api) throws IOException {
+        try (RawClient client = new RawClient(gateway.address())) {
+            client.send(frame(api, 1));
+            assertThat(client.isClosedByNode()).isTrue();
+        }
+        await().atMost(Stock.TIMEOUT)
+                .untilAsserted(() -> assertThat(Files.readString(gateway.log()))
+                        .contains(api.key().name + " v" + api.newest() + " failed"));
     }
 
     private static boolean isAnswered(Address server, Api api) throws IOException {
