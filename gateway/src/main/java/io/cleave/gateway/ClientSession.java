@@ -15,6 +15,7 @@ import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.forward.RetryPolicy;
 import io.cleave.gateway.forward.VerbatimCall;
 import io.cleave.gateway.group.GroupRouter;
+import io.cleave.gateway.produce.ImpatientProducers;
 import io.cleave.gateway.produce.PendingProduce;
 import io.cleave.server.kafka.admin.AdminApis;
 import io.cleave.server.kafka.admin.RecordDeletions;
@@ -79,6 +80,7 @@ final class ClientSession implements ConnectionHandler {
     private @Nullable Upstream acquired;
     private final Precedence.Sender sender;
     private final TopicTurns turns = new TopicTurns();
+    private final ImpatientProducers impatient = new ImpatientProducers();
     private boolean hasAppended;
     private boolean justFetched;
 
@@ -120,6 +122,9 @@ final class ClientSession implements ConnectionHandler {
             hurry();
         }
         justFetched = request.api() == Api.FETCH;
+        if (request.api() == Api.METADATA) {
+            impatient.noteMetadata(request);
+        }
         switch (request.api()) {
             case API_VERSIONS -> {
                 String cluster = Objects.requireNonNullElse(upstream.queryEngine.clusterId(), "");
@@ -130,7 +135,10 @@ final class ClientSession implements ConnectionHandler {
                 hasAppended = true;
                 PendingProduce production =
                         PendingProduce.of(this, request, pauses.earliestArrival(request.arrivedAtNanos()));
-                submit(upstream.appendEngine, request, () -> upstream.appends.add(production));
+                impatient.inTurn(
+                        request,
+                        production,
+                        () -> submit(upstream.appendEngine, request, () -> upstream.appends.add(production)));
             }
             default -> {
                 if (deleter == null) {

@@ -53,6 +53,9 @@ public final class AppendRouter implements Activity {
     private Ring ring;
     private long sweptAtNanos;
 
+    /** No impatient producer's request is due sooner. It might hang up before the next regular sweep. */
+    private long impatientDeadlineNanos = NEVER;
+
     /**
      * @param heldBytes the size of the unanswered requests of all routers that share the gateway's memory
      * @param crowdedBytes above this, batches for a stalled owner fail at once, which leaves room for the others
@@ -74,6 +77,7 @@ public final class AppendRouter implements Activity {
             // Its producer may have given up, so the next poll must drop it before it sends anything.
             sweptAtNanos = now - SWEEP_NANOS;
         }
+        noteDeadline(production);
         for (Batch batch : production.batches) {
             PartitionQueue.Key key = new PartitionQueue.Key(production.source, batch.partition);
             if (gaps.isBehindGap(key, batch)) {
@@ -97,10 +101,14 @@ public final class AppendRouter implements Activity {
         long now = clock.nanos();
         boolean crowded = heldBytes.get() > crowdedBytes;
         long sweepGap = crowded ? SWEEP_WHEN_CROWDED_NANOS : SWEEP_NANOS;
-        if (now - sweptAtNanos >= sweepGap) {
+        if (now >= nextSweepNanos(sweepGap)) {
             sweptAtNanos = now;
             giveUpIf(queue ->
                     now >= queue.batches.get(0).production.deadlineNanos || (crowded && isStalled(queue, now)));
+            if (impatientDeadlineNanos != NEVER) {
+                impatientDeadlineNanos = NEVER;
+                queues.values().forEach(queue -> queue.batches.forEach(batch -> noteDeadline(batch.production)));
+            }
         }
         if (!stranded.isEmpty()) {
             List.copyOf(stranded).forEach(this::abandonIfSilent);
@@ -109,7 +117,7 @@ public final class AppendRouter implements Activity {
             transport.doubtRing();
             resting.wake(now, this::wake);
         }
-        long next = queues.isEmpty() ? NEVER : Math.min(sweptAtNanos + sweepGap, resting.nextNanos());
+        long next = queues.isEmpty() ? NEVER : Math.min(nextSweepNanos(sweepGap), resting.nextNanos());
         for (Outbox outbox : nonEmpty) {
             next = Math.min(next, flush(outbox, now));
         }
@@ -147,6 +155,17 @@ public final class AppendRouter implements Activity {
     @Override
     public void close() {
         giveUpIf(queue -> true);
+    }
+
+    private void noteDeadline(PendingProduce production) {
+        if (production.isImpatient) {
+            impatientDeadlineNanos = Math.min(impatientDeadlineNanos, production.deadlineNanos);
+        }
+    }
+
+    private long nextSweepNanos(long sweepGap) {
+        return Math.min(
+                sweptAtNanos + sweepGap, Math.max(impatientDeadlineNanos, sweptAtNanos + SWEEP_WHEN_CROWDED_NANOS));
     }
 
     private Route routeOf(PartitionQueue queue) {

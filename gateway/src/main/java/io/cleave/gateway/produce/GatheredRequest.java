@@ -58,7 +58,7 @@ final class GatheredRequest extends ProduceRequestData implements CustomRequest 
                     .setIndex(batch.partition.index())
                     .setRecords(MemoryRecords.readableRecords(batch.records))));
             bytes += batch.records.remaining() + OVERHEAD_BYTES;
-            if (bytes >= FULL_BYTES || queue.goesAlone) {
+            if (bytes >= FULL_BYTES || queue.goesAlone || batch.production.isImpatient) {
                 break;
             }
         }

@@ -3,6 +3,7 @@ package io.cleave.gateway.produce;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.gateway.forward.RetryPolicy;
+import io.cleave.server.kafka.common.Batches;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.common.TopicIds;
 import io.cleave.server.kafka.common.Unkeyed;
@@ -10,6 +11,7 @@ import io.cleave.server.kafka.produce.BatchChecker;
 import io.cleave.server.kafka.produce.ProduceApi;
 import io.cleave.server.kafka.produce.ProduceRequest;
 import io.cleave.server.kafka.produce.ProducerKind;
+import io.cleave.server.kafka.wire.ApiVersionsApi;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RequestMetrics;
 import java.nio.ByteBuffer;
@@ -28,6 +30,8 @@ import org.apache.kafka.common.protocol.Errors;
 /** One client's Produce request. It is answered when the last of its batches is. */
 public final class PendingProduce {
     private static final long MIN_TIMEOUT_MILLIS = 1_000;
+    private static final long MIN_IMPATIENT_TIMEOUT_MILLIS = 50;
+    private static final int JAVAS_DEFAULT_TIMEOUT_MILLIS = 30_000;
 
     /** Stands for the client's connection. Its batches for one topic keep their order. */
     final Object source;
@@ -40,6 +44,9 @@ public final class PendingProduce {
     /** False with acks=0. Such a producer may disconnect as soon as it has sent, and still expects delivery. */
     final boolean isAwaited;
 
+    /** See {@link ImpatientProducers}. */
+    final boolean isImpatient;
+
     ProducerKind kind = ProducerKind.OTHER;
 
     private final ProduceResponseData response;
@@ -48,15 +55,17 @@ public final class PendingProduce {
     private int unfinished;
 
     PendingProduce(
-            Object source, ProduceRequest asked, int bytes, long nowNanos, Consumer<ProduceResponseData> answer) {
+            Object source,
+            ProduceRequest asked,
+            boolean isFromJava,
+            int bytes,
+            long nowNanos,
+            Consumer<ProduceResponseData> answer) {
         this.source = source;
         this.bytes = bytes;
         this.answer = answer;
         arrivedAtNanos = nowNanos;
         isAwaited = asked.acks() != 0;
-        // The producer should hear the outcome before it stops waiting for it.
-        long timeoutMillis = Math.min(asked.timeoutMs() * 3L / 4, RetryPolicy.TIMEOUT.toMillis());
-        deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(Math.max(MIN_TIMEOUT_MILLIS, timeoutMillis));
         batches = new ArrayList<>(asked.topics().size());
         response = new ProduceResponseData()
                 .setResponses(new TopicProduceResponseCollection(asked.topics().size() + 1));
@@ -72,6 +81,14 @@ public final class PendingProduce {
             response.responses().add(answers);
         }
         unfinished = batches.size();
+        isImpatient = isFromJava
+                && asked.timeoutMs() < JAVAS_DEFAULT_TIMEOUT_MILLIS
+                && !batches.isEmpty()
+                && Batches.isIdempotent(batches.get(0).records);
+        // The producer should hear the outcome before it stops waiting for it.
+        long timeoutMillis = Math.min(asked.timeoutMs() * 3L / 4, RetryPolicy.TIMEOUT.toMillis());
+        long leastMillis = isImpatient ? MIN_IMPATIENT_TIMEOUT_MILLIS : MIN_TIMEOUT_MILLIS;
+        deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(Math.max(leastMillis, timeoutMillis));
     }
 
     /**
@@ -84,6 +101,7 @@ public final class PendingProduce {
         PendingProduce production = new PendingProduce(
                 source,
                 asked,
+                ApiVersionsApi.isFromJava(request),
                 request.size(),
                 asked.acks() == 0 ? request.arrivedAtNanos() : earliestArrivalNanos,
                 response -> request.onIoThread(() -> send(request, asked.acks(), response)));

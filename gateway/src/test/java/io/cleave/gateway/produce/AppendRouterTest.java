@@ -363,16 +363,17 @@ class AppendRouterTest {
                         .setName(topic)
                         .setPartitionData(List.of(new PartitionProduceData().setRecords(records)));
                 ProduceRequest request = new ProduceRequest((short) -1, 30_000, List.of(data), null);
-                router.add(new PendingProduce(this, request, REQUEST_BYTES, owners.nanos - ageNanos, response -> {
-                    PartitionProduceResponse answer = response.responses()
-                            .iterator()
-                            .next()
-                            .partitionResponses()
-                            .get(0);
-                    assertThat(write.error).as("an earlier answer").isNull();
-                    write.error = Errors.forCode(answer.errorCode());
-                    write.offset = answer.baseOffset();
-                }));
+                router.add(
+                        new PendingProduce(this, request, false, REQUEST_BYTES, owners.nanos - ageNanos, response -> {
+                            PartitionProduceResponse answer = response.responses()
+                                    .iterator()
+                                    .next()
+                                    .partitionResponses()
+                                    .get(0);
+                            assertThat(write.error).as("an earlier answer").isNull();
+                            write.error = Errors.forCode(answer.errorCode());
+                            write.offset = answer.baseOffset();
+                        }));
                 return write;
             }
         }

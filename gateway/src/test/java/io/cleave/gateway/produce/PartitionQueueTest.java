@@ -79,8 +79,8 @@ class PartitionQueueTest {
         TopicProduceData topic = new TopicProduceData()
                 .setName("t")
                 .setPartitionData(Collections.nCopies(batches, new PartitionProduceData()));
-        var production =
-                new PendingProduce(this, new ProduceRequest((short) -1, 30_000, List.of(topic), null), 0, 0, any -> {});
+        var production = new PendingProduce(
+                this, new ProduceRequest((short) -1, 30_000, List.of(topic), null), false, 0, 0, any -> {});
         PartitionQueue queue = new PartitionQueue(new PartitionQueue.Key(this, production.batches.get(0).partition));
         queue.batches.addAll(production.batches);
         return queue;

@@ -43,6 +43,11 @@ public final class ApiVersionsApi {
         return false;
     }
 
+    /** Whether its client has called itself Kafka's Java client. */
+    public static boolean isFromJava(KafkaRequest request) {
+        return request.connection.clientKind().isJava();
+    }
+
     /** What the client has called itself, here or before it showed its token. */
     static void noteSoftware(Connection connection, String name) {
         if (name.equals(KAFKAS_JAVA_CLIENT)) {

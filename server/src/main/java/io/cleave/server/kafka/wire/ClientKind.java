@@ -58,6 +58,10 @@ final class ClientKind {
         return !producer && (consumer || !wantsTopicsCreated);
     }
 
+    boolean isJava() {
+        return java;
+    }
+
     boolean mayBeJavaConsumer() {
         return java && !producer;
     }
