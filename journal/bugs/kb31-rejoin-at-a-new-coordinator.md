@@ -6,7 +6,7 @@ Status: partly fixed.
 
 **How it shows.** After a move or a failover their group has a new generation, and they read again from its last commit. An independent tester of the clients showed that they also skip records, which this file used to deny.
 Both commit a partition only once they have read a record from it, and by default start one without a commit at its end. Of 100 records written to such partitions, kafkajs missed 47 to 94 after a kill and 97 after a move.
-Sarama missed up to 100 after a kill, and 10 after its gateway's restart. Once, with nothing to commit, it kept dialling the dead node for the two minutes that the run lasted.
+Sarama missed up to 100 after a kill, and 10 after its gateway's restart. That it could [stay at the dead node](sarama-stays-at-dead-node.md) is fixed.
 
 **Cause.** These clients end their session when the coordinator changes, although the new one knows the member and its generation. Sarama 1.22's heartbeat loop ends on `NOT_COORDINATOR`, and after a lost connection it tries the same node three more times and ends. It then starts again from the committed offsets.
 
@@ -25,4 +25,4 @@ Sarama's `EOF` is the price of [refusing a late commit after a group's return](l
 
 Known issue: kafkajs rejoins its group when that moves or fails over, and Sarama when its group's node stops or fails, or its gateway restarts. The group then rebalances, and they read the records since its last commit again.
 A partition that has no commit yet starts at its end by default, so they skip what was written to it meanwhile, without an error. Set `fromBeginning: true` in kafkajs, and `Consumer.Offsets.Initial = OffsetOldest` in Sarama.
-A Sarama consumer with nothing to commit may not find its group again until the failed node is back. Sarama also reports `EOF` and stops reading for 2 s when its group returns to a node that it is fetching from. Connect both through a gateway, which hides the nodes' moves and failures from them.
+Sarama also reports `EOF` and stops reading for 2 s when its group returns to a node that it is fetching from. Connect both through a gateway, which hides the nodes' moves and failures from them.

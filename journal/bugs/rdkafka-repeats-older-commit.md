@@ -23,17 +23,20 @@ correlation id. But those ids count on from one connection to the next, so a con
 **Fix.** A node or gateway refuses two kinds of librdkafka's commits (`RepeatedCommits`). It answers `REBALANCE_IN_PROGRESS`, after which librdkafka neither repeats the commit nor rejoins.
 
 - The repeat of a commit that was told to try again because a topic had no owner, if the connection has carried another commit since. This protects rewinds too.
-- For 5 s after a reconnection, a member's commit that is lower, for some partition, than one that this connection has carried in the same generation. Up to 512 partitions are compared.
+- For 5 s after a reconnection, a commit that is lower, for some group and partition, than one that this connection has carried in the same generation. Up to 512 partitions are compared.
 
-**Cost.** A member that commits and then rewinds, both within 5 s of reconnecting, has the rewind refused, and must ask again later. The application may hear of the older commits' refusal, where it was told of a success.
+At first only members were guarded. An independent tester of the clients had also found that a gateway's restart undid confirmed commits. In three more restarts, 0 of 48 members' commits were undone, but 22 of 24 of
+consumers that assign their own partitions. With those guarded too, RESULT.
 
-**Why the rest is open.** An older commit that follows a rewind is higher, and so looks like progress. A consumer that assigns its own partitions sends the same bytes as an admin client that resets
-offsets, whose rewinds must be served. Delaying the answer to the greeting, so that the repeats are due first, wasn't built: in librdkafka's source a new commit can still pass those that waited for a
+**Cost.** A consumer or an admin client that commits and then rewinds, both within 5 s of reconnecting, has the rewind refused, and must ask again later. The application may hear of the older commits' refusal, where it was told of a success.
+
+**Why the rest is open.** An older commit that follows a rewind is higher, and so looks like progress.
+Delaying the answer to the greeting, so that the repeats are due first, wasn't built: in librdkafka's source a new commit can still pass those that waited for a
 coordinator. Refusing every commit for some seconds after each failover would close the gap, and would fail far more commits than it saves. Newer versions of librdkafka weren't tested.
 
 **Tests.** `RepeatedCommitsTest`, of which `afterReconnectingAnOlderCommitUndoesNoRewind` is expected to fail, and `MovedGroupIT.librdkafkasOlderCommitUndoesNoYoungerOneAfterItHasReconnected`,
 which fails without the fix. They replace a test of the group's coordinator, which knows nothing of connections.
 
-Known issue: After a lost connection, librdkafka can send an older asynchronous commit behind a younger one. Cleave refuses it if it is a group member's, is the lower of the two, and comes over the same connection within
-5 s of reconnecting. Otherwise it undoes the younger one, although that was confirmed. So a rewind can be undone, and the next reader then skips the records that it should have read again. The offset of a consumer that
-assigns its own partitions can go back. A member's real rewind in those 5 s can be refused with `REBALANCE_IN_PROGRESS`. No record is lost. If you rewind or assign partitions, commit only synchronously, with `enable.auto.commit=false`.
+Known issue: After a lost connection, librdkafka can send an older asynchronous commit behind a younger one. Cleave refuses it if it is the lower of the two, and comes over the same connection within
+5 s of reconnecting. Otherwise it undoes the younger one, although that was confirmed. So a rewind can be undone, and the next reader then skips the records that it should have read again. A real rewind that follows another commit in those 5 s, also an admin
+client's, is refused with `REBALANCE_IN_PROGRESS`. No record is lost. If you rewind, commit only synchronously, with `enable.auto.commit=false`.

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.ForgottenTopic;
@@ -41,7 +42,6 @@ final class FetchSession {
         follower.session = this;
         members.put(follower.partition, follower);
         untold.put(follower.partition, follower);
-        forgotten.remove(follower.partition);
     }
 
     void leave(TailCursor follower) {
@@ -82,7 +82,12 @@ final class FetchSession {
             untold.putAll(members);
             startsOver = false;
         }
+        // A node tells a topic's life only to a newcomer, so it must first forget a follower's predecessor.
+        List<TailCursor> successors =
+                forgotten.stream().map(untold::get).filter(Objects::nonNull).toList();
+        successors.forEach(follower -> untold.remove(follower.partition));
         List<TailCursor> named = FetchShares.take(untold.values(), follower -> follower.partition);
+        successors.forEach(follower -> untold.put(follower.partition, follower));
         leftSomeOut = !untold.isEmpty();
         FetchRequestData request = new FetchRequestData()
                 .setMaxWaitMs(leftSomeOut ? 0 : MAX_WAIT_MILLIS)

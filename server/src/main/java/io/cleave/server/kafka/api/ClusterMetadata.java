@@ -83,6 +83,18 @@ public final class ClusterMetadata {
         return response;
     }
 
+    /**
+     * Lists every evicted node at this node's address. Sarama goes on dialling its group's last coordinator until that refuses
+     * it, which a dead node never does. But it follows a broker to a new address, and here it is refused and looks again.
+     */
+    void standInForEvictedNodes(MetadataResponseData response) {
+        for (Member member : table.members()) {
+            if (!member.live() && member.id() != self.id()) {
+                response.brokers().add(broker(self).setNodeId(member.id()));
+            }
+        }
+    }
+
     private List<MetadataResponsePartition> partitionsOf(long nameHash, int count) {
         if (count == 1) {
             return partitions.computeIfAbsent(table.routeOf(nameHash), route -> List.of(partitionOn(route)));

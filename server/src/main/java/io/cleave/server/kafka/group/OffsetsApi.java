@@ -154,8 +154,12 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
     private static OffsetFetchResponseData fetchResponse(
             Collection<OffsetKey> keys, Map<OffsetKey, CommittedOffset> offsets, short error, KafkaRequest request) {
         OffsetFetchResponseData response = new OffsetFetchResponseData().setErrorCode(error);
+        short partitionError = error;
         if (error != Errors.NONE.code() && request.version() >= FIRST_FETCH_WITH_A_GROUP_ERROR) {
-            return response;
+            if (!wouldStrandLibrdkafka(request, error)) {
+                return response;
+            }
+            partitionError = Errors.UNSTABLE_OFFSET_COMMIT.code();
         }
         Map<String, OffsetFetchResponseTopic> topics = new LinkedHashMap<>();
         for (OffsetKey key : keys) {
@@ -169,10 +173,19 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
                             .setMetadata(found.metadata())
                             .setErrorCode(
                                     request.may(Permission.DESCRIBE, key.topic())
-                                            ? error
+                                            ? partitionError
                                             : Errors.TOPIC_AUTHORIZATION_FAILED.code()));
         }
         return response.setTopics(List.copyOf(topics.values()));
+    }
+
+    /**
+     * After these errors librdkafka looks for the coordinator, but never asks for the offsets again, and so never reads its
+     * partitions. It does ask again if the partitions' own error says that their offsets are unstable.
+     */
+    private static boolean wouldStrandLibrdkafka(KafkaRequest request, short error) {
+        return request.isFromLibrdkafka()
+                && (error == Errors.NOT_COORDINATOR.code() || error == Errors.COORDINATOR_NOT_AVAILABLE.code());
     }
 
     void delete(KafkaRequest request) {

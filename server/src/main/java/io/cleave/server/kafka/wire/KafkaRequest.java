@@ -180,7 +180,6 @@ public final class KafkaRequest {
         return slot.revealsJavaProducer;
     }
 
-    /** I/O thread only. */
     public boolean isFromLibrdkafka() {
         return connection.retirable().isLibrdkafka();
     }

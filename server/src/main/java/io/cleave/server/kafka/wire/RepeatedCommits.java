@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>the repeat of a commit that this connection told it to try again, if it has made another meanwhile; and
- *   <li>just after it has reconnected, a member's commit that is lower than one that this connection has carried. That could
+ *   <li>just after it has reconnected, a commit that is lower than one that this connection has carried. That could
  *       also be a rewind, which is why it is refused rather than confirmed and ignored.
  * </ul>
  *
@@ -76,7 +76,7 @@ public final class RepeatedCommits {
         return false;
     }
 
-    /** A commit without a member may be an admin client's, whose very purpose is to rewind. */
+    /** An admin client can't be told from a consumer that assigns its own partitions, so this goes for it too. */
     private boolean goesBackAfterReconnecting(KafkaRequest request, OffsetCommitRequestData commit) {
         if (!request.connection
                 .clientKind()
@@ -84,14 +84,11 @@ public final class RepeatedCommits {
             highest = null;
             return false;
         }
-        if (commit.memberId().isEmpty()) {
-            return false;
-        }
         Long2LongMap before = highest == null ? new Long2LongOpenHashMap() : highest;
         Long2LongMap after = new Long2LongOpenHashMap(before);
         for (var topic : commit.topics()) {
             long first = Hashing.murmur3_128(commit.generationIdOrMemberEpoch())
-                    .hashUnencodedChars(topic.name())
+                    .hashUnencodedChars(topic.name() + " " + commit.groupId())
                     .asLong();
             for (var partition : topic.partitions()) {
                 long key = first + partition.partitionIndex();

@@ -15,7 +15,7 @@ public final class Retirable {
             EnumSet.of(Api.PRODUCE, Api.INIT_PRODUCER_ID, Api.FETCH, Api.JOIN_GROUP, Api.HEARTBEAT, Api.OFFSET_COMMIT);
 
     private final Connection connection;
-    private boolean librdkafka;
+    private volatile boolean librdkafka;
     private boolean onlyAdministers = true;
     private boolean retiring;
 

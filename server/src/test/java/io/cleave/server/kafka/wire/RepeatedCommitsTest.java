@@ -35,6 +35,7 @@ class RepeatedCommitsTest implements ConnectionHandler {
     private final RepeatedCommits repeats = new RepeatedCommits();
     private final Connection connection;
     private String software = "librdkafka";
+    private String group = "g";
     private String member = "member";
     private int generation = 1;
     private int correlationId = 1;
@@ -91,15 +92,25 @@ class RepeatedCommitsTest implements ConnectionHandler {
     }
 
     @Test
-    void anAdminClientMayAlwaysRewind() {
+    void aConsumerThatAssignsItsOwnPartitionsIsGuardedToo() {
         correlationId = AFTER_AN_EARLIER_CONNECTION;
         member = "";
 
-        assertThat(List.of(commit(25), commit(17))).containsOnly(NONE);
+        assertThat(List.of(commit(25), commit(17))).containsExactly(NONE, REBALANCE_IN_PROGRESS);
     }
 
     @Test
-    void soMayEveryOtherClient() {
+    void anAdminClientMaySetAnotherGroupLower() {
+        correlationId = AFTER_AN_EARLIER_CONNECTION;
+        member = "";
+        commit(25);
+        group = "other";
+
+        assertThat(commit(17)).isEqualTo(NONE);
+    }
+
+    @Test
+    void everyOtherClientMayAlwaysRewind() {
         correlationId = AFTER_AN_EARLIER_CONNECTION;
         software = ApiVersionsApi.KAFKAS_JAVA_CLIENT;
 
@@ -152,7 +163,7 @@ class RepeatedCommitsTest implements ConnectionHandler {
         var position =
                 new OffsetCommitRequestPartition().setPartitionIndex(partition).setCommittedOffset(offset);
         var commit = new OffsetCommitRequestData()
-                .setGroupId("g")
+                .setGroupId(group)
                 .setMemberId(member)
                 .setGenerationIdOrMemberEpoch(generation)
                 .setTopics(List.of(new OffsetCommitRequestTopic().setName("t").setPartitions(List.of(position))));

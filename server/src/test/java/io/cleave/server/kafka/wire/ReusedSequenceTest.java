@@ -74,6 +74,23 @@ class ReusedSequenceTest {
                 () -> assertThat(again.baseOffset()).isEqualTo(first));
     }
 
+    /** Java's producer does this to the batches behind one that meets an error just as its delivery timeout ends. */
+    @Test
+    void aStoredBatchThatIsRenumberedAfterTheOneBeforeItExpiredIsStoredOnce() {
+        SimpleRecord record = new SimpleRecord(0, new byte[1]);
+        send(0, "expired");
+        long first = calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 1, record))
+                .baseOffset();
+        assertThat(first).isEqualTo(1);
+
+        var again = calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 1, 0, record));
+
+        assertThat(again.errorCode()).isZero();
+        KnownBug.stillShows(
+                "java-timeout-stores-twice",
+                () -> assertThat(again.baseOffset()).isEqualTo(first));
+    }
+
     /** librdkafka does the same after any final refusal, such as that of a record that is too large. */
     @Test
     void aStoredBatchThatIsRenumberedAfterAnotherWasTooLargeIsStoredOnce() {

@@ -1,0 +1,31 @@
+# Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends
+
+Status: partly fixed.
+
+**Found by** an independent tester of the clients, in a recorded history and then with a script. That script was lost, so a developer found the cause in the producer's source and showed it again.
+
+**How it showed.** About a dozen producers with timeouts of 0.5 to 5 s wrote to 8 partitions through a gateway. Nodes were killed or paused six or eight times in a run, with the coordinator paused for 5 to 8 s.
+In three runs of three, 653, 14 and 15 records were stored twice. All came from producers whose `delivery.timeout.ms` was `request.timeout.ms` plus `linger.ms`, which is the least that Java allows.
+Two earlier runs, in which the producers didn't write to all partitions at once, stored none twice.
+
+**Cause.** A batch that expires while it waits does no harm. But if an error or a lost connection finds it past its time, the producer takes it for refused. It raises its epoch, and renumbers that partition's later batches, also those that are stored
+but unanswered. A gateway brought that about in three ways:
+
+- It held a request for at least a second, and up to 100 ms beyond its deadline, which could outlast the producer's patience. The answers for healthy partitions were lost with the connection.
+- A Metadata request can wait 4 s for a failover. The appends behind it were stored meanwhile, and their answers were lost when that request timed out.
+- One attempt carried several batches of a partition, so a failed owner left them all in doubt. This way was found by reading.
+
+**Fix.** `ImpatientProducers` describes it. It applies to Java's idempotent producer if its request timeout is under 30 s, since a request doesn't tell the delivery timeout. The gateway answers after three quarters of the timeout, holds
+appends back behind an unanswered Metadata request, and has one batch of a partition under way at a time. AFTER
+
+**Cost.** Such a producer wrote 4.2 to 4.9 MB/s to one partition with the default batches of 16 KB, on a crowded machine. With the default timeout it wrote 10 to 11 MB/s once warm, and nothing changes for it.
+
+**Why the rest is open.** Nothing can keep an answer from being lost when the node that a producer talks to dies, or its gateway, or the link. The owner then sees a first batch of a new epoch, which names nothing of the old one,
+[as it does from librdkafka](rdkafka-timeout-stores-twice.md). It could drop a batch with the contents and timestamps of a stored one. But it doesn't know whether that one was acknowledged, and so would lose the records of an application that sends equal
+ones with timestamps of its own. These remaining cases follow from the producer's source, and weren't shown on real processes.
+
+**Tests.** `ImpatientProducersTest`, of which all but the last fail without the fix. `ReusedSequenceTest.aStoredBatchThatIsRenumberedAfterTheOneBeforeItExpiredIsStoredOnce` is expected to fail.
+
+Known issue: If an outage outlasts the `delivery.timeout.ms` of Kafka's idempotent Java producer, it can store records twice. That takes a batch that meets an error or a lost connection just as its time ends, while later ones are stored
+but unanswered. It is likeliest if that timeout is about once or twice `request.timeout.ms`. A gateway prevents it if `request.timeout.ms` is under 30 s, unless the gateway itself or the link to it fails or stalls.
+Keep the delivery timeout well above the longest failover, as the default of 2 minutes is.
