@@ -26,7 +26,7 @@ correlation id. But those ids count on from one connection to the next, so a con
 - For 5 s after a reconnection, a commit that is lower, for some group and partition, than one that this connection has carried in the same generation. Up to 512 partitions are compared.
 
 At first only members were guarded. An independent tester of the clients had also found that a gateway's restart undid confirmed commits. In three more restarts, 0 of 48 members' commits were undone, but 22 of 24 of
-consumers that assign their own partitions. With those guarded too, RESULT.
+consumers that assign their own partitions. With those guarded too, none of their 24 was, nor any of the 46 members' commits that were confirmed.
 
 **Cost.** A consumer or an admin client that commits and then rewinds, both within 5 s of reconnecting, has the rewind refused, and must ask again later. The application may hear of the older commits' refusal, where it was told of a success.
 
