@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** [The old node passes Sarama's heartbeats on](kb31-rejoin-at-a-new-coordinator.md), so Sarama doesn't hear of the move. It sends its LeaveGroup once, to the same node.
 
-**Fix.** That node passes on the leave too, if it is of Sarama's version and the connection has had a heartbeat of that member accepted. A member's id is never used again, so a late leave does no harm.
+**Fix.** That node passes on the leave too, if it is of Sarama's version. A member's id is never used again, so a late leave does no harm.
 In Sarama 1.22's source, every other request about a group (JoinGroup, SyncGroup, OffsetFetch and OffsetCommit) makes it look for the coordinator again when it is refused.
 
 **Cost.** A new message between nodes, `PassedLeave`.

@@ -9,7 +9,7 @@ Status: fixed.
 **Cause.** The old node [relays Sarama's heartbeats](kb31-rejoin-at-a-new-coordinator.md), but did so only on the connection that had brought the earlier ones. It closes that connection when it refuses the first commit after the move.
 If a heartbeat was due before the next commit, Sarama connected to the old node again, was refused, and ended its session.
 
-**Fix.** The node remembers the last 65,536 members whose heartbeats it could relay, whatever their connection (`HeartbeatRelay`).
+**Fix.** The node remembers the last 65,536 members whose heartbeats it could relay, whatever their connection (`HeartbeatRelay`). Since [a later fix](sarama-rejoins-after-two-moves.md) it relays them for any member.
 
 **Cost.** Up to about 4 MB of a node's heap.
 

@@ -130,14 +130,15 @@ public final class GroupRouter {
 
     private void fetchOffsets(KafkaRequest request) {
         OffsetFetchRequestData asked = request.parse(new OffsetFetchRequestData());
-        RequestLine.Persistent fetch = persistently(request, asked.groupId(), GroupRouter::isRefusedFetch, () -> {}, response -> {
-            if (request.isFromLibrdkafka() && isRefusedFetch(response)) {
-                // It would never ask again, as it does after a lost connection.
-                request.hangUp("no node served the group's offsets in time");
-            } else {
-                request.answer(response);
-            }
-        });
+        RequestLine.Persistent fetch =
+                persistently(request, asked.groupId(), GroupRouter::isRefusedFetch, () -> {}, response -> {
+                    if (request.isFromLibrdkafka() && isRefusedFetch(response)) {
+                        // It would never ask again, as it does after a lost connection.
+                        request.hangUp("no node served the group's offsets in time");
+                    } else {
+                        request.answer(response);
+                    }
+                });
         line.add(asked.topics() == null ? done -> forwarder.inTurn(request, () -> fetch.send(done)) : fetch);
     }
 

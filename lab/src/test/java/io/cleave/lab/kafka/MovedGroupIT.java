@@ -6,6 +6,7 @@ import static io.cleave.lab.kafka.Calls.connect;
 import static io.cleave.lab.kafka.Calls.sendLate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.awaitility.Awaitility.await;
 
 import io.cleave.core.group.GroupIds;
 import io.cleave.core.knownbugs.KnownBug;
@@ -264,6 +265,12 @@ class MovedGroupIT {
             // A refused commit costs Sarama its connection, and its next heartbeat comes over a new one.
             try (RawClient again = connect(stock.cluster().kafkaAddresses().get(oldOwner))) {
                 assertThat(answerTo(again, heartbeat)).isEqualTo(Errors.NONE);
+            }
+            // A group may leave a node again before Sarama's first heartbeat there.
+            int third = 3 - oldOwner - stock.ownerOf(topic);
+            try (RawClient stranger = connect(stock.cluster().kafkaAddresses().get(third))) {
+                // That node may not have heard of the move yet.
+                await().atMost(Stock.TIMEOUT).until(() -> answerTo(stranger, heartbeat) == Errors.NONE);
             }
             assertThat(answerTo(member, heartbeat.setGenerationId(99))).isEqualTo(Errors.ILLEGAL_GENERATION);
         }

@@ -10,10 +10,8 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -30,15 +28,11 @@ import org.apache.kafka.common.protocol.Errors;
 public final class HeartbeatRelay {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final short NOT_COORDINATOR = Errors.NOT_COORDINATOR.code();
-    private static final int MAX_MEMBERS = 1 << 16;
 
     private final GroupBroker broker;
     private final Network network;
     private final Supplier<Table> tables;
     private final Map<Long, CompletableFuture<Short>> unanswered = new ConcurrentHashMap<>();
-
-    /** Hashes of members' ids, the least recently heard first. Not per connection, since a refused commit closes that. */
-    private final Set<Integer> served = new LinkedHashSet<>();
 
     public HeartbeatRelay(GroupBroker broker, Network network, Supplier<Table> tables) {
         this.broker = broker;
@@ -62,20 +56,6 @@ public final class HeartbeatRelay {
                 asker.complete((short) answer.kafkaError());
             }
         }
-    }
-
-    /** This node has accepted a heartbeat of the member that could be relayed. */
-    synchronized void served(String member) {
-        served.remove(member.hashCode());
-        served.add(member.hashCode());
-        if (served.size() > MAX_MEMBERS) {
-            served.remove(served.iterator().next());
-        }
-    }
-
-    /** Taking one member for another only relays a request that needn't have been. */
-    synchronized boolean hasServed(String member) {
-        return served.contains(member.hashCode());
     }
 
     static short codeOfOne(GroupResponse.Left left) {

@@ -130,15 +130,11 @@ final class MembershipApi {
     }
 
     private void answer(KafkaRequest request, GroupRequest.Heartbeat heartbeat, GroupError error) {
-        String member = heartbeat.sender().memberId();
-        if (error == GroupError.NOT_COORDINATOR && request.version() == RELAYED_HEARTBEAT && relay.hasServed(member)) {
+        if (error == GroupError.NOT_COORDINATOR && request.version() == RELAYED_HEARTBEAT) {
             var unused = relay.pass(heartbeat)
                     .thenAccept(code -> request.on(
                             calls.thread(), () -> request.answer(new HeartbeatResponseData().setErrorCode(code))));
             return;
-        }
-        if (error == GroupError.NONE && request.version() == RELAYED_HEARTBEAT) {
-            relay.served(member);
         }
         request.answer(new HeartbeatResponseData().setErrorCode(codeOf(error)));
     }
@@ -157,7 +153,7 @@ final class MembershipApi {
                 leavers.stream()
                         .map(each -> sender(each.memberId(), each.groupInstanceId(), -1))
                         .toList());
-        if (request.version() == RELAYED_LEAVE && relay.hasServed(asked.memberId())) {
+        if (request.version() == RELAYED_LEAVE) {
             calls.coordinate(request, leave, left -> request.on(calls.thread(), () -> answer(request, asked, left)));
             return;
         }
