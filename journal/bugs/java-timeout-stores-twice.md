@@ -16,7 +16,8 @@ but unanswered. A gateway brought that about in three ways:
 - One attempt carried several batches of a partition, so a failed owner left them all in doubt. This way was found by reading.
 
 **Fix.** `ImpatientProducers` describes it. It applies to Java's idempotent producer if its request timeout is under 30 s, since a request doesn't tell the delivery timeout. The gateway answers after three quarters of the timeout, holds
-appends back behind an unanswered Metadata request, and has one batch of a partition under way at a time. AFTER
+appends back behind an unanswered Metadata request, and has one batch of a partition under way at a time.
+With it, four runs of the same kind stored none of 1.6 million records twice.
 
 **Cost.** Such a producer wrote 4.2 to 4.9 MB/s to one partition with the default batches of 16 KB, on a crowded machine. With the default timeout it wrote 10 to 11 MB/s once warm, and nothing changes for it.
 
