@@ -43,7 +43,7 @@ class ManyHangUpsTest {
                         .mapToObj(index -> new PartitionProduceData().setIndex(index))
                         .toList());
         ProduceRequest request = new ProduceRequest((short) -1, 30_000, List.of(topic), null);
-        router.add(new PendingProduce(wide, request, 1, owners.nanos, response -> {}));
+        router.add(new PendingProduce(wide, request, false, 1, owners.nanos, response -> {}));
         wide.looks = 0;
 
         IntStream.range(0, 500).forEach(i -> router.disconnected(new Object()));
