@@ -178,7 +178,6 @@ public final class KafkaRequest {
         return slot.revealsJavaProducer;
     }
 
-    /** I/O thread only. */
     public boolean isFromLibrdkafka() {
         return connection.retirable().isLibrdkafka();
     }
