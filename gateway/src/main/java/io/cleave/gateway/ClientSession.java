@@ -15,6 +15,7 @@ import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.forward.RetryPolicy;
 import io.cleave.gateway.forward.VerbatimCall;
 import io.cleave.gateway.group.GroupRouter;
+import io.cleave.gateway.produce.ImpatientProducers;
 import io.cleave.gateway.produce.PendingProduce;
 import io.cleave.server.kafka.admin.AdminApis;
 import io.cleave.server.kafka.admin.RecordDeletions;
@@ -38,7 +39,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
 /** Decides where each request of one client's connection goes. A new Kafka API gets its case in {@link #query}. */
@@ -82,6 +86,7 @@ final class ClientSession implements ConnectionHandler {
     private @Nullable Upstream acquired;
     private final Precedence.Sender sender;
     private final TopicTurns turns = new TopicTurns();
+    private final ImpatientProducers impatient = new ImpatientProducers();
     private boolean hasAppended;
     private boolean justFetched;
 
@@ -123,6 +128,9 @@ final class ClientSession implements ConnectionHandler {
             hurry();
         }
         justFetched = request.api() == Api.FETCH;
+        if (request.api() == Api.METADATA) {
+            impatient.noteMetadata(request);
+        }
         switch (request.api()) {
             case API_VERSIONS -> {
                 String cluster = Objects.requireNonNullElse(upstream.queryEngine.clusterId(), "");
@@ -133,7 +141,10 @@ final class ClientSession implements ConnectionHandler {
                 hasAppended = true;
                 PendingProduce production =
                         PendingProduce.of(this, request, pauses.earliestArrival(request.arrivedAtNanos()));
-                submit(upstream.appendEngine, request, () -> upstream.appends.add(production));
+                impatient.inTurn(
+                        request,
+                        production,
+                        () -> submit(upstream.appendEngine, request, () -> upstream.appends.add(production)));
             }
             default -> {
                 if (deleter == null) {
@@ -199,7 +210,7 @@ final class ClientSession implements ConnectionHandler {
                 forward(
                         upstream,
                         request,
-                        VerbatimCall.toAnyNode(request, RetryPolicy.READ)
+                        readIfSound(request, new DescribeClusterRequestData())
                                 .onAnswer(response -> request.answer(broker.cluster(response))));
             case DESCRIBE_LOG_DIRS ->
                 forwarder(upstream)
@@ -227,12 +238,18 @@ final class ClientSession implements ConnectionHandler {
     }
 
     private static void describeConfigs(Forwarder forwarder, KafkaRequest request) {
-        Runnable send = () -> forwarder.forward(request, VerbatimCall.toAnyNode(request, RetryPolicy.READ));
+        Runnable send = () -> forwarder.forward(request, readIfSound(request, new DescribeConfigsRequestData()));
         if (AdminApis.describesMany(request)) {
             forwarder.inTurn(request, send);
         } else {
             send.run();
         }
+    }
+
+    /** A node would hang up on a malformed one, which would then be tried again and again, and keep its turn meanwhile. */
+    private static VerbatimCall readIfSound(KafkaRequest request, ApiMessage empty) {
+        request.parse(empty);
+        return VerbatimCall.toAnyNode(request, RetryPolicy.READ);
     }
 
     private static void deleteRecords(Forwarder forwarder, KafkaRequest request, BooleanSupplier wasPaused) {

@@ -50,8 +50,12 @@ public final class AppendRouter implements Activity {
      */
     private final Set<Route> recovering = new HashSet<>();
 
+    private Set<Object> gone = new HashSet<>();
     private Ring ring;
     private long sweptAtNanos;
+
+    /** No impatient producer's request is due sooner. It might hang up before the next regular sweep. */
+    private long impatientDeadlineNanos = NEVER;
 
     /**
      * @param heldBytes the size of the unanswered requests of all routers that share the gateway's memory
@@ -74,6 +78,7 @@ public final class AppendRouter implements Activity {
             // Its producer may have given up, so the next poll must drop it before it sends anything.
             sweptAtNanos = now - SWEEP_NANOS;
         }
+        noteDeadline(production);
         for (Batch batch : production.batches) {
             PartitionQueue.Key key = new PartitionQueue.Key(production.source, batch.partition);
             if (gaps.isBehindGap(key, batch)) {
@@ -86,21 +91,38 @@ public final class AppendRouter implements Activity {
         }
     }
 
-    /** Its producer will send the batches again on a new connection, and these copies mustn't follow later ones. */
+    /** It takes effect in the next poll, before anything more is sent. */
     public void disconnected(Object source) {
-        giveUpIf(queue -> queue.key.source().equals(source) && queue.batches.get(0).production.isAwaited);
-        gaps.forget(source);
+        gone.add(source);
+    }
+
+    /**
+     * Their producers will send the batches again on new connections, and these copies mustn't follow later ones. It goes through
+     * every queue, so it does that once for all who have hung up since the last poll.
+     */
+    private void dropBatchesOfTheGone() {
+        Set<Object> sources = gone;
+        gone = new HashSet<>();
+        giveUpIf(queue -> sources.contains(queue.key.source()) && queue.batches.get(0).production.isAwaited);
+        gaps.forget(sources);
     }
 
     @Override
     public long poll() {
+        if (!gone.isEmpty()) {
+            dropBatchesOfTheGone();
+        }
         long now = clock.nanos();
         boolean crowded = heldBytes.get() > crowdedBytes;
         long sweepGap = crowded ? SWEEP_WHEN_CROWDED_NANOS : SWEEP_NANOS;
-        if (now - sweptAtNanos >= sweepGap) {
+        if (now >= nextSweepNanos(sweepGap)) {
             sweptAtNanos = now;
             giveUpIf(queue ->
                     now >= queue.batches.get(0).production.deadlineNanos || (crowded && isStalled(queue, now)));
+            if (impatientDeadlineNanos != NEVER) {
+                impatientDeadlineNanos = NEVER;
+                queues.values().forEach(queue -> queue.batches.forEach(batch -> noteDeadline(batch.production)));
+            }
         }
         if (!stranded.isEmpty()) {
             List.copyOf(stranded).forEach(this::abandonIfSilent);
@@ -109,7 +131,7 @@ public final class AppendRouter implements Activity {
             transport.doubtRing();
             resting.wake(now, this::wake);
         }
-        long next = queues.isEmpty() ? NEVER : Math.min(sweptAtNanos + sweepGap, resting.nextNanos());
+        long next = queues.isEmpty() ? NEVER : Math.min(nextSweepNanos(sweepGap), resting.nextNanos());
         for (Outbox outbox : nonEmpty) {
             next = Math.min(next, flush(outbox, now));
         }
@@ -147,6 +169,17 @@ public final class AppendRouter implements Activity {
     @Override
     public void close() {
         giveUpIf(queue -> true);
+    }
+
+    private void noteDeadline(PendingProduce production) {
+        if (production.isImpatient) {
+            impatientDeadlineNanos = Math.min(impatientDeadlineNanos, production.deadlineNanos);
+        }
+    }
+
+    private long nextSweepNanos(long sweepGap) {
+        return Math.min(
+                sweptAtNanos + sweepGap, Math.max(impatientDeadlineNanos, sweptAtNanos + SWEEP_WHEN_CROWDED_NANOS));
     }
 
     private Route routeOf(PartitionQueue queue) {
