@@ -54,6 +54,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Two bad disks of an open ledger can end it early, and nothing notices](bugs/kb6-two-bad-disks-of-a-ledger.md) | open |
 | [A record that is too large can make librdkafka's idempotent producer store other records twice](bugs/large-record-duplicates-rdkafka.md) | open |
 | [Edits behind a malformed one kept their memory, until the node answered nobody](bugs/bad-edit-leaks-memory.md) | fixed |
+| [After the clock was set back, files of expired records weren't deleted](bugs/clock-set-back-keeps-files.md) | fixed |
 | [A malformed DescribeConfigs left its node answering nobody](bugs/bad-describe-configs-wedges-node.md) | fixed |
 | [A malformed OffsetDelete blocked its token's requests about groups](bugs/bad-offset-delete-blocks-groups.md) | fixed |
 | [A very long name with many partitions stalled shared threads](bugs/long-illegal-name-stalls-threads.md) | fixed |
@@ -61,6 +62,11 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Producers that hung up together stalled a gateway's appends](bugs/hang-ups-stall-gateway.md) | fixed |
 | [DescribeLogDirs requests of closed connections piled up](bugs/abandoned-log-dirs-pile-up.md) | fixed |
 | [The news of huge commits filled the heap, and had nodes evicted](bugs/commit-news-outlives-request.md) | fixed |
+| [A drain said that a process could be switched off, although it was a member of the store](bugs/drain-forgets-other-roles.md) | fixed |
+| [A store of five on uneven slow links kept losing its new leader](bugs/early-follower-leaves.md) | fixed |
+| [The status was healthy while a node could delete nothing](bugs/failing-expiry-status-0.md) | fixed |
+| [A new epoch took its retention from whichever node answered first, and deleted records](bugs/fork-forgets-retention.md) | fixed |
+| [A fork took the original's store while that was barred](bugs/fork-takes-barred-store.md) | fixed |
 | [A late change acted once its partition had come back to the node](bugs/late-change-meets-returning-partition.md) | fixed |
 | [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | partly fixed |
 | [A restore gives up a moved ledger whose holders aren't running](bugs/moved-ledger-of-absent-node.md) | partly fixed |
@@ -71,6 +77,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A gateway that had just woken dated a repeat back, so the first attempt undid a commit and hid records](bugs/paused-gateway-backdates-repeat.md) | fixed |
 | [librdkafka's deletion of a topic got NOT_CONTROLLER on a cluster without faults](bugs/rdkafka-not-controller.md) | partly fixed |
 | [librdkafka's repeat of an older commit undid a confirmed one](bugs/rdkafka-repeats-older-commit.md) | partly fixed |
+| [Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends](bugs/java-timeout-stores-twice.md) | partly fixed |
 | [librdkafka's idempotent producer stores records twice once any of its records has timed out](bugs/rdkafka-timeout-stores-twice.md) | partly fixed |
 | [A reader couldn't tell that its topic had been deleted and had grown past its offset](bugs/reader-misses-new-topic.md) | partly fixed |
 | [A rebuilt disk can hold twice the size limit](bugs/rebuilt-disk-exceeds-limit.md) | open |
@@ -294,6 +301,10 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A librdkafka consumer with an instance id couldn't commit for partitions that it assigned itself](bugs/static-assigner-cannot-commit.md) | fixed |
 | [Static members never read added partitions](bugs/static-leader.md) | fixed |
 | [A static member that restarted never read the partitions that were added meanwhile](bugs/static-member-misses-growth.md) | fixed |
+| [After a move of its group, a librdkafka consumer never read the partitions that it was given](bugs/rdkafka-stalls-after-move.md) | fixed |
+| [Sarama never found its group again while the group's former node was dead](bugs/sarama-stays-at-dead-node.md) | fixed |
+| [A tail that followed a quiet topic a second time skipped a new topic's first records](bugs/refollow-misses-new-topic.md) | fixed |
+| [Sarama rebalanced if its group moved twice within a few seconds](bugs/sarama-rejoins-after-two-moves.md) | fixed |
 | [A tail that had had no record yet skipped a new topic's first records](bugs/quiet-tail-misses-new-topic.md) | fixed |
 | [The status was 0 while all copies were on one machine](bugs/status-ignores-machines.md) | fixed |
 | [The status was healthy for a second after a store member had exited](bugs/status-misses-stopped-member.md) | fixed |
