@@ -69,12 +69,12 @@ final class RetentionApi {
                     .formatted(Units.duration(wanted.age()), Units.duration(current.age())));
             sentences.add("Up to %d of %d ledgers are that old already."
                     .formatted(forecast.oldLedgers(), forecast.ledgers()));
-            // Where the nodes hold no records, a size of nothing would make the change look harmless.
-            sentences.add(
-                    stored == 0
-                            ? "They hold about %.0f%% of all entries.".formatted(100 * forecast.share())
-                            : "They take about %s of the %s on all disks."
-                                    .formatted(Units.bytes((long) (forecast.share() * stored)), Units.bytes(stored)));
+            sentences.add("They hold about %.0f%% of all entries.".formatted(100 * forecast.share()));
+            // No chain has a ledger's bytes. Where the nodes hold no records, a size of nothing would look harmless.
+            if (forecast.oldLedgers() > 0 && stored > 0) {
+                sentences.add("Entries differ greatly in size, so that can be nearly all of the %s on the disks."
+                        .formatted(Units.bytes(stored)));
+            }
             if (forecast.oldestMs() > 0) {
                 sentences.add("The oldest records are at least %s old."
                         .formatted(Units.duration(Duration.ofMillis(forecast.oldestMs()))));

@@ -30,11 +30,13 @@ record SizeForecast(long fullestBytes, long goneBytes, long mostGoneBytes) {
                             + " would go once they are back, and it may be most of the records.")
                     .formatted(silent));
         }
-        if (ledgers.stream().anyMatch(LedgerExtent::awaitsRefill)) {
-            return List.of("Repair is still filling a replaced disk. So nobody can say how much would go once it is"
-                    + " done, and it may be most of the records.");
-        }
         SizeForecast forecast = of(bytesByNode, ledgers, wanted);
+        if (ledgers.stream().anyMatch(LedgerExtent::awaitsRefill)) {
+            return List.of(
+                    "The fullest node holds %s.".formatted(Units.bytes(forecast.fullestBytes)),
+                    "Repair has yet to make copies for a drained node, a replaced disk or one that lacks records. So"
+                            + " nobody can say how much would go once it is done, and it may be most of the records.");
+        }
         String estimate = "The fullest node holds %s, and about %s would go from all disks now."
                 .formatted(Units.bytes(forecast.fullestBytes), Units.bytes(forecast.goneBytes));
         String ofSameLogs =

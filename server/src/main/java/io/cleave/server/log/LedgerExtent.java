@@ -6,7 +6,7 @@ import java.util.List;
  * How long a ledger is, and where it lies.
  *
  * @param entries of an open ledger, as many as are known to be durable
- * @param awaitsRefill whether one of those nodes has a new disk, which repair has yet to fill
+ * @param awaitsRefill whether repair has yet to make or complete one of its copies
  */
 public record LedgerExtent(long logId, long id, long entries, long ageMs, List<Integer> nodes, boolean awaitsRefill) {
     public LedgerExtent(long logId, long id, long entries, long ageMs, List<Integer> nodes) {

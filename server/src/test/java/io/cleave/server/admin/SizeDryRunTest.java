@@ -17,6 +17,7 @@ import io.cleave.server.log.LogCluster;
 import io.cleave.server.log.builtin.BookieLogs;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.log.retention.ExpiryForecast;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -83,8 +85,62 @@ class SizeDryRunTest {
         }
     }
 
+    @Test
+    void copiesThatADrainHasYetToMoveAreNotTakenAsTheyAre() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 4)) {
+            giveChain(cluster, Ledger.on(1, List.of(0, 1, 2)).startingAt(0).endingAt(10, place -> 10));
+            assertThat(dryRun(cluster, 900, 900, 900, 900)).contains("about 0");
+
+            cluster.members.drain(2);
+
+            assertThat(dryRun(cluster, 900, 900, 900, 900))
+                    .contains("nobody can say")
+                    .doesNotContain("about 0");
+        }
+    }
+
+    @Test
+    void aCopyThatLacksEntriesIsNotTakenAsItIs() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            giveChain(cluster, Ledger.on(1, List.of(0, 1, 2)).startingAt(0).endingAt(10, place -> place == 2 ? 1 : 10));
+
+            assertThat(dryRun(cluster, 900, 900, 90)).contains("nobody can say").doesNotContain("about 0");
+        }
+    }
+
+    @Test
+    void aShorterAgeDoesNotTakeAShareOfTheEntriesForThatShareOfTheBytes() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            giveChain(
+                    cluster,
+                    Ledger.on(1, List.of(0, 1, 2))
+                            .startingAt(0)
+                            .endingAt(10, place -> 10)
+                            .agedAtLeast(Duration.ofDays(3).toMillis()),
+                    Ledger.on(2, List.of(0, 1, 2)).startingAt(10).endingAt(1000, place -> 1000));
+
+            assertThat(dryRun(cluster, "\"age_ms\": " + Duration.ofDays(1).toMillis(), 200, 200, 200))
+                    .contains("about 1% of all entries", "nearly all of the 600 MiB");
+        }
+    }
+
+    private static void giveChain(LogCluster cluster, Ledger... ended) {
+        List<Ledger> ledgers = Stream.of(ended)
+                .map(ledger -> ledger.onDisksOf(cluster.members.table()))
+                .toList();
+        Ledger last = ended[ended.length - 1];
+        Chain chain = new Chain(Chain.State.CLOSED, ledgers, last.end(), last.id(), 0);
+        cluster.chains
+                .update(cluster.members.member(0).incarnation().logId(), unwritten -> chain)
+                .join();
+    }
+
     /** Of a limit of 1,000 MiB, after the first nodes have reported so many MiB each. */
     private static String dryRun(LogCluster cluster, int... reported) {
+        return dryRun(cluster, "\"max_bytes\": " + 1000 * MIB, reported);
+    }
+
+    private static String dryRun(LogCluster cluster, String change, int... reported) {
         BookieLogs logs = cluster.newLogs();
         Duration hour = Duration.ofHours(1);
         Coordinator coordinator = new Coordinator(
@@ -115,9 +171,13 @@ class SizeDryRunTest {
             public CompletableFuture<List<LedgerExtent>> extents() {
                 return logs.extents();
             }
+
+            @Override
+            public CompletableFuture<ExpiryForecast> forecastExpiry(Duration age) {
+                return logs.forecastExpiry(age);
+            }
         };
-        byte[] order =
-                "{\"max_bytes\": %d, \"dry_run\": true}".formatted(1000 * MIB).getBytes(UTF_8);
+        byte[] order = "{%s, \"dry_run\": true}".formatted(change).getBytes(UTF_8);
         return String.join(
                 " ",
                 new RetentionApi(new LeaseHolder(holder, Optional.empty()))

@@ -330,12 +330,14 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
                         .toList());
     }
 
-    /** Whether repair has yet to bring a replaced disk's copy back from another. */
+    /** Whether repair has yet to move a copy off a drained node, or to complete one from another. */
     private boolean awaitsRefill(Ledger ledger) {
         Table table = tables.get();
-        long replaced =
-                ledger.copies().stream().filter(copy -> copy.isReplaced(table)).count();
-        return replaced > 0 && replaced < ledger.copies().size();
+        long lacking = ledger.copies().stream()
+                .filter(copy -> copy.isReplaced(table) || copy.isDamagedWhileOpen() || copy.whole() < ledger.end())
+                .count();
+        return (lacking > 0 && lacking < ledger.copies().size())
+                || ledger.nodes().stream().map(table::member).anyMatch(member -> member != null && member.draining());
     }
 
     @Override
