@@ -13,3 +13,5 @@ Status: fixed.
 **What it costs.** There is no estimate in bytes any more.
 
 **Test.** `SizeDryRunTest.aShorterAgeDoesNotTakeAShareOfTheEntriesForThatShareOfTheBytes` fails without the fix.
+
+**What was run.** The tester's script, once. The dry run said that nearly all of 656 MiB could go, and 603 MiB went.

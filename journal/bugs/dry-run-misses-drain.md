@@ -13,3 +13,5 @@ Status: fixed.
 **What it costs.** An operator gets no estimate until repair is done, and none at all while a full disk keeps repair from finishing.
 
 **Tests.** Two tests of `SizeDryRunTest`, about a drain and about a copy that lacks entries, fail without the fix.
+
+**What was run.** The tester's script, once. The dry run gave the warning, and records then went as before.
