@@ -19,6 +19,7 @@ final class PassSchedule {
     private @Nullable Retention retention;
     private long recordBytes;
     private long leastBytesSincePass;
+    private boolean wasFull;
     private long passedAtNanos;
     private long pauseNanos = PAUSE_AFTER_START.toNanos();
 
@@ -41,6 +42,14 @@ final class PassSchedule {
         retention = current;
         pauseNanos = Math.min(pauseNanos, current.grain().toNanos() / PASSES_PER_GRAIN);
         return passedAtNanos + pauseNanos - nowNanos;
+    }
+
+    /** Surplus copies count only on a full disk, so the size limit may have work then although the disk has hardly grown. */
+    void noteDisk(Retention current, boolean full) {
+        if (full && !wasFull && current.limitsSize()) {
+            pauseNanos = Math.min(pauseNanos, PAUSE_AFTER_CHANGE.toNanos());
+        }
+        wasFull = full;
     }
 
     /** The status reports passes that keep failing, so their end must show soon. */

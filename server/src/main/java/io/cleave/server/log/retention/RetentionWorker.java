@@ -62,7 +62,9 @@ public final class RetentionWorker implements AutoCloseable {
         if (table.version() == 0) {
             return CHECK_INTERVAL;
         }
-        long waitNanos = schedule.nanosUntilDue(table.retention(), disk.get().recordBytes(), scheduler.nanos());
+        DiskUsage usage = disk.get();
+        schedule.noteDisk(table.retention(), usage.level() == DiskUsage.Level.FULL);
+        long waitNanos = schedule.nanosUntilDue(table.retention(), usage.recordBytes(), scheduler.nanos());
         if (waitNanos > 0) {
             return Duration.ofNanos(Math.min(waitNanos, CHECK_INTERVAL.toNanos()));
         }

@@ -23,6 +23,17 @@ class PassScheduleTest {
         assertThat(pause(Retention.DEFAULT, 0)).hasSeconds(1);
     }
 
+    @Test
+    void aDiskThatBecomesFullBringsOnePassAtOnce() {
+        pauseAfterManyPasses(1601);
+        schedule.noteDisk(LIMITED, true);
+        assertThat(pause(LIMITED, 1602)).hasSeconds(1);
+
+        pauseAfterManyPasses(1602);
+        schedule.noteDisk(LIMITED, true);
+        assertThat(pause(LIMITED, 1602)).hasMinutes(15);
+    }
+
     /** Ledgers age only between two passes of one process. */
     @Test
     void aProcessThatRunsForTwoMinutesMakesTwoPasses() {
