@@ -298,6 +298,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Sarama never found its group again while the group's former node was dead](bugs/sarama-stays-at-dead-node.md) | fixed |
 | [A tail that followed a quiet topic a second time skipped a new topic's first records](bugs/refollow-misses-new-topic.md) | fixed |
 | [Sarama rebalanced if its group moved twice within a few seconds](bugs/sarama-rejoins-after-two-moves.md) | fixed |
+| [A static leader's restart left the added partitions of another member's topic unread](bugs/static-leader-misses-others-growth.md) | fixed |
 | [A tail that had had no record yet skipped a new topic's first records](bugs/quiet-tail-misses-new-topic.md) | fixed |
 | [The status was 0 while all copies were on one machine](bugs/status-ignores-machines.md) | fixed |
 | [The status was healthy for a second after a store member had exited](bugs/status-misses-stopped-member.md) | fixed |

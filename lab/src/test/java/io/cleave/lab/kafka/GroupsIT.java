@@ -215,6 +215,30 @@ class GroupsIT {
         }
     }
 
+    /** Only a leader watches the other members' topics. */
+    @Test
+    void aStaticLeaderThatRestartsAssignsThePartitionsThatAnotherMembersTopicHasGained() throws Exception {
+        String servers = servers(Via.NODES);
+        write(List.of("leaders", "followers"), new ArrayList<>());
+        Map<String, Object> named = Map.of("group.instance.id", "one", "session.timeout.ms", 240_000);
+        JavaMember leader = new JavaMember(servers, "mixed", "leaders", named);
+        until(() -> leader.read().size() == 1);
+        try (JavaMember follower = new JavaMember(servers, "mixed", "followers", Map.of());
+                Admin admin = stock.admin()) {
+            try (leader) {
+                until(() -> follower.read().size() == 1 && leader.rebalances() >= 2);
+            }
+            admin.createPartitions(Map.of("followers", NewPartitions.increaseTo(3)))
+                    .all()
+                    .get();
+
+            try (JavaMember restarted = new JavaMember(servers, "mixed", "leaders", named)) {
+                until(() -> restarted.assignment().size() == 1
+                        && follower.assignment().size() == 3);
+            }
+        }
+    }
+
     @ParameterizedTest
     @EnumSource
     void groupsAreListedDescribedAndDeleted(Via via) throws Exception {

@@ -19,13 +19,13 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Finds out whether a static consumer that restarts subscribes to a partition that nobody is assigned. A group's leader asks for a
+ * Finds out whether a static consumer that restarts, or its group, reads a topic with a partition that nobody is assigned. A group's leader asks for a
  * rebalance when it sees a topic appear or grow, but a new process takes the topics as it finds them.
  */
 record UnreadPartitions(GroupCalls calls, TopicDirectory directory) {
     private static final String CONSUMERS = "consumer";
 
-    /** Only so many of a subscription's topics are looked up. */
+    /** Only so many topics are looked up. */
     private static final int MAX_TOPICS = 4096;
 
     private static final CompletableFuture<Boolean> NONE = CompletableFuture.completedFuture(false);
@@ -57,7 +57,7 @@ record UnreadPartitions(GroupCalls calls, TopicDirectory directory) {
         try {
             assigned = subscribedTopics(request, subscription);
             for (Subscriber each : group.members()) {
-                count(each.member().assignment(), assigned);
+                count(request, each.member().assignment(), assigned);
             }
             request.holdEntries(assigned.size());
         } catch (MalformedException unreadableOrNoMemory) {
@@ -76,14 +76,14 @@ record UnreadPartitions(GroupCalls calls, TopicDirectory directory) {
         ByteReader in = afterVersion(subscription);
         for (int left = Math.min(in.int32(), MAX_TOPICS); left > 0; left--) {
             String name = name(in);
-            if (TopicNames.isLegal(name) && request.scope().permits(Permission.DESCRIBE, name)) {
+            if (mayLookUp(request, name)) {
                 topics.put(name, 0);
             }
         }
         return topics;
     }
 
-    private static void count(Bytes assignment, Map<String, Integer> assigned) {
+    private static void count(KafkaRequest request, Bytes assignment, Map<String, Integer> assigned) {
         if (assignment.size() == 0) {
             return;
         }
@@ -92,8 +92,14 @@ record UnreadPartitions(GroupCalls calls, TopicDirectory directory) {
             String name = name(in);
             int partitions = in.int32();
             in.slice(partitions * Integer.BYTES);
-            assigned.computeIfPresent(name, (topic, before) -> before + partitions);
+            if (assigned.containsKey(name) || (assigned.size() < MAX_TOPICS && mayLookUp(request, name))) {
+                assigned.merge(name, partitions, Integer::sum);
+            }
         }
+    }
+
+    private static boolean mayLookUp(KafkaRequest request, String topic) {
+        return TopicNames.isLegal(topic) && request.scope().permits(Permission.DESCRIBE, topic);
     }
 
     private static ByteReader afterVersion(Bytes bytes) {
