@@ -132,6 +132,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A failover made librdkafka renumber its batches and store records twice](bugs/first-batch-renumbering.md) | fixed |
 | [A fork that ran beside the healthy original never noticed it, and took its store when it stopped](bugs/fork-beside-healthy-original.md) | fixed |
 | [A fork whose store was newer than its disks passed the check if a whole ledger was missing](bugs/fork-lacks-whole-ledger.md) | fixed |
+| [A fork's nodes that started late skipped the check for a newer store](bugs/fork-late-nodes-unchecked.md) | fixed |
 | [A fork's check could miss a ledger that its writer had been slow to leave](bugs/fork-misdates-a-switch.md) | fixed |
 | [A fork from snapshots in the documented order lost old topics, or never served](bugs/fork-store-last.md) | fixed |
 | [A fork took over the original's standalone ZooKeeper when it reached that at another address](bugs/fork-takes-standalone-original.md) | fixed |

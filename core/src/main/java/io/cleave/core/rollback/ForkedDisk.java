@@ -16,13 +16,14 @@ public final class ForkedDisk {
      *
      * @param seen the newest of the original's tables that the disk remembers
      * @param copied the original's table in the store's copy
-     * @param listed the node in that table. One that was down has rightly missed what came after it joined
+     * @param listed the node in the fork's present table, which may have evicted it
+     * @param wasLive in the original's table. One that was down has rightly missed what came after it joined
      */
-    public static Optional<String> lacking(TableMark seen, TableMark copied, @Nullable Member listed) {
+    public static Optional<String> lacking(TableMark seen, TableMark copied, @Nullable Member listed, boolean wasLive) {
         if (listed == null || !copied.isAfter(seen)) {
             return Optional.empty();
         }
-        long needed = listed.live() ? copied.version() : listed.incarnation().joinedAt();
+        long needed = wasLive ? copied.version() : listed.incarnation().joinedAt();
         return seen.version() < needed ? Optional.of("table version " + needed) : Optional.empty();
     }
 }

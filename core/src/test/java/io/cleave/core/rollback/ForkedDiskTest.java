@@ -13,15 +13,17 @@ class ForkedDiskTest {
 
     @Test
     void aLiveNodesDiskMustHaveSeenTheStoresTable() {
-        assertThat(ForkedDisk.lacking(at(20), at(21), NODE)).contains("table version 21");
-        assertThat(ForkedDisk.lacking(at(21), at(21), NODE)).isEmpty();
-        assertThat(ForkedDisk.lacking(at(22), at(21), NODE)).isEmpty();
+        assertThat(ForkedDisk.lacking(at(20), at(21), NODE, true)).contains("table version 21");
+        assertThat(ForkedDisk.lacking(at(21), at(21), NODE, true)).isEmpty();
+        assertThat(ForkedDisk.lacking(at(22), at(21), NODE, true)).isEmpty();
     }
 
     @Test
     void aNodeThatWasDownNeedsOnlyItsLastLife() {
-        assertThat(ForkedDisk.lacking(at(JOINED), at(21), NODE.evicted())).isEmpty();
-        assertThat(ForkedDisk.lacking(at(JOINED - 1), at(21), NODE.evicted())).isPresent();
+        assertThat(ForkedDisk.lacking(at(JOINED), at(21), NODE.evicted(), false))
+                .isEmpty();
+        assertThat(ForkedDisk.lacking(at(JOINED - 1), at(21), NODE.evicted(), false))
+                .isPresent();
     }
 
     private static TableMark at(long version) {

@@ -2,6 +2,7 @@ package io.cleave.server.store;
 
 import io.cleave.core.rollback.EpochChange;
 import io.cleave.core.rollback.TableMark;
+import io.cleave.core.table.Member;
 import io.cleave.core.table.Snapshot;
 import io.cleave.core.table.Table;
 import java.util.List;
@@ -120,7 +121,11 @@ public final class NewEpoch {
     }
 
     private static StoreRecord recordFor(Snapshot first, StoreLocation location, TableMark forkedFrom) {
-        return new StoreRecord(first.tableEpoch(), first.version(), 0, location, "", "", TableMark.NONE, forkedFrom);
+        List<Integer> live = forkedFrom.equals(TableMark.NONE)
+                ? List.of()
+                : first.members().stream().filter(Member::live).map(Member::id).toList();
+        return new StoreRecord(
+                first.tableEpoch(), first.version(), 0, location, "", "", TableMark.NONE, forkedFrom, live);
     }
 
     /** The snapshot goes first: a reader accepts one that is ahead of the table's version, but not one that is behind. */

@@ -80,7 +80,8 @@ public final class Restoration {
                         "",
                         movedOn ? "" : before.objection(),
                         movedOn ? TableMark.NONE : before.newestMissing(),
-                        movedOn ? TableMark.NONE : before.forkedFrom()));
+                        movedOn ? TableMark.NONE : before.forkedFrom(),
+                        movedOn ? List.of() : before.liveAtFork()));
         return table;
     }
 

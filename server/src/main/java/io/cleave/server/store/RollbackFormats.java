@@ -36,6 +36,7 @@ public final class RollbackFormats {
                 .setObjection(record.objection())
                 .setNewestMissing(toProto(record.newestMissing()))
                 .setForkedFrom(toProto(record.forkedFrom()))
+                .addAllLiveAtFork(record.liveAtFork())
                 .build();
     }
 
@@ -48,7 +49,8 @@ public final class RollbackFormats {
                 proto.getMovedTo(),
                 proto.getObjection(),
                 fromProto(proto.getNewestMissing()),
-                fromProto(proto.getForkedFrom()));
+                fromProto(proto.getForkedFrom()),
+                List.copyOf(proto.getLiveAtForkList()));
     }
 
     private static RollbackProto.SavedMarks toProto(SavedMarks saved) {

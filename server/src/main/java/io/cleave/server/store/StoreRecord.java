@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     stopping that process changes nothing. The store's newer data, if it is put back, doesn't have it
  * @param newestMissing the newest table that any objector had seen
  * @param forkedFrom the original's table, if this epoch began with {@code cleave fork}
+ * @param liveAtFork the nodes that were live in that table
  */
 public record StoreRecord(
         long tableEpoch,
@@ -29,7 +30,8 @@ public record StoreRecord(
         String movedTo,
         String objection,
         TableMark newestMissing,
-        TableMark forkedFrom) {
+        TableMark forkedFrom,
+        List<Integer> liveAtFork) {
 
     /** A record as it was read, with what is needed to replace it by compare-and-set. */
     public record Stored(StoreRecord value, String path, int version) {
@@ -39,7 +41,7 @@ public record StoreRecord(
     }
 
     static StoreRecord at(StoreLocation location) {
-        return new StoreRecord(0, 0, 0, location, "", "", TableMark.NONE, TableMark.NONE);
+        return new StoreRecord(0, 0, 0, location, "", "", TableMark.NONE, TableMark.NONE, List.of());
     }
 
     /** Empty if the store isn't that cluster's. The watcher hears of the next change either way. */
@@ -102,24 +104,26 @@ public record StoreRecord(
                 movedTo,
                 objection,
                 newestMissing,
-                forkedFrom);
+                forkedFrom,
+                liveAtFork);
     }
 
     /** Keeps the objection of whoever has seen the newest table. */
     public StoreRecord withObjection(String why, TableMark seen) {
         return objection.isEmpty() || seen.isAfter(newestMissing)
-                ? new StoreRecord(tableEpoch, epochBeganAt, copiedAt, location, movedTo, why, seen, forkedFrom)
+                ? new StoreRecord(
+                        tableEpoch, epochBeganAt, copiedAt, location, movedTo, why, seen, forkedFrom, liveAtFork)
                 : this;
     }
 
     StoreRecord forking(TableMark original) {
         return new StoreRecord(
-                tableEpoch, epochBeganAt, copiedAt, location, movedTo, objection, newestMissing, original);
+                tableEpoch, epochBeganAt, copiedAt, location, movedTo, objection, newestMissing, original, liveAtFork);
     }
 
     StoreRecord backedUpAt(long version) {
         return new StoreRecord(
-                tableEpoch, epochBeganAt, version, location, movedTo, objection, newestMissing, forkedFrom);
+                tableEpoch, epochBeganAt, version, location, movedTo, objection, newestMissing, forkedFrom, liveAtFork);
     }
 
     StoreRecord retiredFor(StoreLocation successor) {
@@ -131,6 +135,7 @@ public record StoreRecord(
                 successor.toString(),
                 objection,
                 newestMissing,
-                forkedFrom);
+                forkedFrom,
+                liveAtFork);
     }
 }

@@ -58,7 +58,16 @@ class ForkBesideOriginalTest {
         StoreRecord.Stored record = StoreRecord.replace(
                 node,
                 found,
-                new StoreRecord(was.tableEpoch(), 0, 0, elsewhere, "", "", was.newestMissing(), was.forkedFrom()));
+                new StoreRecord(
+                        was.tableEpoch(),
+                        0,
+                        0,
+                        elsewhere,
+                        "",
+                        "",
+                        was.newestMissing(),
+                        was.forkedFrom(),
+                        was.liveAtFork()));
         Witnesses witnesses = Witnesses.open(node, record);
         witnesses.add(new Witness(1, true), witnesses.presentRun(event -> {}), record);
     }

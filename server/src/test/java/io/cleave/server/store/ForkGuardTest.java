@@ -149,7 +149,8 @@ class ForkGuardTest {
                 "",
                 record.objection(),
                 record.newestMissing(),
-                record.forkedFrom());
+                record.forkedFrom(),
+                record.liveAtFork());
         return new ForkGuard(fork, folder, hasUnforkedMember)
                 .isOriginal(new StoreRecord.Stored(knownElsewhere, found.path(), found.version()), patience);
     }

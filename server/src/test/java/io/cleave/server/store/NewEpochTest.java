@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -110,6 +111,43 @@ class NewEpochTest {
                 first, new Lease(store.connect(), "holder").take().orElseThrow());
         assertThat(carried.applyWith(lead, early)).isEqualTo(TableWriter.Verdict.OUTDATED_VERSION);
         assertThat(carried.applyWith(lead, whole)).isEqualTo(TableWriter.Verdict.COMMITTED);
+    }
+
+    @Test
+    void aDiskThatIsOlderThanTheStoreBarsAForkThatHasEvictedItsNode() throws Exception {
+        Lease lease = new Lease(tool, "test");
+        long fence = lease.take().orElseThrow();
+        admit(0, fence);
+        Table seen = stored();
+        admit(1, fence);
+        lease.release(fence);
+        new NewEpoch(tool, SKIPPED).fork(CLUSTER, "staging");
+        Table first = stored();
+        Member evicted = Objects.requireNonNull(first.member(0)).evicted();
+        long next = new Lease(store.connect(), "holder").take().orElseThrow();
+        Commit eviction = new Commit(
+                first.version() + 1,
+                first.ringVersion(),
+                next,
+                1,
+                0,
+                "test",
+                "a test",
+                List.of(new Change.PutMember(evicted)));
+        assertThat(new TableWriter(tool).write(eviction)).isEqualTo(TableWriter.Verdict.COMMITTED);
+
+        Path data = Files.createDirectories(folder.resolve("node"));
+        Config config = new Config(
+                Map.of("roles", "node", "node.id", "0", "data.dir", data.toString(), "store.members", store.members()));
+        try (StoreSession session = new StoreSession(config, () -> "staging");
+                MarkFile marks = new MarkFile(data);
+                StoreVerifier late = verifier(config, session, marks, "staging")) {
+            marks.update(none -> none.with(seen));
+            late.start();
+
+            await().untilAsserted(() ->
+                    assertThat(session.trust().refusal().orElse("")).contains("newer than that of node 0"));
+        }
     }
 
     @Test

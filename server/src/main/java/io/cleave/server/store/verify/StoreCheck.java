@@ -168,7 +168,11 @@ final class StoreCheck {
         int node = config.number(Setting.NODE_ID);
         return new TableReader(session)
                 .load()
-                .flatMap(table -> ForkedDisk.lacking(original.newest(), record.forkedFrom(), table.member(node)))
+                .flatMap(table -> ForkedDisk.lacking(
+                        original.newest(),
+                        record.forkedFrom(),
+                        table.member(node),
+                        record.liveAtFork().contains(node)))
                 .or(ownLedgers.shortLedger())
                 .map(what -> Refusals.newerThanDisk(node, what));
     }
