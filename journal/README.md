@@ -54,6 +54,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Two bad disks of an open ledger can end it early, and nothing notices](bugs/kb6-two-bad-disks-of-a-ledger.md) | open |
 | [A record that is too large can make librdkafka's idempotent producer store other records twice](bugs/large-record-duplicates-rdkafka.md) | open |
 | [Edits behind a malformed one kept their memory, until the node answered nobody](bugs/bad-edit-leaks-memory.md) | fixed |
+| [After the clock was set back, files of expired records weren't deleted](bugs/clock-set-back-keeps-files.md) | fixed |
 | [A malformed DescribeConfigs left its node answering nobody](bugs/bad-describe-configs-wedges-node.md) | fixed |
 | [A malformed OffsetDelete blocked its token's requests about groups](bugs/bad-offset-delete-blocks-groups.md) | fixed |
 | [A very long name with many partitions stalled shared threads](bugs/long-illegal-name-stalls-threads.md) | fixed |
@@ -61,6 +62,11 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Producers that hung up together stalled a gateway's appends](bugs/hang-ups-stall-gateway.md) | fixed |
 | [DescribeLogDirs requests of closed connections piled up](bugs/abandoned-log-dirs-pile-up.md) | fixed |
 | [The news of huge commits filled the heap, and had nodes evicted](bugs/commit-news-outlives-request.md) | fixed |
+| [A drain said that a process could be switched off, although it was a member of the store](bugs/drain-forgets-other-roles.md) | fixed |
+| [A store of five on uneven slow links kept losing its new leader](bugs/early-follower-leaves.md) | fixed |
+| [The status was healthy while a node could delete nothing](bugs/failing-expiry-status-0.md) | fixed |
+| [A new epoch took its retention from whichever node answered first, and deleted records](bugs/fork-forgets-retention.md) | fixed |
+| [A fork took the original's store while that was barred](bugs/fork-takes-barred-store.md) | fixed |
 | [A late change acted once its partition had come back to the node](bugs/late-change-meets-returning-partition.md) | fixed |
 | [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | partly fixed |
 | [A restore gives up a moved ledger whose holders aren't running](bugs/moved-ledger-of-absent-node.md) | partly fixed |
@@ -120,12 +126,15 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A size limit took more than its dry run's upper figure, or than its figure during a repair](bugs/dry-run-misses-moved-topics.md) | fixed |
 | [A returning node's surplus copies made the size limit delete records](bugs/dry-run-misses-returning-disk.md) | fixed |
 | [Surplus copies filled every disk under a size limit](bugs/surplus-fills-disks.md) | fixed |
+| [During a drain, the size limit's dry run said that nothing would go](bugs/dry-run-misses-drain.md) | fixed |
+| [The dry run of a shorter age announced too few bytes](bugs/age-dry-run-counts-entries.md) | fixed |
 | [A size limit deleted many times what its dry run had announced](bugs/dry-run-says-too-little.md) | fixed |
 | [In a quiet cluster a store member whose disk gave I/O errors said that it was ready](bugs/failing-store-disk-ready.md) | fixed |
 | [In a failover the Java client failed valid appends to a topic with a small limit](bugs/failover-fails-small-records.md) | fixed |
 | [A failover made librdkafka renumber its batches and store records twice](bugs/first-batch-renumbering.md) | fixed |
 | [A fork that ran beside the healthy original never noticed it, and took its store when it stopped](bugs/fork-beside-healthy-original.md) | fixed |
 | [A fork whose store was newer than its disks passed the check if a whole ledger was missing](bugs/fork-lacks-whole-ledger.md) | fixed |
+| [A fork's nodes that started late skipped the check for a newer store](bugs/fork-late-nodes-unchecked.md) | fixed |
 | [A fork's check could miss a ledger that its writer had been slow to leave](bugs/fork-misdates-a-switch.md) | fixed |
 | [A fork from snapshots in the documented order lost old topics, or never served](bugs/fork-store-last.md) | fixed |
 | [A fork took over the original's standalone ZooKeeper when it reached that at another address](bugs/fork-takes-standalone-original.md) | fixed |

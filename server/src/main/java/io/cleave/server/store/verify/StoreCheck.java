@@ -106,6 +106,9 @@ final class StoreCheck {
         }
         settings.fromBefore(clusterId, record.tableEpoch())
                 .ifPresent(remembered -> new CarriedSettings(session).add(remembered, checked));
+        if (record.tableEpoch() > 0 && config.roles().contains(Role.NODE)) {
+            new CarriedSettings(session).noteHeard(config.number(Setting.NODE_ID), checked);
+        }
         accept(checked, marks, run);
         return Optional.empty();
     }
@@ -165,7 +168,11 @@ final class StoreCheck {
         int node = config.number(Setting.NODE_ID);
         return new TableReader(session)
                 .load()
-                .flatMap(table -> ForkedDisk.lacking(original.newest(), record.forkedFrom(), table.member(node)))
+                .flatMap(table -> ForkedDisk.lacking(
+                        original.newest(),
+                        record.forkedFrom(),
+                        table.member(node),
+                        record.liveAtFork().contains(node)))
                 .or(ownLedgers.shortLedger())
                 .map(what -> Refusals.newerThanDisk(node, what));
     }
