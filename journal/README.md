@@ -127,12 +127,15 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A size limit took more than its dry run's upper figure, or than its figure during a repair](bugs/dry-run-misses-moved-topics.md) | fixed |
 | [A returning node's surplus copies made the size limit delete records](bugs/dry-run-misses-returning-disk.md) | fixed |
 | [Surplus copies filled every disk under a size limit](bugs/surplus-fills-disks.md) | fixed |
+| [During a drain, the size limit's dry run said that nothing would go](bugs/dry-run-misses-drain.md) | fixed |
+| [The dry run of a shorter age announced too few bytes](bugs/age-dry-run-counts-entries.md) | fixed |
 | [A size limit deleted many times what its dry run had announced](bugs/dry-run-says-too-little.md) | fixed |
 | [In a quiet cluster a store member whose disk gave I/O errors said that it was ready](bugs/failing-store-disk-ready.md) | fixed |
 | [In a failover the Java client failed valid appends to a topic with a small limit](bugs/failover-fails-small-records.md) | fixed |
 | [A failover made librdkafka renumber its batches and store records twice](bugs/first-batch-renumbering.md) | fixed |
 | [A fork that ran beside the healthy original never noticed it, and took its store when it stopped](bugs/fork-beside-healthy-original.md) | fixed |
 | [A fork whose store was newer than its disks passed the check if a whole ledger was missing](bugs/fork-lacks-whole-ledger.md) | fixed |
+| [A fork's nodes that started late skipped the check for a newer store](bugs/fork-late-nodes-unchecked.md) | fixed |
 | [A fork's check could miss a ledger that its writer had been slow to leave](bugs/fork-misdates-a-switch.md) | fixed |
 | [A fork from snapshots in the documented order lost old topics, or never served](bugs/fork-store-last.md) | fixed |
 | [A fork took over the original's standalone ZooKeeper when it reached that at another address](bugs/fork-takes-standalone-original.md) | fixed |
@@ -305,6 +308,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Sarama never found its group again while the group's former node was dead](bugs/sarama-stays-at-dead-node.md) | fixed |
 | [A tail that followed a quiet topic a second time skipped a new topic's first records](bugs/refollow-misses-new-topic.md) | fixed |
 | [Sarama rebalanced if its group moved twice within a few seconds](bugs/sarama-rejoins-after-two-moves.md) | fixed |
+| [A static leader's restart left the added partitions of another member's topic unread](bugs/static-leader-misses-others-growth.md) | fixed |
 | [A tail that had had no record yet skipped a new topic's first records](bugs/quiet-tail-misses-new-topic.md) | fixed |
 | [The status was 0 while all copies were on one machine](bugs/status-ignores-machines.md) | fixed |
 | [The status was healthy for a second after a store member had exited](bugs/status-misses-stopped-member.md) | fixed |
