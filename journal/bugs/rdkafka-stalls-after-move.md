@@ -8,9 +8,10 @@ Status: fixed.
 
 **Cause.** After `NOT_COORDINATOR` or `COORDINATOR_NOT_AVAILABLE`, librdkafka looks for the coordinator but doesn't repeat an OffsetFetch. That is its issue 5586. On Kafka it takes a failure, but in Cleave any split or move does it.
 
-**Fix.** With those errors a node now lists librdkafka's partitions, each with `UNSTABLE_OFFSET_COMMIT`. It repeats the request for that, and by then has found the new coordinator, or is told the same again.
+**Fix.** A node never gives librdkafka those errors for an OffsetFetch. It [fetches the offsets from the group's owner](rdkafka-admin-crashes-after-move.md), and closes the connection if it can't.
+A first fix kept the error and added `UNSTABLE_OFFSET_COMMIT` to each partition. That cured the consumer, but not the admin client.
 A gateway passed `NOT_COORDINATOR` on after 20 s of refusals. It now closes librdkafka's connection instead, which that survives. The gateway's case was found by reading, and has no test.
 
-**Cost.** None known. Only librdkafka 2.0.2 was run.
+**Cost.** See the other file. Only librdkafka 2.0.2 was run.
 
-**Test.** `FormerCoordinatorIT.librdkafkaIsMadeToAskForItsOffsetsAgain`, which fails without the fix. In the tester's script both consumers stalled before it, and read all records after it.
+**Test.** `FormerCoordinatorIT.librdkafkaGetsItsOffsetsFromTheNodeThatItsGroupHasLeft`, which fails without the fix. In the tester's script both consumers stalled before it, and read all records after it.

@@ -66,6 +66,10 @@ final class DirectoryMapper {
                     .setId(passed.id())
                     .setGroup(passed.group())
                     .setMember(passed.member());
+        } else if (directory instanceof Directory.PassedFetch passed) {
+            proto.setPassedFetch(PassedFetchMapper.toProto(passed));
+        } else if (directory instanceof Directory.FetchAnswer answer) {
+            proto.setFetchAnswer(PassedFetchMapper.toProto(answer));
         } else if (directory instanceof Directory.HeartbeatAnswer answer) {
             proto.getHeartbeatAnswerBuilder().setId(answer.id()).setKafkaError(answer.kafkaError());
         } else if (directory instanceof Directory.Ends ends) {
@@ -117,6 +121,8 @@ final class DirectoryMapper {
                         proto.getPassedLeave().getId(),
                         proto.getPassedLeave().getGroup(),
                         proto.getPassedLeave().getMember());
+            case PASSED_FETCH -> PassedFetchMapper.fromProto(proto.getPassedFetch());
+            case FETCH_ANSWER -> PassedFetchMapper.fromProto(proto.getFetchAnswer());
             case HEARTBEAT_ANSWER ->
                 new Directory.HeartbeatAnswer(
                         proto.getHeartbeatAnswer().getId(),

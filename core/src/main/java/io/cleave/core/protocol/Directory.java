@@ -1,7 +1,9 @@
 package io.cleave.core.protocol;
 
+import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.GroupLag;
 import io.cleave.core.group.GroupResponse;
+import io.cleave.core.group.OffsetKey;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.TopicInfo;
@@ -71,6 +73,14 @@ public sealed interface Directory extends Message {
 
     /** It answers a {@link PassedLeave} too. */
     record HeartbeatAnswer(long id, int kafkaError) implements Directory {}
+
+    /** A client's question for a group's offsets, from the node that the group has left. */
+    record PassedFetch(long id, String group, boolean all, List<OffsetKey> keys) implements Directory {}
+
+    /** @param served false if the node doesn't serve the group, or the offsets are too many */
+    record FetchAnswer(long id, boolean served, List<Offset> offsets) implements Directory {
+        public record Offset(OffsetKey key, CommittedOffset committed) {}
+    }
 
     /** Asks the owner of the range's first hash for up to {@code limit} names, from the start of the range. */
     record ListTopics(long id, HashRange range, List<String> prefixes, int limit) implements Directory {

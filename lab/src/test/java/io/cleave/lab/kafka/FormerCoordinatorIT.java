@@ -1,9 +1,11 @@
 package io.cleave.lab.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import io.cleave.core.group.GroupIds;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.lab.cluster.ClusterSpec;
@@ -11,14 +13,19 @@ import io.cleave.lab.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
@@ -29,33 +36,62 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Some consumers go on to their group's new node only if they are told in a certain way. */
+/** Some clients don't go on to their group's new node when they are refused, or can't reach the old one. */
 @Timeout(180)
 class FormerCoordinatorIT {
     private static final String TOPIC = "orders";
+    private static final String LIBRDKAFKA = "librdkafka";
     private static final int SARAMAS_METADATA = 5;
     private static final int KAFKAJS_METADATA = 6;
 
     @Test
-    void librdkafkaIsMadeToAskForItsOffsetsAgain(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
+    void librdkafkaGetsItsOffsetsFromTheNodeThatItsGroupHasLeft(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
             throws Exception {
-        try (Stock stock = Stock.start(folder)) {
+        try (Stock stock = Stock.start(folder);
+                Admin admin = stock.admin()) {
             var home = stock.cluster().admin().locate(TOPIC).partition();
             HashRange range = new HashRange(HashRange.parse(home.first()), HashRange.parse(home.last()));
-            String group = IntStream.iterate(0, i -> i + 1)
-                    .mapToObj(i -> "readers-" + i)
-                    .filter(name -> range.contains(GroupIds.hash(name)))
+            String topic = IntStream.iterate(0, i -> i + 1)
+                    .mapToObj(i -> "topic-" + i)
+                    .filter(name -> range.contains(GroupIds.hash(name + "-readers")))
                     .findFirst()
                     .orElseThrow();
+            String group = topic + "-readers";
             Address former = stock.cluster().kafkaAddresses().get(home.owner());
+            admin.createTopics(List.of(new NewTopic(topic, 1, (short) 3))).all().get();
             stock.move(TOPIC);
+            admin.alterConsumerGroupOffsets(group, Map.of(Stock.partition(topic), new OffsetAndMetadata(7)))
+                    .all()
+                    .get();
 
-            OffsetFetchResponseData refusal = offsets(former, "librdkafka", group);
-            assertThat(refusal.errorCode()).isEqualTo(Errors.NOT_COORDINATOR.code());
-            assertThat(refusal.topics().stream().flatMap(topic -> topic.partitions().stream()))
-                    .extracting(partition -> Errors.forCode(partition.errorCode()))
-                    .containsExactly(Errors.UNSTABLE_OFFSET_COMMIT);
-            assertThat(offsets(former, "apache-kafka-java", group).topics()).isEmpty();
+            var named = fetchOf(group, topic, 1);
+            for (var question : List.of(
+                    named, new OffsetFetchRequestData().setGroupId(group).setTopics(null))) {
+                // On a crowded machine the owner may answer too late, which librdkafka survives.
+                var answer = await().atMost(Stock.TIMEOUT)
+                        .ignoreExceptions()
+                        .until(
+                                () -> offsets(former, LIBRDKAFKA, question),
+                                each -> each.errorCode() != Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
+                assertThat(answer.errorCode()).isZero();
+                assertThat(answer.topics().get(0).partitions().get(0).committedOffset())
+                        .isEqualTo(7);
+            }
+            assertThatIOException().isThrownBy(() -> offsets(former, LIBRDKAFKA, fetchOf(group, topic, 10_000)));
+            assertThat(offsets(former, "apache-kafka-java", named).errorCode())
+                    .isEqualTo(Errors.NOT_COORDINATOR.code());
+
+            try (RawClient client = client(former, LIBRDKAFKA)) {
+                var changed = (OffsetCommitResponseData) Calls.call(client, Changes.commit(topic, 8));
+                KnownBug.stillShows(
+                        "rdkafka-admin-crashes-after-move",
+                        () -> assertThat(changed.topics()
+                                        .get(0)
+                                        .partitions()
+                                        .get(0)
+                                        .errorCode())
+                                .isZero());
+            }
         }
     }
 
@@ -76,17 +112,26 @@ class FormerCoordinatorIT {
         }
     }
 
-    private static OffsetFetchResponseData offsets(Address node, String software, String group) throws IOException {
-        try (RawClient client = new RawClient(node)) {
-            client.call(
-                    new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("1"),
-                    new ApiVersionsResponseData());
-            var asked = new OffsetFetchRequestTopic().setName(TOPIC).setPartitionIndexes(List.of(0));
-            return client.call(
-                    new OffsetFetchRequestData().setGroupId(group).setTopics(List.of(asked)),
-                    new OffsetFetchResponseData(),
-                    7);
+    private static OffsetFetchRequestData fetchOf(String group, String topic, int partitions) {
+        var asked = new OffsetFetchRequestTopic()
+                .setName(topic)
+                .setPartitionIndexes(IntStream.range(0, partitions).boxed().toList());
+        return new OffsetFetchRequestData().setGroupId(group).setTopics(List.of(asked));
+    }
+
+    private static OffsetFetchResponseData offsets(Address node, String software, OffsetFetchRequestData question)
+            throws IOException {
+        try (RawClient client = client(node, software)) {
+            return client.call(question, new OffsetFetchResponseData(), 7);
         }
+    }
+
+    private static RawClient client(Address node, String software) throws IOException {
+        RawClient client = new RawClient(node);
+        client.call(
+                new ApiVersionsRequestData().setClientSoftwareName(software).setClientSoftwareVersion("1"),
+                new ApiVersionsResponseData());
+        return client;
     }
 
     private static @Nullable MetadataResponseBroker broker(int id, Address asked, int version) throws IOException {

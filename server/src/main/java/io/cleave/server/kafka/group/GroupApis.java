@@ -36,7 +36,7 @@ public final class GroupApis {
         this.tables = tables;
         GroupCalls calls = new GroupCalls(broker, thread);
         membership = new MembershipApi(calls, relay, new UnreadPartitions(calls, directory));
-        offsets = new OffsetsApi(calls, directory, new RepeatedCommits());
+        offsets = new OffsetsApi(calls, directory, new RepeatedCommits(), relay);
         admin = new GroupAdminApi(calls, shares);
     }
 

@@ -29,6 +29,8 @@ public final class HeartbeatRelay {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final short NOT_COORDINATOR = Errors.NOT_COORDINATOR.code();
 
+    final OffsetsRelay offsets;
+
     private final GroupBroker broker;
     private final Network network;
     private final Supplier<Table> tables;
@@ -38,9 +40,11 @@ public final class HeartbeatRelay {
         this.broker = broker;
         this.network = network;
         this.tables = tables;
+        offsets = new OffsetsRelay(broker, network, tables);
     }
 
     public void receive(Address from, Directory message) {
+        offsets.receive(from, message);
         if (message instanceof Directory.PassedHeartbeat passed && GroupIds.isLegal(passed.group())) {
             broker.coordinate(
                     new GroupRequest.Heartbeat(

@@ -40,7 +40,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** OffsetCommit, OffsetFetch and OffsetDelete. */
-record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits repeats) {
+record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits repeats, HeartbeatRelay relay) {
     /** Kafka's default. */
     private static final int MAX_METADATA_LENGTH = 4096;
 
@@ -130,7 +130,33 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
         calls.coordinate(
                 request,
                 new GroupRequest.FetchOffsets(asked.groupId(), keys),
-                fetched -> request.on(calls.thread(), () -> answerFetch(request, keys, fetched)));
+                fetched -> request.on(calls.thread(), () -> {
+                    if (mustNotHear(request, fetched)) {
+                        fetchFromOwner(request, asked.groupId(), keys);
+                    } else {
+                        answerFetch(request, keys, fetched);
+                    }
+                }));
+    }
+
+    /** See {@link OffsetsRelay}. */
+    private static boolean mustNotHear(KafkaRequest request, GroupResponse.Fetched fetched) {
+        return request.isFromLibrdkafka()
+                && (fetched.error() == GroupError.NOT_COORDINATOR
+                        || fetched.error() == GroupError.COORDINATOR_NOT_AVAILABLE);
+    }
+
+    /** After a lost connection a consumer looks for its coordinator and asks again, and an admin client reports an error. */
+    private void fetchFromOwner(KafkaRequest request, String group, @Nullable List<OffsetKey> keys) {
+        var unused = relay.offsets
+                .pass(group, keys)
+                .thenAccept(fetched -> request.on(calls.thread(), () -> {
+                    if (fetched.error() == GroupError.NONE) {
+                        answerFetch(request, keys, fetched);
+                    } else {
+                        request.hangUp("it asked for the offsets of a group that this node doesn't serve");
+                    }
+                }));
     }
 
     /** Leaves out the offsets of topics that have been deleted since. They expire like any other that isn't used. */
@@ -154,12 +180,8 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
     private static OffsetFetchResponseData fetchResponse(
             Collection<OffsetKey> keys, Map<OffsetKey, CommittedOffset> offsets, short error, KafkaRequest request) {
         OffsetFetchResponseData response = new OffsetFetchResponseData().setErrorCode(error);
-        short partitionError = error;
         if (error != Errors.NONE.code() && request.version() >= FIRST_FETCH_WITH_A_GROUP_ERROR) {
-            if (!wouldStrandLibrdkafka(request, error)) {
-                return response;
-            }
-            partitionError = Errors.UNSTABLE_OFFSET_COMMIT.code();
+            return response;
         }
         Map<String, OffsetFetchResponseTopic> topics = new LinkedHashMap<>();
         for (OffsetKey key : keys) {
@@ -173,19 +195,10 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
                             .setMetadata(found.metadata())
                             .setErrorCode(
                                     request.may(Permission.DESCRIBE, key.topic())
-                                            ? partitionError
+                                            ? error
                                             : Errors.TOPIC_AUTHORIZATION_FAILED.code()));
         }
         return response.setTopics(List.copyOf(topics.values()));
-    }
-
-    /**
-     * After these errors librdkafka looks for the coordinator, but never asks for the offsets again, and so never reads its
-     * partitions. It does ask again if the partitions' own error says that their offsets are unstable.
-     */
-    private static boolean wouldStrandLibrdkafka(KafkaRequest request, short error) {
-        return request.isFromLibrdkafka()
-                && (error == Errors.NOT_COORDINATOR.code() || error == Errors.COORDINATOR_NOT_AVAILABLE.code());
     }
 
     void delete(KafkaRequest request) {

@@ -1,0 +1,102 @@
+package io.cleave.server.kafka.group;
+
+import io.cleave.core.group.CommittedOffset;
+import io.cleave.core.group.GroupBroker;
+import io.cleave.core.group.GroupError;
+import io.cleave.core.group.GroupIds;
+import io.cleave.core.group.GroupRequest;
+import io.cleave.core.group.GroupResponse.Fetched;
+import io.cleave.core.group.OffsetKey;
+import io.cleave.core.protocol.Directory;
+import io.cleave.core.protocol.Directory.FetchAnswer;
+import io.cleave.core.protocol.Network;
+import io.cleave.core.ring.Address;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches a group's offsets from the node that it has moved to, for librdkafka. When it is refused, its consumer never asks
+ * again, and its admin client crashes. The owner answers as it would a client, so no answer is stale. Thread-safe.
+ */
+final class OffsetsRelay {
+    private static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final Fetched REFUSED = new Fetched(GroupError.NOT_COORDINATOR, Map.of());
+
+    /** Of a question or an answer, roughly. No budget counts them, but a connection has few requests open. */
+    private static final int MAX_BYTES = 128 << 10;
+
+    private static final int ENTRY_BYTES = 32;
+
+    private final GroupBroker broker;
+    private final Network network;
+    private final Supplier<Table> tables;
+    private final Map<Long, CompletableFuture<Fetched>> unanswered = new ConcurrentHashMap<>();
+
+    OffsetsRelay(GroupBroker broker, Network network, Supplier<Table> tables) {
+        this.broker = broker;
+        this.network = network;
+        this.tables = tables;
+    }
+
+    void receive(Address from, Directory message) {
+        if (message instanceof Directory.PassedFetch passed && GroupIds.isLegal(passed.group())) {
+            broker.coordinate(
+                    new GroupRequest.FetchOffsets(passed.group(), passed.all() ? null : passed.keys()),
+                    fetched -> network.send(from, answerOf(passed.id(), fetched)));
+        } else if (message instanceof FetchAnswer answer) {
+            CompletableFuture<Fetched> asker = unanswered.get(answer.id());
+            if (asker != null) {
+                Map<OffsetKey, CommittedOffset> offsets = new HashMap<>();
+                answer.offsets().forEach(each -> offsets.put(each.key(), each.committed()));
+                asker.complete(answer.served() ? new Fetched(GroupError.NONE, offsets) : REFUSED);
+            }
+        }
+    }
+
+    /** The owner's answer, or else a refusal. The future always succeeds, in time. */
+    CompletableFuture<Fetched> pass(String group, @Nullable List<OffsetKey> keys) {
+        Table table = tables.get();
+        Member owner = table.member(table.routeOf(GroupIds.hash(group)).node());
+        List<OffsetKey> named = Objects.requireNonNullElse(keys, List.of());
+        if (owner == null
+                || !owner.live()
+                || named.stream().mapToLong(OffsetsRelay::bytesOf).sum() > MAX_BYTES) {
+            return CompletableFuture.completedFuture(REFUSED);
+        }
+        long id = ThreadLocalRandom.current().nextLong();
+        CompletableFuture<Fetched> answer = new CompletableFuture<>();
+        unanswered.put(id, answer);
+        network.send(owner.info().peer(), new Directory.PassedFetch(id, group, keys == null, named));
+        return answer.completeOnTimeout(REFUSED, TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
+                .whenComplete((fetched, failure) -> unanswered.remove(id));
+    }
+
+    private static FetchAnswer answerOf(long id, Fetched fetched) {
+        List<FetchAnswer.Offset> offsets = new ArrayList<>();
+        long bytes = 0;
+        for (var each : fetched.offsets().entrySet()) {
+            bytes += bytesOf(each.getKey()) + each.getValue().metadata().length();
+            if (bytes > MAX_BYTES) {
+                return new FetchAnswer(id, false, List.of());
+            }
+            offsets.add(new FetchAnswer.Offset(each.getKey(), each.getValue()));
+        }
+        return new FetchAnswer(id, fetched.error() == GroupError.NONE, offsets);
+    }
+
+    private static int bytesOf(OffsetKey key) {
+        return ENTRY_BYTES + key.topic().length();
+    }
+}
