@@ -9,7 +9,7 @@ Status: partly fixed.
 **Cause.** The admin client keeps a group's coordinator for as long as it goes on using it, whatever that answers. If an OffsetFetch is refused, it tells its consumer group to look again, although it has none. That is its issue 5040.
 
 **Fix.** A node that doesn't serve the group fetches the offsets from the owner, for librdkafka only (`OffsetsRelay`). If the owner doesn't serve them within 2 s, or the question or the answer has over 128 KiB, the node closes the connection.
-In the tester's script both kinds of list now succeed after the move.
+In the tester's script both kinds of list now succeed after the move. In a build that relayed nothing, the lists failed without a crash, and consumers found their new coordinator.
 
 **Cost.** Two new messages between nodes, `PassedFetch` and `FetchAnswer`, and a round trip for each such list.
 
