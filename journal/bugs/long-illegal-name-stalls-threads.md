@@ -8,8 +8,8 @@ Status: fixed.
 
 **Cause.** `TopicNames.isLegal` read the whole name before it looked at the length, and was called for each partition.
 
-**Fix.** It checks the length first.
+**Fix.** It checks the length first. A gateway also no longer collects the names of a fetch that it does not follow, which took 1 s if they differed only at their ends.
 
 **Cost.** None.
 
-**Tests.** `TopicNamesTest.anOverlongNameIsRefusedUnread`, which fails without the fix. On real processes the longest wait in 48 such requests is now 0.8 s, for a fetch at a gateway with 16 names that differ only at their ends.
+**Tests.** `TopicNamesTest.anOverlongNameIsRefusedUnread`, which fails without the fix. On real processes the longest wait in 48 such requests is now 0.6 s, for an OffsetCommit, which takes as long with a short name.

@@ -15,6 +15,9 @@ The token may then use up the free heap in 10 s. A request waits before it is re
 **Cost.** While the heap is that full, a token's wide requests arrive at 0.8 to 3 MB/s with the usual heap, and the requests behind them on their connections wait too. Nothing changes with an emptier heap,
 at a gateway, or with a collector other than ZGC.
 
+Garbage that hasn't been collected yet counts as in use, and the rate is in proportion to the heap: 0.1 to 0.4 MB/s with 512 MB. So honest clients of a small heap pay too. An independent tester of the clients saw
+`endOffsets` and `readAll` take 4 to 16 s with a heap of 512 MB that was up to 92% full, mostly of garbage, and 0.5 s with 1 GB. The spacing is the likely cause, but that wasn't confirmed.
+
 **Test.** `WideRequestsTest`, which fails without the wait. It replaces a test that only counted a fetch's allocations, which are as they were.
 
 **What was run.** In two runs of the same flood no thread waited for memory, and the heap was 70% full at most. Nor did one with fetches of 15,000 partitions on 200 connections, or with floods of Metadata and ListOffsets.

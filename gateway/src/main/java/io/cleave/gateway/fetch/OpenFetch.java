@@ -58,7 +58,12 @@ final class OpenFetch {
         subscription.shrinkIfSparse();
         if (!incremental && !subscription.cursors().isEmpty()) {
             Set<PartitionRef> kept = new HashSet<>();
-            window.forEach(asked, (name, place) -> kept.add(name));
+            window.forEach(asked, (name, place) -> {
+                // Others may have very long names, which are slow to compare.
+                if (subscription.follows(name)) {
+                    kept.add(name);
+                }
+            });
             subscription.keepOnly(kept);
         }
         window.forEach(asked, (name, place) -> {
