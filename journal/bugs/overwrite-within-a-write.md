@@ -1,15 +1,22 @@
 # An overwrite of the file being written is missed if it falls within one of the node's own writes
 
-Status: open.
+Status: partly fixed.
 
 It is what is left of [a file that was cut short unnoticed](current-file-cut-unnoticed.md).
 
 **The cause.** A node tells another program's write by the file's modification time, which its own write changes too. A busy node is nearly always in a write.
 
-**The fix.** None. Only reading each finished file back would show it, which would double the disk's traffic. It is then no different from a disk that rots, which
-is the scrub's work.
+**The fix.** Most of a write is its sync, so the node now also compares the time before and after that, unless the file's first sync changed it too. In a model of the node's calls, with direct
+writes of 64 KiB on ext4, that noticed 261 of 300 overwrites by another process, where the old check noticed 6.
 
-**The test.** `FileCheckerTest.anOverwriteThatFalls…` is expected to fail.
+**What stays open.** An overwrite just before the node's own call, or in the same tick of the file system's clock, leaves the time that the node expects. The file system then says just what it would
+without the overwrite, which is no different from a disk that rots. Only reading the file shows it. That is the scrub's work, and reading sooner would shorten the wait but not end it.
+
+**The cost.** One more question to the file system for each sync.
+
+**The test.** `FileAppenderTest.anotherProgramsWrite…` fails without the fix. `FileCheckerTest.anOverwriteThatFalls…` is expected to fail.
+
+**What was run.** Those tests and the model. No overwrite was tried on a real node.
 
 Known issue: if another program overwrites part of the file that a busy node is writing, the node may not notice until a reader or the scrub gets there, which takes up
 to two days. `cleave status` counts that copy meanwhile. Readers get the records from another copy, and never wrong ones. Let no other program write in `data.dir`.

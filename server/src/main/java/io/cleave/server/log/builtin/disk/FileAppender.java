@@ -34,6 +34,9 @@ final class FileAppender implements AutoCloseable {
 
     private boolean changedByOthers;
 
+    /** Whether the first sync left the file's time alone. Where syncs change it, it can't show another program's write. */
+    private boolean syncsKeepTime;
+
     FileAppender(Path folder, FileId file, Access access, ByteBuffer buffer) throws IOException {
         this.file = file;
         path = file.in(folder);
@@ -105,6 +108,7 @@ final class FileAppender implements AutoCloseable {
         if (lengthened) {
             allocatedUpTo = blocks.writeZeros(preallocation.bytesAhead());
         }
+        Fingerprint written = Fingerprint.of(path);
         channel.force(false);
         if (!lengthened) {
             preallocation.overwroteIn(System.nanoTime() - began);
@@ -112,7 +116,8 @@ final class FileAppender implements AutoCloseable {
             preallocation.lengthenedIn(System.nanoTime() - began);
         }
         left = Fingerprint.of(path);
-        changedByOthers |= left.bytes() != allocatedUpTo;
+        syncsKeepTime |= start == 0 && left.equals(written);
+        changedByOthers |= left.bytes() != allocatedUpTo || (syncsKeepTime && !left.equals(written));
         return places;
     }
 
