@@ -157,7 +157,7 @@ final class Takeover {
             throw new Unfit(("refusing to lead: data.dir was forked, but store.members names a store that cluster %s"
                             + " uses, or has barred. Give the copy a store of its own, at addresses that the original never had, and"
                             + " run 'cleave fork' on each of its members that is embedded. If the original's store"
-                            + " is barred, settle that and take the snapshots again")
+                            + " is barred, settle that and take the snapshots again. These addresses stay refused until you stop this process and delete fork-refused in its data.dir")
                     .formatted(original));
         }
         return Optional.of(original);

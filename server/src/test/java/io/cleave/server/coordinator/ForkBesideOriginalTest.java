@@ -17,6 +17,7 @@ import io.cleave.server.store.StoreRecord;
 import io.cleave.server.store.StoreSession;
 import io.cleave.server.store.StoreTrust;
 import io.cleave.server.store.Witnesses;
+import io.cleave.server.store.member.StoreFork;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,31 +32,55 @@ class ForkBesideOriginalTest {
     @TempDir
     Path folder;
 
+    /** The members pass for a copy's, and so give the fork as little to go by as those of a stock ZooKeeper. */
     @Test
     void aForkNoticesTheOriginalsNodesWhileTheLeaseIsHeld() {
         try (Candidates candidates = new Candidates(folder)) {
-            try (CoordinatorRole founder = CoordinatorRole.start(candidates.process(0, Map.of()))) {
-                await().until(() -> founder.table().version() > 0);
+            List<Integer> members = candidates.store.running();
+            candidates.store.stopAll();
+            for (int id : members) {
+                StoreFork.fork(candidates.store.configOf(id, Map.of()), "staging");
+                candidates.store.start(id);
             }
-            StoreSession original = candidates.store.connect();
-            Lease lease = new Lease(original, "original");
-            await().until(() -> lease.take().isPresent());
-            vouchAtAnotherAddress(original);
-            Path data = folder.resolve("fork");
+            candidates.store.awaitServing();
 
-            candidates.keep(CoordinatorRole.start(fork(candidates, data)));
-
-            await().atMost(Duration.ofMinutes(1)).until(() -> Files.exists(data.resolve("fork-refused")));
-            assertThat(original.clustersInStore()).hasSize(1).doesNotContain("staging");
+            assertForkIsRefused(candidates, true);
         }
     }
 
-    private static void vouchAtAnotherAddress(StoreSession node) {
+    @Test
+    void aForkAsksTheEmbeddedMembersIfNoNodeVouches() {
+        try (Candidates candidates = new Candidates(folder)) {
+            assertForkIsRefused(candidates, false);
+        }
+    }
+
+    private void assertForkIsRefused(Candidates candidates, boolean aNodeVouches) {
+        try (CoordinatorRole founder = CoordinatorRole.start(candidates.process(0, Map.of()))) {
+            await().until(() -> founder.table().version() > 0);
+        }
+        StoreSession original = candidates.store.connect();
+        Lease lease = new Lease(original, "original");
+        await().until(() -> lease.take().isPresent());
+        StoreRecord.Stored record = recordAnotherAddress(original);
+        if (aNodeVouches) {
+            Witnesses witnesses = Witnesses.open(original, record);
+            witnesses.add(new Witness(1, true), witnesses.presentRun(event -> {}), record);
+        }
+        Path data = folder.resolve("fork");
+
+        candidates.keep(CoordinatorRole.start(fork(candidates, data)));
+
+        await().atMost(Duration.ofMinutes(1)).until(() -> Files.exists(data.resolve("fork-refused")));
+        assertThat(original.clustersInStore()).hasSize(1).doesNotContain("staging");
+    }
+
+    private static StoreRecord.Stored recordAnotherAddress(StoreSession node) {
         StoreRecord.Stored found =
                 StoreRecord.read(node, node.clustersInStore().get(0), null).orElseThrow();
         StoreRecord was = found.value();
         StoreLocation elsewhere = new StoreLocation(List.of("127.0.0.1:1"), node.root());
-        StoreRecord.Stored record = StoreRecord.replace(
+        return StoreRecord.replace(
                 node,
                 found,
                 new StoreRecord(
@@ -68,8 +93,6 @@ class ForkBesideOriginalTest {
                         was.newestMissing(),
                         was.forkedFrom(),
                         was.liveAtFork()));
-        Witnesses witnesses = Witnesses.open(node, record);
-        witnesses.add(new Witness(1, true), witnesses.presentRun(event -> {}), record);
     }
 
     private static ProcessContext fork(Candidates candidates, Path data) {
