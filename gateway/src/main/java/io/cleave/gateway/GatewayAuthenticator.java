@@ -19,32 +19,45 @@ final class GatewayAuthenticator implements Authenticator {
     private final Upstreams upstreams;
     private final EventLoop thread;
     private final Login tls;
+    private final TokenChecks checks;
 
     /** @param thread one that serves no client, since any stranger can cause a TLS handshake on it */
     GatewayAuthenticator(Upstreams upstreams, EventLoop thread, Keys keys) {
         this.upstreams = upstreams;
         this.thread = thread;
         tls = new Login(new Credentials(keys.authorityFile(), "none"));
+        checks = new TokenChecks(thread, this::probe);
     }
 
     @Override
     public CompletableFuture<Optional<Principal>> authenticate(String secret) {
+        return authenticate(secret, "");
+    }
+
+    @Override
+    public CompletableFuture<Optional<Principal>> authenticate(String secret, String source) {
         Optional<Upstream> known = upstreams.inUse(secret);
         if (known.isPresent()) {
             return onceItCanDelete(known.get());
         }
         // It lasts no longer than the client's connection, and the port bounds the number and the age of those.
-        CompletableFuture<Optional<Principal>> verdict = new CompletableFuture<>();
-        Login login = tls.withToken(secret, answer -> {
-            if (!answer.accepted()) {
-                verdict.complete(Optional.empty());
-            } else if (!verdict.isDone()) {
-                var unused = onceItCanDelete(upstreams.accepted(secret)).thenAccept(verdict::complete);
-            }
-        });
+        CompletableFuture<Boolean> check = checks.isAccepted(secret, source);
+        CompletableFuture<Optional<Principal>> verdict = check.thenCompose(accepted -> accepted
+                ? onceItCanDelete(upstreams.accepted(secret))
+                : CompletableFuture.completedFuture(Optional.empty()));
+        var unused = verdict.whenComplete((principal, failure) -> check.cancel(false));
+        return verdict;
+    }
+
+    private CompletableFuture<Boolean> probe(String secret) {
+        if (upstreams.inUse(secret).isPresent()) {
+            return CompletableFuture.completedFuture(true);
+        }
+        CompletableFuture<Boolean> verdict = new CompletableFuture<>();
+        Login login = tls.withToken(secret, answer -> verdict.complete(answer.accepted()));
         ClientLoop probe = new ClientLoop(thread, upstreams.knownNodes(), ClientListener.NONE, login);
         probe.stepSoon();
-        var unused = verdict.whenComplete((principal, failure) -> probe.close());
+        var unused = verdict.whenComplete((accepted, failure) -> probe.close());
         return verdict;
     }
 

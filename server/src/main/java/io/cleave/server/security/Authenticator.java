@@ -12,6 +12,11 @@ public interface Authenticator {
      */
     CompletableFuture<Optional<Principal>> authenticate(String secret);
 
+    /** @param source the caller's IP address, for one that must share its effort fairly */
+    default CompletableFuture<Optional<Principal>> authenticate(String secret, String source) {
+        return authenticate(secret);
+    }
+
     /** As {@link Revocations#in} gives them. Anybody may know them, since they open nothing. */
     default List<String> revokedDigests() {
         return List.of();

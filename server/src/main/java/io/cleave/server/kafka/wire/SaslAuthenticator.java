@@ -5,6 +5,7 @@ import io.cleave.common.Tags;
 import io.cleave.core.access.Scope;
 import io.cleave.server.audit.AuditEvent;
 import io.cleave.server.audit.AuditLog;
+import io.cleave.server.net.PendingChannels;
 import io.cleave.server.security.Authenticator;
 import io.cleave.server.security.Principal;
 import io.cleave.server.util.IntervalLimiter;
@@ -204,7 +205,7 @@ final class SaslAuthenticator extends ByteToMessageDecoder {
         state = State.AWAITING_VERDICT;
         String[] parts = new String(plain, StandardCharsets.UTF_8).split("\0", -1);
         CompletableFuture<Optional<Principal>> verdict = parts.length == 3
-                ? authenticator.authenticate(parts[2])
+                ? authenticator.authenticate(parts[2], PendingChannels.sourceOf(context.channel()))
                 : CompletableFuture.completedFuture(Optional.empty());
         context.channel().closeFuture().addListener(closed -> verdict.cancel(false));
         var unused = verdict.whenCompleteAsync(
