@@ -22,6 +22,7 @@ import io.cleave.server.metrics.Samples;
 import io.cleave.server.peer.ClusterIdentity;
 import io.cleave.server.peer.Peers;
 import io.cleave.server.peer.TableFeed;
+import io.cleave.server.store.StoreRecord;
 import io.cleave.server.store.StoreSession;
 import io.cleave.server.store.TableReader;
 import io.cleave.server.store.verify.OwnLedgers;
@@ -50,12 +51,22 @@ public final class BuiltinEngine implements LogEngine {
 
     @Override
     public Optional<String> shortLedger(StoreSession store) {
-        Member self = new TableReader(store).load().orElse(Table.UNSEEDED).member(config.number(Setting.NODE_ID));
-        if (self == null) {
+        Member listed = new TableReader(store).load().orElse(Table.UNSEEDED).member(config.number(Setting.NODE_ID));
+        StoreRecord fork = StoreRecord.read(store, identity.clusterId(), null)
+                .map(StoreRecord.Stored::value)
+                .orElse(null);
+        if (listed == null || fork == null) {
             return Optional.empty();
         }
+        Member self = new Member(
+                listed.info(),
+                listed.run(),
+                listed.incarnation(),
+                fork.liveAtFork().contains(listed.id()),
+                listed.draining());
         Entries entries = disk.join();
-        List<Chain> chains = ChainStore.ofUncheckedStore(store).readAll().join();
+        List<Chain> chains = ShortLedgers.asAtFork(
+                ChainStore.ofUncheckedStore(store).readAll().join(), fork.epochBeganAt(), fork.liveAtFork());
         try {
             return ShortLedgers.first(
                     chains, self, entries, identity.marks().marks().ledgers());

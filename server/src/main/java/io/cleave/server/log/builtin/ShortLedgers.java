@@ -42,6 +42,26 @@ final class ShortLedgers {
         return Optional.empty();
     }
 
+    /** The original's chains, before the fork evicted their writers and began to close them. */
+    static List<Chain> asAtFork(List<Chain> chains, long forkBeganAt, List<Integer> liveAtFork) {
+        List<Chain> original = chains.stream()
+                .filter(chain -> Ledger.tableVersion(chain.lastLedgerId()) < forkBeganAt)
+                .toList();
+        Map<Integer, Long> newest = new HashMap<>();
+        original.forEach(chain -> newest.merge(Ledger.writer(chain.lastLedgerId()), chain.lastLedgerId(), Math::max));
+        newest.keySet().retainAll(liveAtFork);
+        return original.stream()
+                .map(chain -> chain.state() == Chain.State.CLOSING && newest.containsValue(chain.lastLedgerId())
+                        ? new Chain(
+                                Chain.State.WRITING,
+                                chain.ledgers(),
+                                chain.end(),
+                                chain.lastLedgerId(),
+                                chain.replayFrom())
+                        : chain)
+                .toList();
+    }
+
     private ShortLedgers(List<Chain> chains, Member self, Entries disk, List<Long> marked) throws IOException {
         this.self = self;
         this.disk = disk;

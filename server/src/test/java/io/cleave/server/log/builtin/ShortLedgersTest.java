@@ -78,6 +78,25 @@ class ShortLedgersTest {
         }
     }
 
+    @Test
+    void aLogThatOnlyTheForkHasBegunToCloseCountsAsWritten(@TempDir Path folder) throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            Entries empty = cluster.bookie(0).bookie().store();
+            Ledger missing = Ledger.on(Ledger.id(5, 1, 0), List.of(0)).startingAt(0);
+            List<Chain> now = List.of(rolledAt(missing, 11).closing());
+
+            assertThat(first(now.get(0), empty)).isEmpty();
+            assertThat(first(ShortLedgers.asAtFork(now, 100, List.of(1)).get(0), empty))
+                    .isPresent();
+            assertThat(ShortLedgers.asAtFork(now, 100, List.of(0)))
+                    .as("its writer was down")
+                    .isEqualTo(now);
+            assertThat(ShortLedgers.asAtFork(now, 5, List.of(1)))
+                    .as("the fork's own log")
+                    .isEmpty();
+        }
+    }
+
     private static Optional<String> besideOneBegunAt(StoreMoment moment, Chain chain, Entries disk) throws IOException {
         Ledger other = Ledger.on(Ledger.id(5, 2, 0), List.of(0));
         return ShortLedgers.first(
