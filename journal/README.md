@@ -129,6 +129,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A returning node's surplus copies made the size limit delete records](bugs/dry-run-misses-returning-disk.md) | fixed |
 | [Surplus copies filled every disk under a size limit](bugs/surplus-fills-disks.md) | fixed |
 | [During a drain, the size limit's dry run said that nothing would go](bugs/dry-run-misses-drain.md) | fixed |
+| [While repair filled a third machine, the size limit's dry run said that nothing would go](bugs/dry-run-misses-third-machine.md) | fixed |
 | [The dry run of a shorter age announced too few bytes](bugs/age-dry-run-counts-entries.md) | fixed |
 | [A size limit deleted many times what its dry run had announced](bugs/dry-run-says-too-little.md) | fixed |
 | [In a quiet cluster a store member whose disk gave I/O errors said that it was ready](bugs/failing-store-disk-ready.md) | fixed |

@@ -34,7 +34,7 @@ record SizeForecast(long fullestBytes, long goneBytes, long mostGoneBytes) {
         if (ledgers.stream().anyMatch(LedgerExtent::awaitsRefill)) {
             return List.of(
                     "The fullest node holds %s.".formatted(Units.bytes(forecast.fullestBytes)),
-                    "Repair has yet to make copies for a drained node, a replaced disk or one that lacks records. So"
+                    "Repair has yet to make copies, as it does after a drain, or for a new or replaced disk. So"
                             + " nobody can say how much would go once it is done, and it may be most of the records.");
         }
         String estimate = "The fullest node holds %s, and about %s would go from all disks now."

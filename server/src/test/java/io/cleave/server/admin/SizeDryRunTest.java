@@ -100,6 +100,15 @@ class SizeDryRunTest {
     }
 
     @Test
+    void aCopyThatANewMachineHasYetToGetIsAllowedFor() throws Exception {
+        try (LogCluster cluster = new LogCluster(folder, 3)) {
+            giveChain(cluster, Ledger.on(1, List.of(0, 1)).startingAt(0).endingAt(10, place -> 10));
+
+            assertThat(dryRun(cluster, 900, 900, 1)).contains("nobody can say").doesNotContain("about 0");
+        }
+    }
+
+    @Test
     void aCopyThatLacksEntriesIsNotTakenAsItIs() throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
             giveChain(cluster, Ledger.on(1, List.of(0, 1, 2)).startingAt(0).endingAt(10, place -> place == 2 ? 1 : 10));

@@ -9,6 +9,7 @@ import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.Records;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
@@ -44,6 +45,7 @@ import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.DiskReplacement;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.LogStarts;
+import io.cleave.server.log.chain.Placement;
 import io.cleave.server.log.retention.CopyReport;
 import io.cleave.server.log.retention.Expirer;
 import io.cleave.server.log.retention.ExpiryForecast;
@@ -57,6 +59,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -335,14 +338,29 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
                         .toList());
     }
 
-    /** Whether repair has yet to move a copy off a drained node, or to complete one from another. */
+    /** Whether repair has yet to move a copy off a drained node or a shared machine, or to add or complete one. */
     private boolean awaitsRefill(Ledger ledger) {
         Table table = tables.get();
         long lacking = ledger.copies().stream()
                 .filter(copy -> copy.isReplaced(table) || copy.isDamagedWhileOpen() || copy.whole() < ledger.end())
                 .count();
+        List<Member> holders = ledger.nodes().stream()
+                .map(table::member)
+                .filter(Objects::nonNull)
+                .toList();
+        long machines = holders.stream()
+                .map(member -> member.info().machine())
+                .distinct()
+                .count();
         return (lacking > 0 && lacking < ledger.copies().size())
-                || ledger.nodes().stream().map(table::member).anyMatch(member -> member != null && member.draining());
+                || holders.stream().anyMatch(Member::draining)
+                || holders.size()
+                        < Math.min(
+                                Ledger.COPIES,
+                                table.members().stream()
+                                        .filter(member -> !member.draining())
+                                        .count())
+                || (machines < Ledger.COPIES && Placement.hasMachineForEachCopy(table));
     }
 
     @Override
