@@ -13,3 +13,5 @@ Status: fixed.
 **What it costs.** An operator gets no estimate until repair is done.
 
 **Test.** `SizeDryRunTest.aCopyThatANewMachineHasYetToGetIsAllowedFor` fails without the fix. It has too few copies; shared machines were run only with the tester's script.
+
+**What was run.** That script, once. The dry run gave the warning, and records then went as before.
