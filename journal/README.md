@@ -80,6 +80,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [librdkafka's repeat of an older commit undid a confirmed one](bugs/rdkafka-repeats-older-commit.md) | partly fixed |
 | [Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends](bugs/java-timeout-stores-twice.md) | partly fixed |
 | [After a group's move, librdkafka's admin client crashed when it listed the offsets, and can't change them](bugs/rdkafka-admin-crashes-after-move.md) | partly fixed |
+| [After a move, Sarama's admin client can't describe or list groups](bugs/sarama-admin-fails-after-move.md) | partly fixed |
 | [librdkafka's idempotent producer stores records twice once any of its records has timed out](bugs/rdkafka-timeout-stores-twice.md) | partly fixed |
 | [A reader couldn't tell that its topic had been deleted and had grown past its offset](bugs/reader-misses-new-topic.md) | partly fixed |
 | [A rebuilt disk can hold twice the size limit](bugs/rebuilt-disk-exceeds-limit.md) | open |

@@ -14,4 +14,4 @@ A gateway passed `NOT_COORDINATOR` on after 20 s of refusals. It now closes libr
 
 **Cost.** See the other file. Only librdkafka 2.0.2 was run.
 
-**Test.** `FormerCoordinatorIT.librdkafkaGetsItsOffsetsFromTheNodeThatItsGroupHasLeft`, which fails without the fix. In the tester's script both consumers stalled before it, and read all records after it.
+**Test.** `FormerCoordinatorIT.theNodeThatAGroupHasLeftStillGivesItsOffsets`, which fails without the fix. In the tester's script both consumers stalled before it, and read all records after it.

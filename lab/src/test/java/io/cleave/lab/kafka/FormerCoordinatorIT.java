@@ -21,6 +21,8 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -45,7 +47,7 @@ class FormerCoordinatorIT {
     private static final int KAFKAJS_METADATA = 6;
 
     @Test
-    void librdkafkaGetsItsOffsetsFromTheNodeThatItsGroupHasLeft(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
+    void theNodeThatAGroupHasLeftStillGivesItsOffsets(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
             throws Exception {
         try (Stock stock = Stock.start(folder);
                 Admin admin = stock.admin()) {
@@ -80,6 +82,15 @@ class FormerCoordinatorIT {
             assertThatIOException().isThrownBy(() -> offsets(former, LIBRDKAFKA, fetchOf(group, topic, 10_000)));
             assertThat(offsets(former, "apache-kafka-java", named).errorCode())
                     .isEqualTo(Errors.NOT_COORDINATOR.code());
+
+            await().atMost(Stock.TIMEOUT).until(() -> offsetAsSarama(former, named) == 7);
+            try (RawClient sarama = new RawClient(former)) {
+                var described = sarama.call(
+                        new DescribeGroupsRequestData().setGroups(List.of(group)), new DescribeGroupsResponseData(), 0);
+                KnownBug.stillShows(
+                        "sarama-admin-fails-after-move",
+                        () -> assertThat(described.groups().get(0).errorCode()).isZero());
+            }
 
             try (RawClient client = client(former, LIBRDKAFKA)) {
                 var changed = (OffsetCommitResponseData) Calls.call(client, Changes.commit(topic, 8));
@@ -123,6 +134,13 @@ class FormerCoordinatorIT {
             throws IOException {
         try (RawClient client = client(node, software)) {
             return client.call(question, new OffsetFetchResponseData(), 7);
+        }
+    }
+
+    private static long offsetAsSarama(Address node, OffsetFetchRequestData question) throws IOException {
+        try (RawClient client = new RawClient(node)) {
+            var answer = client.call(question, new OffsetFetchResponseData(), 1);
+            return answer.topics().get(0).partitions().get(0).committedOffset();
         }
     }
 

@@ -45,6 +45,7 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
     private static final int MAX_METADATA_LENGTH = 4096;
 
     private static final int MAX_AUDITED_OFFSETS = 10;
+    private static final short SARAMAS_FETCH = 1;
     private static final short FIRST_FETCH_WITH_A_GROUP_ERROR = 2;
     /** Clients repeat the request at the same coordinator. */
     private static final Errors TRY_AGAIN = Errors.COORDINATOR_LOAD_IN_PROGRESS;
@@ -131,7 +132,7 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
                 request,
                 new GroupRequest.FetchOffsets(asked.groupId(), keys),
                 fetched -> request.on(calls.thread(), () -> {
-                    if (mustNotHear(request, fetched)) {
+                    if (needsRelay(request, fetched)) {
                         fetchFromOwner(request, asked.groupId(), keys);
                     } else {
                         answerFetch(request, keys, fetched);
@@ -140,18 +141,18 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
     }
 
     /** See {@link OffsetsRelay}. */
-    private static boolean mustNotHear(KafkaRequest request, GroupResponse.Fetched fetched) {
-        return request.isFromLibrdkafka()
+    private static boolean needsRelay(KafkaRequest request, GroupResponse.Fetched fetched) {
+        return (request.isFromLibrdkafka() || request.version() == SARAMAS_FETCH)
                 && (fetched.error() == GroupError.NOT_COORDINATOR
                         || fetched.error() == GroupError.COORDINATOR_NOT_AVAILABLE);
     }
 
-    /** After a lost connection a consumer looks for its coordinator and asks again, and an admin client reports an error. */
+    /** After a lost connection librdkafka's consumer looks for its coordinator and asks again, and its admin client reports an error. */
     private void fetchFromOwner(KafkaRequest request, String group, @Nullable List<OffsetKey> keys) {
         var unused = relay.offsets
                 .pass(group, keys)
                 .thenAccept(fetched -> request.on(calls.thread(), () -> {
-                    if (fetched.error() == GroupError.NONE) {
+                    if (fetched.error() == GroupError.NONE || !request.isFromLibrdkafka()) {
                         answerFetch(request, keys, fetched);
                     } else {
                         request.hangUp("it asked for the offsets of a group that this node doesn't serve");

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches a group's offsets from the node that it has moved to, for librdkafka. When it is refused, its consumer never asks
- * again, and its admin client crashes. The owner answers as it would a client, so no answer is stale. Thread-safe.
+ * again, and its admin client crashes. Sarama's admin client never looks for a coordinator twice, so this serves it too.
+ * The owner answers as it would a client, so no answer is stale. Thread-safe.
  */
 final class OffsetsRelay {
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
