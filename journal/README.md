@@ -62,6 +62,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Producers that hung up together stalled a gateway's appends](bugs/hang-ups-stall-gateway.md) | fixed |
 | [DescribeLogDirs requests of closed connections piled up](bugs/abandoned-log-dirs-pile-up.md) | fixed |
 | [Strangers with wrong tokens locked tenants out of a secure gateway](bugs/wrong-tokens-lock-gateway.md) | fixed |
+| [A stranger's TLS hellos at the peer port had a healthy node evicted](bugs/tls-hellos-evict-nodes.md) | fixed |
 | [The news of huge commits filled the heap, and had nodes evicted](bugs/commit-news-outlives-request.md) | fixed |
 | [A drain said that a process could be switched off, although it was a member of the store](bugs/drain-forgets-other-roles.md) | fixed |
 | [A store of five on uneven slow links kept losing its new leader](bugs/early-follower-leaves.md) | fixed |

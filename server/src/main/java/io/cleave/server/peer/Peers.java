@@ -57,6 +57,7 @@ public final class Peers implements Network, AutoCloseable {
     private final List<BiConsumer<Address, Message>> handlers = new CopyOnWriteArrayList<>();
     private final Map<Address, Link> links = new HashMap<>();
     private final PendingChannels pending = new PendingChannels(Handshake.MAX_PENDING);
+    private final HandshakeTurns handshakes = new HandshakeTurns(thread, System::nanoTime);
     private final Encodings encodings = new Encodings();
     private volatile Consumer<Address> onHangUp = peer -> {};
 
@@ -226,7 +227,12 @@ public final class Peers implements Network, AutoCloseable {
 
     private void accept(Channel channel) {
         Connection.install(channel, RECEIVER_IDLE, identity::clusterId, this::deliver, peer -> onHangUp.accept(peer));
-        Handshake.answer(channel, keys, helloTo(Hello.ANYBODY), pending);
+        Runnable answer = () -> Handshake.answer(channel, keys, helloTo(Hello.ANYBODY), pending);
+        if (keys.isPresent()) {
+            handshakes.install(channel, PendingChannels.sourceOf(channel), answer);
+        } else {
+            answer.run();
+        }
     }
 
     private void deliver(Address from, Message message) {
