@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
@@ -69,7 +70,7 @@ final class HandshakeTurns {
         long began = nanos.getAsLong();
         while (!waiting.isEmpty() && nanos.getAsLong() - began < TURN_NANOS) {
             String source = waiting.keySet().iterator().next();
-            Set<Gate> gates = waiting.remove(source);
+            Set<Gate> gates = Objects.requireNonNull(waiting.remove(source));
             Gate next = gates.iterator().next();
             gates.remove(next);
             if (!gates.isEmpty()) {
