@@ -78,6 +78,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [An overwrite of the file being written is missed if it falls within one of the node's own writes](bugs/overwrite-within-a-write.md) | partly fixed |
 | [A gateway that had just woken dated a repeat back, so the first attempt undid a commit and hid records](bugs/paused-gateway-backdates-repeat.md) | fixed |
 | [librdkafka's deletion of a topic got NOT_CONTROLLER on a cluster without faults](bugs/rdkafka-not-controller.md) | partly fixed |
+| [A move of the controller shows to librdkafka's admin clients that never delete](bugs/gateway-closes-admins-that-never-delete.md) | open |
+| [One token's flood of stamps could have other tenants' deletions refused](bugs/stamp-flood-refuses-others.md) | fixed |
+| [A held edit acted although its client had repeated it over an older connection to a gateway](bugs/repeat-over-older-connection.md) | fixed |
 | [librdkafka's repeat of an older commit undid a confirmed one](bugs/rdkafka-repeats-older-commit.md) | partly fixed |
 | [Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends](bugs/java-timeout-stores-twice.md) | partly fixed |
 | [After a group's move, librdkafka's admin client crashed when it listed the offsets, and can't change them](bugs/rdkafka-admin-crashes-after-move.md) | partly fixed |

@@ -4,7 +4,8 @@ Status: partly fixed.
 
 Known issue: A stock Kafka client's change can be held up in the network and act after later ones. An old `retention.ms` or a deletion to the end can then hide acknowledged records,
 a deleted topic can come back empty, or a group's offset can go back. This takes a delay on the way to a server that stays healthy, during which the client's hang-up doesn't arrive either.
-In addition, the client must never have repeated the request, or have repeated it under another host or `client.id`, or the request must be Metadata that creates a topic.
+In addition, the client must never have repeated the request, or have repeated it under another host or `client.id`, or have repeated an edit directly at the same node over an older connection,
+or the request must be Metadata that creates a topic.
 A commit, creation or growth that is held up on its way to a gateway can also act if the nodes have lost what they knew of its repeat: all have restarted, or one failed before it could tell the others of a commit, or one joined after the topic's deletion.
 So can a direct client's commit or deletion of records that was sent to a partition's new owner, if the old owner served its repeat before hearing of the move.
 And a change looks new if it was sent before any answer on a connection whose very opening was held up.
@@ -23,8 +24,9 @@ up to an offset rather than to the end; and don't empty a topic by shortening it
 - A node told the others of only the first 4,096 settings or partitions of a request. It now tells them all, one message after another.
 - What a node knew of gateways' clients didn't move with a partition. Now every node is told when such a client's connection takes something over, and the eldest node tells each newcomer what it knows.
 - A client's connection to a gateway outlasted a restart of all nodes. On real processes its held edit then put an old retention back, and its held deletion hid an acknowledged record.
-  A node now knows since when its knowledge is whole (`Horizon`), and refuses both on a gateway's older connections. The eldest node passes its own date on to each newcomer, so a rolling restart costs nothing.
+  A node now knows since when its knowledge is whole (`Horizon`), and refuses both on a gateway's older connections. The eldest node passes its own date on to each newcomer, so a rolling restart causes no such refusal.
   A newcomer also takes any topic for deleted before its admission, which stops a repeated deletion of records up to an offset.
+  So after a rolling restart, of two older connections to a gateway with one `client.id` that make the same deletion of records, the second is refused once. A tester saw that in 6 of 6 tries.
 
 **What that costs.** A stock client's creation, growth, edit or deletion of records takes one more round trip to every live node, and a topic's deletion two. While a node is silent they wait for its eviction.
 If none comes, because only the link between two nodes is cut or no coordinator is at work, they fail after 10 s. Appends, reads, groups, and topics that are created by a write don't wait.
@@ -50,9 +52,11 @@ To a node that lacks it, the late change and a healthy client's are the same byt
 a refused commit would make kafkajs drop it and Sarama rebalance, and a refused creation would meet every application that reaches its gateway before the nodes are up.
 Storing clients' connections in the logs would tell the two apart, but their dates mean nothing after a restart without a trusted clock. A newcomer also isn't told of what the eldest node has forgotten in a flood.
 
+**A repeat over an older connection to the same node** protects only [a gateway's client](repeat-over-older-connection.md). Counting it for direct clients is possible, but would refuse more healthy clients that share an id, and wasn't tried.
+
 **What is left of a move** is in [that bug's file](source-confirms-after-cutover.md), and what is left of a connection's opening in [another's](paused-gateway-misdates-backlog.md).
 
 **What we ran.** With the link from one node to another cut, edits at both were confirmed before the fix, and failed after 10 s with it. With a third node paused, an edit took 1 s.
 
 **The tests.** `PrecedenceTest`, `AnnouncerTest`, `ControllerTest`, `MovedGroupIT` and `RestartedNodesIT` show what was closed. `LateChangeIT.anEditThatNobodyRepeatedUndoesNoLaterOneAtAnotherNode` is expected to fail,
-as are `PrecedenceTest`'s tests of late Metadata and of a source with an old table.
+as are `PrecedenceTest`'s tests of late Metadata, of a source with an old table, and of a direct client's repeat at the same node.

@@ -3,7 +3,7 @@
 Status: partly fixed.
 
 Known issue: librdkafka's admin client can get `NOT_CONTROLLER` for a topic's deletion although nothing has failed. It happens after the controller has moved, if the client already had a connection to the new one or to a gateway,
-and that wasn't closed in time. It also happens once after another client has deleted the same name. Nothing is deleted then. Call again, and it succeeds. To spare it that, a move of the controller closes its idle connection if it has ever changed a topic, also at a gateway. Its error callback may then be told of a disconnection, or that all brokers are down.
+and that wasn't closed in time. It also happens once after another client has deleted the same name. Nothing is deleted then. Call again, and it succeeds.
 
 **Found by** an independent tester, as a lead.
 
@@ -31,7 +31,7 @@ A client that finds no spare gets a new connection, which the controller backdat
 
 So a client that never rests is no better off, and can be refused several times in one move, since it connects again before the gateway has reached the new controller.
 
-An independent tester showed the price. Over 12 moves, the error callbacks of 45 clients that never deleted got 691 such reports, though none of their calls failed. We kept the closing, since without it a first deletion does fail.
+The price is that [clients that never delete are disconnected too](gateway-closes-admins-that-never-delete.md).
 
 **Why another client's deletion of the name can't be told apart.** In one run a client sends a deletion, which is held up together with its hang-up. Its operator deletes the topic with another tool, and a new topic of that name takes records.
 In the other run the first client is idle, and the operator does the same. Now the held deletion arrives, and the idle client sends its own. Every server has had the same bytes at the same times, and serving both loses the first run's records.
@@ -41,5 +41,6 @@ The new controller can't tell the two runs above apart either, and doesn't even 
 it needs a new protocol between controllers, in which a mistake deletes a topic, while a refusal loses nothing. b7274e2 refused these calls too.
 
 A gateway also closes the connection, without an answer, if it hears of the move just after passing a deletion on. A test that expected only `NOT_CONTROLLER` there failed in 1 of 15 runs. It now takes either, and watches the new topic for 2 s.
+Somebody else checked that change. The hang-up is right, since the deletion's outcome is unknown then. But the test no longer demanded any refusal, so it now sends a second late deletion once the gateway has reached the new controller, which must get `NOT_CONTROLLER`.
 
 **Tests.** `IdleAdminsTest.aNewControllerClosesThoseThatHaveChangedATopic` and `LateDeletionIT.aGatewayClosesLibrdkafkasIdleConnectionOnceTheControllerHasMoved` show the first fixes. Two more tests of `LateDeletionIT` fail without the later ones, and with `ControllerTest` they check that a stamp lets no late deletion through. `RecentDeletionsTest.aHealthyClientMayDeleteANameThatAnotherHasDeleted` is expected to fail.

@@ -3,7 +3,8 @@
 Status: partly fixed.
 
 Known issue: Admin clients on one host that have the same `client.id` and token count as one, as do such clients behind one NAT or proxy. After one of them has changed a topic, another whose connection is older can have its change
-of the same thing refused, and its connection closed. A refused change does nothing, and a second call succeeds. Java's AdminClient asks again by itself. librdkafka is usually spared, but not on the first change over a connection that has long been open,
+of the same thing refused, and its connection closed. Through a gateway so can a younger one, if it sets a value that the other has set since it connected, and that has been changed again,
+or if it repeats the other's deletion of records after a node has restarted. A refused change does nothing, and a second call succeeds. Java's AdminClient asks again by itself. librdkafka is usually spared, but not on the first change over a connection that has long been open,
 when the two work at the same time or use different gateways, or when they delete records or a group's offsets. To avoid it, give each admin client its own `client.id`.
 
 **Who found it.** An independent tester of [the ordering of late requests](../../docs/internals/late-requests.md), which caused it. A tool edited a topic and exited, and a service's next edit failed with `_TRANSPORT`. Both had the default id, `rdkafka`.
@@ -19,5 +20,8 @@ It does so at once if one has changed the same topic and has no request open, an
 and then sets a long one over a new connection. In the other a service is idle, a tool with its id sets the long one, and then the service sends the short one. The wire names no process, so the server gets the same bytes from the same host at the same times.
 Serving both would let the abandoned retention hide acknowledged records. That the tool has hung up shows nothing, since the first client may have exited too.
 Closing connections early doesn't help a client such as kafka-python, which notices that only when its next call fails. Nor can the server [ask whether the caller is still there](late-request-without-a-trace.md).
+
+**Which connection is older.** A secure gateway goes by when it accepted them, and the nodes by when it answered their logins. By our reading, two that log in at the same time can therefore each be refused once.
+No late change gets through that way: a client that gives a request up has had its login answered before it connects again.
 
 **The tests.** `IdleAdminsTest` shows the fix, and `LateChangeIT.clientsWithOneIdMayEditOneTopic` is expected to fail. The tester's script is clean, directly and through a gateway, and without its trigger.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.cleave.client.CleaveClient;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.lab.cluster.ClusterSpec;
@@ -161,7 +162,8 @@ class LateDeletionIT {
     @Test
     void oneThatComesLateThroughAGatewaySparesATopicThatTheFormerControllerDeleted() throws Exception {
         Address gateway = gatewayThatDeletes();
-        try (RawClient slow = Calls.connect(gateway)) {
+        try (RawClient slow = Calls.connect(gateway);
+                RawClient slower = Calls.connect(gateway)) {
             assertThat(client.delete("forgotten").join()).isFalse();
             client.append("forgotten", new byte[1]).join();
             stock.move(TopicNames.CONTROLLER);
@@ -171,6 +173,10 @@ class LateDeletionIT {
             } catch (EOFException unanswered) {
                 // The gateway heard of the move only after passing it on, so the former controller may still be at it.
             }
+            // Once the gateway has reached the new controller, nothing but the connection's age stops a deletion.
+            gatewayThatDeletes();
+            assertThat(delete(slower, "forgotten")).isEqualTo(Errors.NOT_CONTROLLER);
+            assertThat(client.endOffset("forgotten").join()).isEqualTo(1);
             await().during(Duration.ofSeconds(2))
                     .atMost(Stock.TIMEOUT)
                     .until(() -> client.endOffset("forgotten").join() == 1);
@@ -187,6 +193,21 @@ class LateDeletionIT {
             stock.move(TopicNames.CONTROLLER);
 
             assertThat(idle.isClosedByNode()).isTrue();
+        }
+    }
+
+    /** The price of the closing above. A fix would have to serve that first deletion instead. */
+    @Test
+    void aMoveOfTheControllerIsHiddenFromAGatewaysClientThatNeverDeletes() throws Exception {
+        try (RawClient creator = new RawClient(gatewayThatDeletes())) {
+            Calls.call(creator, new ApiVersionsRequestData().setClientSoftwareName("librdkafka"));
+            Calls.call(creator, Changes.creation("never-deleted"));
+            stock.move(TopicNames.CONTROLLER);
+            boolean isClosed = creator.isClosedByNode();
+
+            KnownBug.stillShows(
+                    "gateway-closes-admins-that-never-delete",
+                    () -> assertThat(isClosed).isFalse());
         }
     }
 

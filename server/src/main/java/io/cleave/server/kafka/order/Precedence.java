@@ -210,7 +210,8 @@ public final class Precedence implements Announcer.Listener {
                     }
                     touch(key);
                 }
-                note(edited, false);
+                // A gateway's client may repeat an edit over an older connection, whichever node that leads to.
+                note(edited, origin.guestBeganAt() != 0);
             }
         }
         return takenOver;

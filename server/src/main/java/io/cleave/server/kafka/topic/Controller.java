@@ -1,7 +1,5 @@
 package io.cleave.server.kafka.topic;
 
-import com.google.common.cache.Cache;
-import com.google.common.cache.CacheBuilder;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
@@ -25,7 +23,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -61,10 +58,7 @@ public final class Controller {
     private final Function<List<String>, CompletableFuture<Boolean>> deleting;
     private final Executor thread;
     private final RecentDeletions recent = new RecentDeletions(MAX_REMEMBERED_NAMES);
-
-    /** A stamp is random, so that it tells a tenant nothing of others' deletions, and means nothing to another controller. */
-    private final Cache<Long, Caller> stamps =
-            CacheBuilder.newBuilder().maximumSize(MAX_STAMPS).build();
+    private final IssuedStamps stamps = new IssuedStamps(MAX_STAMPS);
 
     private long seatEpoch;
 
@@ -102,19 +96,17 @@ public final class Controller {
     }
 
     /** For any thread. Stands for a connection that begins now, so that a gateway can open it when a client needs it. */
-    OptionalLong newStamp() {
+    OptionalLong newStamp(String token) {
         Caller now = newCaller();
         if (!now.metTheController) {
             return OptionalLong.empty();
         }
-        long stamp = ThreadLocalRandom.current().nextLong();
-        stamps.put(stamp, now);
-        return OptionalLong.of(stamp);
+        return OptionalLong.of(stamps.issue(token, now));
     }
 
     /** For any thread. Says whether the caller now counts as old as the stamp. */
     boolean backdate(Caller caller, long stamp) {
-        Caller then = stamps.getIfPresent(stamp);
+        Caller then = stamps.find(caller.token, stamp);
         if (then != null) {
             caller.backdateTo(then);
         }

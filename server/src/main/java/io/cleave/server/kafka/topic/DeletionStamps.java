@@ -35,7 +35,7 @@ public final class DeletionStamps {
         OptionalLong shown = in(request);
         ApiMessage response = new DeleteTopicsResponseData();
         if (shown.isEmpty() || controller.backdate(caller, shown.getAsLong())) {
-            (shown.isEmpty() ? controller.newStamp() : shown)
+            (shown.isEmpty() ? controller.newStamp(caller.token) : shown)
                     .ifPresent(stamp -> response.unknownTaggedFields()
                             .add(new RawTaggedField(Tags.DELETION_STAMP, Longs.toByteArray(stamp))));
         }

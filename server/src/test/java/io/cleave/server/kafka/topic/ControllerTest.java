@@ -105,11 +105,11 @@ class ControllerTest implements Broker {
 
     @Test
     void aConnectionThatShowsAStampCountsAsThatOld() {
-        assertThat(controller.newStamp()).isEmpty();
+        assertThat(controller.newStamp("")).isEmpty();
         seat();
-        long before = controller.newStamp().orElseThrow();
+        long before = controller.newStamp("").orElseThrow();
         delete(controller.newCaller());
-        long after = controller.newStamp().orElseThrow();
+        long after = controller.newStamp("").orElseThrow();
         Caller late = controller.newCaller();
         Caller healthy = controller.newCaller();
 
@@ -119,6 +119,21 @@ class ControllerTest implements Broker {
         assertThat(delete(late).doubted()).containsExactly(TOPIC);
         assertThat(controller.backdate(healthy, after)).isTrue();
         assertThat(delete(healthy).doubted()).isEmpty();
+    }
+
+    @Test
+    void aFloodOfStampsCostsOnlyItsOwnTokenAny() {
+        seat();
+        long quiet = controller.newStamp("").orElseThrow();
+        long first = controller.newStamp("flood").orElseThrow();
+        for (int i = 0; i < 40_000; i++) {
+            assertThat(controller.newStamp("flood")).isPresent();
+        }
+        Caller flooder = controller.newCaller();
+        flooder.token = "flood";
+
+        assertThat(controller.backdate(controller.newCaller(), quiet)).isTrue();
+        assertThat(controller.backdate(flooder, first)).isFalse();
     }
 
     @Test

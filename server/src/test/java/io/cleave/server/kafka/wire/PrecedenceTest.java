@@ -83,6 +83,28 @@ class PrecedenceTest {
     }
 
     @Test
+    void aGatewaysClientMayRepeatAnEditOverAnOlderConnection() {
+        Asker older = Asker.throughGateway(here, 1, 120);
+        for (int value : List.of(1, 2, 1, 2)) {
+            assertThat(older.isServed(edit("t", value))).isTrue();
+        }
+
+        assertThat(Asker.throughGateway(here, 2, 60).isServed(edit("t", 1))).isFalse();
+        assertThat(Asker.throughGateway(here, 3, 0).isServed(edit("t", 1))).isTrue();
+    }
+
+    @Test
+    void soMayADirectClientAtTheSameNode() {
+        Asker older = new Asker(here, PYTHON, "one");
+        Asker held = new Asker(here, PYTHON, "one");
+        assertThat(older.isServed(edit("t", 1)) && older.isServed(edit("t", 2))).isTrue();
+        boolean served = held.isServed(edit("t", 1));
+
+        KnownBug.stillShows(
+                "late-request-without-a-trace", () -> assertThat(served).isFalse());
+    }
+
+    @Test
     void aRepeatThatFoundNoTopicProtectsTheNextOne() {
         Asker old = new Asker(here, PYTHON, "one");
         Asker repeat = new Asker(elsewhere, PYTHON, "one");
