@@ -84,6 +84,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [After a move, Sarama's admin client can't describe or list groups](bugs/sarama-admin-fails-after-move.md) | partly fixed |
 | [librdkafka's idempotent producer stores records twice once any of its records has timed out](bugs/rdkafka-timeout-stores-twice.md) | partly fixed |
 | [A reader couldn't tell that its topic had been deleted and had grown past its offset](bugs/reader-misses-new-topic.md) | partly fixed |
+| [A gateway repeats a request that no node can answer for 20 s](bugs/gateway-repeats-unanswerable.md) | partly fixed |
+| [A request behind a slow join can cost the connection](bugs/request-behind-join-closes.md) | partly fixed |
 | [A rebuilt disk can hold twice the size limit](bugs/rebuilt-disk-exceeds-limit.md) | open |
 | [An edit that was said to have changed nothing took effect](bugs/refused-edit-takes-effect.md) | fixed |
 | [Splits and failovers wait for half of the nodes after the store restarts or elects](bugs/restarted-store-waits-for-nodes.md) | open |

@@ -3,6 +3,7 @@ package io.cleave.server.kafka.wire;
 import io.cleave.common.Tags;
 import io.cleave.core.bytes.MalformedException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
@@ -58,6 +59,16 @@ final class BoundedReader extends ByteBufferAccessor {
     public int readUnsignedVarint() {
         countField();
         return super.readUnsignedVarint();
+    }
+
+    /** A byte that isn't UTF-8 becomes a character of three, so a name can grow too long for the answer that repeats it. */
+    @Override
+    public String readString(int length) {
+        String text = super.readString(length);
+        if (length > Short.MAX_VALUE / 3 && text.getBytes(StandardCharsets.UTF_8).length > Short.MAX_VALUE) {
+            throw new MalformedException("a request has a long string that isn't UTF-8");
+        }
+        return text;
     }
 
     /** A tagged field takes 2 bytes in a request and 50 on the heap, so only those that mean something here are kept. */

@@ -460,6 +460,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     private void dropIfStalled() {
+        if (open.holdsBackOnlySmallAnswers(unsentBytes) && !budgets.responses().isContended()) {
+            progressAtNanos = nanos();
+        }
         if (arriving != null && isOlder(arriving.admittedAtNanos, timeout(arriving.budget))) {
             hangUp("its request is arriving too slowly");
         } else if (unsentBytes > 0 && isOlder(progressAtNanos, timeout(budgets.responses()))) {

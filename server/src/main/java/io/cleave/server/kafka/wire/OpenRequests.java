@@ -127,6 +127,18 @@ final class OpenRequests {
                                 && slot.budget.isContended());
     }
 
+    /** Whether all the unsent bytes are few, and wait here behind an earlier request, so that the client can't take them. */
+    boolean holdsBackOnlySmallAnswers(long unsentBytes) {
+        if (unsentBytes == 0 || unsentBytes > LargeResponses.SMALL_BYTES) {
+            return false;
+        }
+        long heldBack = 0;
+        for (Slot slot : started) {
+            heldBack += slot.response == null ? 0 : slot.response.readableBytes();
+        }
+        return heldBack == unsentBytes;
+    }
+
     /** Its bytes are on their way. */
     void admit(Slot slot) {
         bytes += slot.cost;

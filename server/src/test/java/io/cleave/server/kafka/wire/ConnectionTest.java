@@ -166,6 +166,19 @@ class ConnectionTest {
         assertThat(idle.channel.isOpen()).isFalse();
     }
 
+    @Test
+    void aClientIsNotBlamedForAnAnswerThatWaitsBehindAnEarlierRequest() {
+        Client patient = new Client();
+        patient.send(2, 10);
+        patient.answer(1);
+
+        patient.pass(40);
+        assertThat(patient.channel.isOpen()).isTrue();
+
+        patient.answer(0);
+        assertThat(patient.responses()).containsExactly(0, 1);
+    }
+
     /** A produce request, as far as the connection looks. */
     private static ByteBuf frame(int correlationId, int padding) {
         return Unpooled.buffer()

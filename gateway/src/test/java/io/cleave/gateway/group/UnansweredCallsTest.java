@@ -1,0 +1,91 @@
+package io.cleave.gateway.group;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import io.cleave.client.internal.transport.Transport;
+import io.cleave.core.Clock;
+import io.cleave.core.knownbugs.KnownBug;
+import io.cleave.core.ring.Address;
+import io.cleave.gateway.forward.Forwarder;
+import io.cleave.gateway.forward.RawMessage;
+import io.cleave.gateway.produce.ModelOwners;
+import io.cleave.server.kafka.wire.ClientEnd;
+import io.cleave.server.kafka.wire.MemoryPool;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.Random;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.junit.jupiter.api.Test;
+
+/** What a gateway does when a healthy owner gives no answer. The test plays the owner, and moves the clock. */
+class UnansweredCallsTest {
+    private static final short VERSION = 5;
+
+    private final Queue<Transport.Reply> asked = new ArrayDeque<>();
+    private final ModelOwners owners = new ModelOwners();
+    private final Transport transport = Reflection.newProxy(
+            Transport.class,
+            (proxy, method, arguments) -> method.getName().equals("send")
+                    ? asked.add((Transport.Reply) arguments[3])
+                    : method.invoke(owners.transport(0), arguments));
+    private long nanos;
+    private final Forwarder forwarder = new Forwarder(
+            transport,
+            new Clock() {
+                @Override
+                public long nanos() {
+                    return nanos;
+                }
+
+                @Override
+                public long wallMillis() {
+                    return 0;
+                }
+            },
+            new Random(0),
+            Runnable::run);
+    private final ClientEnd client =
+            new ClientEnd(new GroupRouter(forwarder, new MemoryPool(20_000), new Address("here", 1))::handle);
+
+    @Test
+    void aRequestBehindASlowJoinDoesNotCostTheConnection() {
+        client.send(new JoinGroupRequestData().setGroupId("g").setRebalanceTimeoutMs(300_000), VERSION);
+        client.send(new OffsetFetchRequestData().setGroupId("g"), VERSION);
+        for (int i = 0; i < 400; i++) {
+            passATenthOfASecond();
+        }
+        asked.remove().answered(RawMessage.of(new JoinGroupResponseData(), VERSION));
+
+        KnownBug.stillShows(
+                "request-behind-join-closes",
+                () -> assertThat(client.receive(new JoinGroupResponseData(), VERSION))
+                        .isPresent());
+    }
+
+    @Test
+    void aRequestOnWhichAHealthyNodeAlwaysHangsUpIsSoonGivenUp() {
+        client.send(new OffsetFetchRequestData().setGroupId("g"), VERSION);
+        int attempts = 0;
+        for (int i = 0; i < 300; i++) {
+            passATenthOfASecond();
+            if (!asked.isEmpty()) {
+                asked.remove().lost();
+                attempts++;
+            }
+        }
+        int made = attempts;
+        assertThat(made).isPositive();
+
+        KnownBug.stillShows(
+                "gateway-repeats-unanswerable", () -> assertThat(made).isLessThan(20));
+    }
+
+    private void passATenthOfASecond() {
+        nanos += 100_000_000;
+        forwarder.poll();
+        client.runTasks();
+    }
+}
