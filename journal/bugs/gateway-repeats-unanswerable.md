@@ -17,4 +17,4 @@ It costs only time. Each token has turns of its own.
 
 **What it costs.** A string of over 10,922 bytes is encoded once more. A request with such a bad string loses its connection even if its answer wouldn't have repeated the string.
 
-**Tests.** `BoundedReaderTest` fails without the fix. `UnansweredCallsTest.aRequestOnWhichAHealthyNodeAlwaysHangsUpIsSoonGivenUp` is expected to fail.
+**Tests.** `BoundedReaderTest` fails without the fix. `UnansweredCallsTest.aRequestOnWhichAHealthyNodeAlwaysHangsUpIsSoonGivenUp` is expected to fail. On real processes the other client is now answered after 0.1 s, and no node hangs up.

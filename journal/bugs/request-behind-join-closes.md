@@ -17,4 +17,4 @@ memory that others need for as long as a join may take.
 
 **What it costs.** A connection can hold 4 KiB of answers for as long as its join waits.
 
-**Tests.** `ConnectionTest.aClientIsNotBlamedForAnAnswerThatWaitsBehindAnEarlierRequest` fails without the fix. `UnansweredCallsTest.aRequestBehindASlowJoinDoesNotCostTheConnection` is expected to fail.
+**Tests.** `ConnectionTest.aClientIsNotBlamedForAnAnswerThatWaitsBehindAnEarlierRequest` fails without the fix. `UnansweredCallsTest.aRequestBehindASlowJoinDoesNotCostTheConnection` is expected to fail. On real processes a node now answers the join after 40 s, and a gateway still closes the connection after 20 s.
