@@ -10,7 +10,7 @@ Status: partly fixed.
 
 **Fix.** A commit is served if it is known to have been sent after the deletion, whatever its connection's age (`RoundTrips`). A member sends a sync only once its join has been answered, and a heartbeat only once
 its last one has. So a commit that follows such a pair is younger than the first of them. kafkajs rejoins when it finds its topic gone, and otherwise has sent two heartbeats after about 10 s.
-It works the same through a gateway. A client that doesn't wait for those answers could get a late commit through, but only if the second of the pair is held up for longer than the first.
+It works the same through a gateway. A client that doesn't wait for those answers could get a late commit through, but only if the second of the pair is held up for longer than the first. [Java's consumer is such a client](held-heartbeats-vouch-for-commit.md).
 
 **What we ran.** The tester's script is clean, directly and through a gateway. So is a variant that writes the record 0.2 s after the topic's creation, which failed while only heartbeats counted.
 

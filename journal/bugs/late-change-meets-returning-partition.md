@@ -21,7 +21,7 @@ A move to a node that has never had the range costs nothing, and Cleave's client
 In a small cluster that has been through many failovers or rolling restarts, most moves are therefore returns.
 
 Sarama commits and fetches over one connection, so the refusal can end a fetch too. Its application is then told `EOF`, and that partition isn't read for 2 s. A tester saw this in 8 of 8 returns, and we saw it in 5 of 5.
-Its group doesn't rebalance, and nothing is lost or read twice. Leaving the connection open wasn't built: its commits would be refused until two heartbeats had shown their age, and a member that closed meanwhile would lose its last.
+Its group doesn't rebalance, and nothing is lost or read twice. Leaving the connection open wasn't built: its commits would be refused until it had rejoined, and a member that closed meanwhile would lose its last.
 
 Snapshots and backups have a new field, of about 20 bytes a range and at most 1,024 ranges a node. Beyond that the narrowest gaps are filled, which only adds refusals. No release exists yet, so there is no new format level.
 

@@ -9,7 +9,7 @@ being able to commit, so each read 85 to 139 of its 430 records twice.
 
 **Cause.** In such a cluster every move counts as a return, which refused all changes on older connections. kafkajs joins over the connection that it already has, and doesn't repeat a join after that error. A real return did the same.
 
-**Fix.** A move no longer stops a join, unless it names only an instance and so would fence another process. A commit is also served if its member's join and sync, or two heartbeats, show that it was sent after the move (`RoundTrips`).
+**Fix.** A move no longer stops a join, unless it names only an instance and so would fence another process. A commit is also served if its member's join and sync show that it was sent after the move (`RoundTrips`).
 
 **What it costs.** A join that is held up while its group moves away and back can cause one rebalance. Refusing it cost healthy consumers more than that.
 

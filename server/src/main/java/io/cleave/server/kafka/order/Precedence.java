@@ -367,7 +367,7 @@ public final class Precedence implements Announcer.Listener {
     private final class Claim implements ChangeClaim {
         private final Repeats.Origin origin;
         private final long asker;
-        private final long sentAfter;
+        private final RoundTrips.SentAfter sent;
         private final long ring;
         private final boolean mayDeleteRecords;
         private final boolean yieldsToMoves;
@@ -386,9 +386,9 @@ public final class Precedence implements Announcer.Listener {
         private long touchesAtLastPass = -1;
         private @Nullable String verdict;
 
-        Claim(Repeats.Origin origin, long asker, long ring, long sentAfter, Subjects subjects) {
+        Claim(Repeats.Origin origin, long asker, long ring, RoundTrips.SentAfter sent, Subjects subjects) {
             this.asker = asker;
-            this.sentAfter = sentAfter;
+            this.sent = sent;
             this.origin = origin;
             this.ring = ring;
             mayDeleteRecords = subjects.mayDeleteRecords();
@@ -461,7 +461,7 @@ public final class Precedence implements Announcer.Listener {
                 return EVICTED;
             }
             boolean hasMoved =
-                    yieldsToMoves && moves.concernAnyOf(places, move -> predates(move) && move.date() >= sentAfter);
+                    yieldsToMoves && moves.concernAnyOf(places, move -> predates(move) && move.date() >= sent.join());
             return hasMoved ? MOVED : null;
         }
 
@@ -470,7 +470,7 @@ public final class Precedence implements Announcer.Listener {
             return (mayDeleteRecords && horizon.isAfterGuestOf(origin))
                     || Arrays.stream(committed)
                             .anyMatch(topic ->
-                                    repeats.wasDeleted(topic, origin) && repeats.wasDeletedAfter(topic, sentAfter));
+                                    repeats.wasDeleted(topic, origin) && repeats.wasDeletedAfter(topic, sent.pair()));
         }
 
         private @Nullable String signThatItsClientWentOn() {

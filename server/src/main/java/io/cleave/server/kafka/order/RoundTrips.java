@@ -13,8 +13,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds out how young one old connection's requests are. A member sends a heartbeat only once its last one has been answered,
  * and a sync only once its join has. So whatever follows the second of such a pair was sent after the first had arrived.
+ *
+ * <p>Every client needs its join's answer, but Java's consumer goes on sending heartbeats over a stalled connection. So its
+ * heartbeats don't count, and the others' don't count against a move.
  */
 final class RoundTrips {
+
+    /** Times that lie before a request's sending, or 0: by any pair, and by a join and its sync. */
+    record SentAfter(long pair, long join) {}
 
     /** The last request of a kind that begins a pair. */
     private static final class First {
@@ -25,12 +31,14 @@ final class RoundTrips {
         String member;
 
         long arrivedAt;
+
+        /** When the first of the last whole pair arrived, or 0. */
+        long pairBeganAt;
     }
 
     private final LongSupplier clock;
     private final First heartbeat = new First();
     private final First join = new First();
-    private long sentAfter;
 
     RoundTrips(LongSupplier clock) {
         this.clock = clock;
@@ -40,6 +48,9 @@ final class RoundTrips {
     void note(KafkaRequest request, Executor queryThread) {
         switch (request.api()) {
             case HEARTBEAT -> {
+                if (request.mayBeFromJavaConsumer()) {
+                    return;
+                }
                 Supplier<String> member =
                         () -> request.parse(new HeartbeatRequestData()).memberId();
                 end(heartbeat, member, queryThread);
@@ -57,9 +68,9 @@ final class RoundTrips {
         }
     }
 
-    /** For the query thread: a time that lies before the sending of the connection's next request, or 0. */
-    long sentAfter() {
-        return sentAfter;
+    /** For the query thread, about the connection's next request. */
+    SentAfter sentAfter() {
+        return new SentAfter(Math.max(heartbeat.pairBeganAt, join.pairBeganAt), join.pairBeganAt);
     }
 
     private void begin(First first, KafkaRequest request, Supplier<String> member, Executor queryThread) {
@@ -75,7 +86,7 @@ final class RoundTrips {
         if (first.isAnswered.getAsBoolean()) {
             queryThread.execute(() -> {
                 if (member.get().equals(first.member)) {
-                    sentAfter = Math.max(sentAfter, first.arrivedAt);
+                    first.pairBeganAt = Math.max(first.pairBeganAt, first.arrivedAt);
                 }
             });
         }

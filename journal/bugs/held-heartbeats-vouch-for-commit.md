@@ -1,0 +1,16 @@
+# A Java consumer's held heartbeats vouched for its late commit
+
+Status: fixed.
+
+**Found by** an independent tester of [the fix for kafkajs's joins](restored-cluster-refuses-kafkajs-joins.md), which had caused it.
+
+**How it showed.** A proxy held a Java consumer's two heartbeats and its commit of 20. The group moved, the consumer had 100 confirmed, and the group came back. The proxy passed on the first heartbeat, and the rest 50 ms later. The offset went back to 20.
+
+**Cause.** `RoundTrips` took a second heartbeat for proof that the first had been answered. Java's consumer doesn't wait for that answer.
+
+**Fix.** After a move only a join and its sync count, since no client can send the sync without the join's answer. After a topic's deletion, a direct Java consumer's heartbeats don't count either.
+A node isn't told who a gateway's client is, so there [the gap after a deletion remains](commit-reaches-new-topic.md). We know that from a unit test only.
+
+**What it costs.** A member that hasn't rejoined has its first commit on an old connection refused after its group's return, as before that fix. So does a direct Java consumer after its topic's deletion. It repeats a synchronous commit by itself.
+
+**Tests.** `HeldHeartbeatsTest`.
