@@ -13,4 +13,4 @@ A node isn't told who a gateway's client is, so there [the gap after a deletion 
 
 **What it costs.** A member that hasn't rejoined has its first commit on an old connection refused after its group's return, as before that fix. So does a direct Java consumer after its topic's deletion. It repeats a synchronous commit by itself.
 
-**Tests.** `HeldHeartbeatsTest`.
+**Tests.** `HeldHeartbeatsTest`. With the fix, the offset stayed at 100 in one run of the tester's script.
