@@ -593,3 +593,8 @@ Only a few fixes to the write rate and to forks came later. Each run was made on
 
 The checker noticed all of 29 deliberately spoilt copies of the record. The check left out the bounds on time, security, quotas, backup and restore, BookKeeper, a stock
 ZooKeeper, Sarama and kafkajs. It didn't aim at the known issues, and it missed [librdkafka's repeated commit](bugs/rdkafka-repeats-older-commit.md), which was found afterwards.
+
+Another independent tester extended that checker with held connections, repeated changes, deletions to the end and damaged files. It recorded three histories at 9aaa73ba and one at 2cff1e6b,
+each with 450,000 to 560,000 events and 26 to 31 faults, and all kept the promises. One had first failed because the tester's proxy made one client look like several hosts, and passed once the proxy was mended.
+Two more runs with only held connections both showed [a known issue](bugs/late-request-without-a-trace.md): an edit that was never answered or repeated undid a later one.
+The checker noticed all of the 15 spoilt records that were tried. It left out requests by topic id, security and BookKeeper.
