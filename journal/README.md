@@ -82,6 +82,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [One token's flood of stamps could have other tenants' deletions refused](bugs/stamp-flood-refuses-others.md) | fixed |
 | [A held edit acted although its client had repeated it over an older connection to a gateway](bugs/repeat-over-older-connection.md) | fixed |
 | [A Java consumer's held heartbeats vouched for its late commit](bugs/held-heartbeats-vouch-for-commit.md) | fixed |
+| [A restart of the nodes forgets an edit's repeat over an older connection](bugs/older-repeat-forgotten.md) | open |
+| [A held deletion of records or commit acts although it was repeated over an older connection](bugs/older-repeat-of-trim-or-commit.md) | open |
+| [kafka-python's held heartbeats let its late commit reach a new topic](bugs/python-heartbeats-reach-new-topic.md) | open |
 | [librdkafka's repeat of an older commit undid a confirmed one](bugs/rdkafka-repeats-older-commit.md) | partly fixed |
 | [Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends](bugs/java-timeout-stores-twice.md) | partly fixed |
 | [After a group's move, librdkafka's admin client crashed when it listed the offsets, and can't change them](bugs/rdkafka-admin-crashes-after-move.md) | partly fixed |

@@ -22,3 +22,17 @@ The cutover paused for 6.6 to 10.1 ms, against 3.2 to 5.4 ms.
 
 Both workloads use Cleave's own client, so they don't show what stock producers' digests, the ordering of stock requests or the gateway's confirmations cost. Those weren't timed.
 [On BookKeeper](bugs/kb38-read-back-on-bookkeeper.md), `node-loss.yaml` met its limits three times of three.
+
+## After the last fix
+
+Both workloads were run three times more at 4496afb5, alternately with b7274e2.
+
+| workload and figure | limit | b7274e2 | with the fixes |
+| --- | ---: | --- | --- |
+| hot-split, worst one-second p99, ms | 25 | 11.2, 11.1, 10.0 | 11.4, 9.9, 11.3 |
+| hot-split, time to split, s | 2 | 0.43, 0.43, 0.44 | 0.48, 0.42, 0.48 |
+| hot-split, the cutover's pause, ms | | 8.4, 5.1, 4.0 | 8.7, 7.4, 4.1 |
+| hot-split, servers' cores | | 6.2, 6.2, 6.2 | 6.3, 5.9, 6.1 |
+| quick-failover, worst wait, ms | 600 | **4,063**, 594, **700** | **758**, 569, 510 |
+
+During quick-failover the machine's host was busy, and its CPUs waited for 113 to 1,800 s a run in all, against 2 to 10 s during hot-split. Both commits missed the limit, so those runs say little about the fixes.

@@ -4,7 +4,7 @@ Status: partly fixed.
 
 Known issue: A commit names its topic only by name. A consumer that was paused or cut off while its topic was deleted and created again, and that is still a member of its group, can commit its old position for the new topic.
 The group then skips the new topic's first records. A commit that was merely held up in the network is refused, unless two heartbeats were held up ahead of it and arrive apart,
-which can happen to a Java consumer that uses a gateway. Stop a topic's consumers before you delete it and use the name again.
+which can happen to a Java consumer that uses a gateway, and to kafka-python. Stop a topic's consumers before you delete it and use the name again.
 
 **Who found it.** An independent reader of the documents, which admitted it.
 

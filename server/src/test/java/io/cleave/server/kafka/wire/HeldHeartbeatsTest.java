@@ -43,6 +43,16 @@ class HeldHeartbeatsTest {
         KnownBug.stillShows("commit-reaches-new-topic", () -> assertThat(served).isFalse());
     }
 
+    @Test
+    void norForKafkaPythonsWhichDoesNotWaitForAnswersEither() {
+        Asker python = new Asker(node, "kafka-python", "one");
+        node.deleting(List.of("t")).join();
+        boolean served = isServedAfterHeartbeats(python);
+
+        KnownBug.stillShows(
+                "python-heartbeats-reach-new-topic", () -> assertThat(served).isFalse());
+    }
+
     private static boolean isServedAfterHeartbeats(Asker member) {
         var heartbeat = new HeartbeatRequestData().setGroupId("readers").setMemberId("member");
         member.isServed(heartbeat);

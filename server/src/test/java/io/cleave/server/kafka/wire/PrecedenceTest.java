@@ -444,7 +444,7 @@ class PrecedenceTest {
         return new HeartbeatRequestData().setGroupId("readers").setMemberId(member);
     }
 
-    private static ApiMessage deletionToTheEnd(String topic) {
+    static ApiMessage deletionToTheEnd(String topic) {
         return new DeleteRecordsRequestData()
                 .setTopics(List.of(new DeleteRecordsRequestData.DeleteRecordsTopic()
                         .setName(topic)
@@ -461,7 +461,7 @@ class PrecedenceTest {
         }
     }
 
-    private static ApiMessage edit(String topic, long retentionMs) {
+    static ApiMessage edit(String topic, long retentionMs) {
         IncrementalAlterConfigsRequestData edit = new IncrementalAlterConfigsRequestData();
         edit.resources().add(resource(topic, retentionMs));
         return edit;
@@ -479,7 +479,7 @@ class PrecedenceTest {
         return creation;
     }
 
-    private static ApiMessage commit(String topic, String member) {
+    static ApiMessage commit(String topic, String member) {
         return new OffsetCommitRequestData()
                 .setGroupId("readers")
                 .setMemberId(member)
