@@ -24,7 +24,7 @@ the rejected designs that they held are gone.
 ## Bugs
 
 One file for each bug: who found it, how it showed, its cause, its fix and its test. Those that aren't wholly fixed come first, and are in
-[the known issues](../README.md#known-issues).
+[the known issues](../docs/known-issues.md).
 
 | bug | status |
 | --- | --- |

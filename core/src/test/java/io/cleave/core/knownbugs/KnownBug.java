@@ -1,6 +1,6 @@
 package io.cleave.core.knownbugs;
 
-/** Marks one assertion as expected to fail, because of a bug in the README's known issues. */
+/** Marks one assertion as expected to fail, because of a bug in docs/known-issues.md. */
 public final class KnownBug {
     private KnownBug() {}
 
@@ -27,7 +27,7 @@ public final class KnownBug {
         }
         throw new AssertionError("The known bug "
                 + name
-                + " no longer shows. Take the mark off its test, and the bug out of the README's"
-                + " known issues.");
+                + " no longer shows. Take the mark off its test, and the bug out of"
+                + " docs/known-issues.md.");
     }
 }

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Keeps the README and the journal's index in step with the files about bugs. */
+/** Keeps the known issues and the journal's index in step with the files about bugs. */
 class KnownIssuesTest {
     private static final Path ROOT = Path.of("..");
 
@@ -21,12 +21,12 @@ class KnownIssuesTest {
     }
 
     @Test
-    void theReadmeNamesEveryBugThatIsNotFixed() throws IOException {
-        String readme = Files.readString(ROOT.resolve("README.md"));
+    void theKnownIssuesNameEveryBugThatIsNotFixed() throws IOException {
+        String page = Files.readString(ROOT.resolve("docs/known-issues.md"));
 
         for (Path bug : bugs()) {
             if (Files.readString(bug).contains("\nKnown issue:") || !isSettled(bug)) {
-                assertThat(readme).as("the README").contains("bugs/" + bug.getFileName() + ")");
+                assertThat(page).as("the known issues").contains("bugs/" + bug.getFileName() + ")");
             }
         }
     }
