@@ -73,5 +73,5 @@ was, presumably from the one sync in 32 that lengthens the file. Writing over ex
 ## Limits
 
 - A start that must make the index again reads every file first, which on a large disk takes an hour or more. Starting that
-  node with an empty disk instead leaves the work to repair. [The runbook](../docs/operating/operations.md#a-damaged-index) has both.
+  node with an empty disk instead leaves the work to repair. [The runbook](../docs/operating/runbook-disks.md#a-damaged-index) has both.
 - An index over 256 MB isn't checked at a start. Damage that a read finds in it is answered with "unknown" until the next one.

@@ -124,7 +124,7 @@ The last check is there because a member can be paused for any time between an e
 With three members in one JVM on loopback, without TLS, a stopped leader was replaced in 229 to 263 ms with the checks of the winner, and in 225 to 433 ms without them
 (ten rounds each, with medians of 238 and 231 ms). With TLS each check is a handshake, which we haven't timed.
 
-[The runbook](../docs/operating/operations.md#a-store-member-that-refuses) lists what is still not detected.
+[The runbook](../docs/operating/runbook-store.md#a-store-member-that-refuses) lists what is still not detected.
 
 ## A folder that changes under a running process
 

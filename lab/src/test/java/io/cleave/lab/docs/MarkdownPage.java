@@ -39,7 +39,7 @@ public final class MarkdownPage {
         return links;
     }
 
-    Set<String> anchors() {
+    public Set<String> anchors() {
         return anchors;
     }
 

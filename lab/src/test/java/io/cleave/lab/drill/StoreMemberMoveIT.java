@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/** Follows "Replacing a store member at a new address" in docs/operating/operations.md, on the deploying guide's secure layout. */
+/** Follows "Replacing a store member at a new address" in docs/operating/runbook-store.md, on the deploying guide's secure layout. */
 @ExtendWith(Sandboxed.class)
 @SuppressWarnings("NullAway.Init") // The drill arrives with the test, so the fields are set there.
 class StoreMemberMoveIT {

@@ -5,24 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.cleave.lab.Needs;
+import io.cleave.lab.docs.MarkdownPage;
 import io.cleave.lab.os.Programs;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import org.junit.jupiter.api.Test;
 
 class AlertRulesTest {
     @Test
     void everyAlertLinksToASectionOfTheRunbook() throws IOException {
-        List<String> sections = Files.readAllLines(Path.of("../docs/operating/operations.md")).stream()
-                .filter(line -> line.startsWith("#"))
-                .map(heading -> heading.toLowerCase(Locale.ROOT)
-                        .replaceAll("[^a-z -]", "")
-                        .strip())
-                .map(words -> "docs/operating/operations.md#" + words.replace(' ', '-'))
-                .toList();
+        List<String> sections = new ArrayList<>();
+        for (String name : List.of("operations", "runbook-load", "runbook-nodes", "runbook-disks", "runbook-store")) {
+            String page = "docs/operating/" + name + ".md";
+            MarkdownPage.read(Path.of("..", page)).anchors().forEach(anchor -> sections.add(page + "#" + anchor));
+        }
         JsonNode rules = new YAMLMapper()
                 .readTree(Prometheus.CONF.resolve("alerts.yaml").toFile())
                 .at("/groups/0/rules");
