@@ -29,6 +29,7 @@ import io.cleave.server.store.StoreSession;
 import io.cleave.server.store.StoredRevocations;
 import io.cleave.server.store.TableReader;
 import io.cleave.server.store.member.EmbeddedStore;
+import io.cleave.server.store.member.OwnMembers;
 import io.cleave.server.store.verify.OwnLedgers;
 import io.cleave.server.store.verify.StoreVerifier;
 import io.cleave.server.util.ConfigException;
@@ -195,7 +196,7 @@ public final class ServerMain {
                 config.advertised(Setting.PEER_PORT).onDisk(disk),
                 identity,
                 config.keys()));
-        StoreSession store = keep(new StoreSession(config, identity::clusterId));
+        StoreSession store = keep(OwnMembers.require(new StoreSession(config, identity::clusterId), config));
         StoreVerifier verifier = keep(new StoreVerifier(
                         config,
                         store,

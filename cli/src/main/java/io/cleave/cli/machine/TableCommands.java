@@ -10,8 +10,10 @@ import io.cleave.server.store.BackupFile;
 import io.cleave.server.store.NewEpoch;
 import io.cleave.server.store.Restoration;
 import io.cleave.server.store.Retirement;
+import io.cleave.server.store.StockCopies;
 import io.cleave.server.store.StoreException;
 import io.cleave.server.store.StoreSession;
+import io.cleave.server.store.member.OwnMembers;
 import io.cleave.server.util.Disk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -60,7 +62,8 @@ public final class TableCommands {
                                     "Also saves a store that is retired or went back, which the cluster doesn't use.")
                     boolean evenIfBarred) {
         try (StoreSession store = connect(config)) {
-            Backup backup = BackupFile.save(file, LogEngine.chainsInBackups(), () -> Backup.take(store, evenIfBarred));
+            Backup backup = BackupFile.save(
+                    file, LogEngine.chainsInBackups(), () -> take(store, Config.read(config), evenIfBarred));
             return done("Saved table version %d of cluster %s. %s"
                     .formatted(
                             backup.table().version(),
@@ -73,6 +76,14 @@ public final class TableCommands {
         } catch (StoreException | MalformedException e) {
             return refused(e.getMessage());
         }
+    }
+
+    private static Backup take(StoreSession store, Config config, boolean evenIfBarred) {
+        Backup backup = Backup.take(store, evenIfBarred);
+        if (!backup.running() && OwnMembers.storeIdOf(store, config).isEmpty()) {
+            StockCopies.checkAgreeWith(backup, config);
+        }
+        return backup;
     }
 
     @Command(
@@ -96,7 +107,7 @@ public final class TableCommands {
                         "the cluster was running when this backup was taken, at %s; only --accept-loss restores it"
                                 .formatted(taken));
             }
-            try (StoreSession store = connect(config)) {
+            try (StoreSession store = OwnMembers.require(connect(config), Config.read(config))) {
                 Restoration restoration = new Restoration(store.repeatingLostCalls());
                 Retirement.Silence silence = oldStoreIsGone ? Retirement.Silence.IGNORE : Retirement.Silence.REFUSE;
                 done(Retirement.retireSourceOf(backup, restoration, Config.read(config), since.stayedStopped, silence));

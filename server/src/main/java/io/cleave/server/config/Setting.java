@@ -134,7 +134,7 @@ public enum Setting {
             "store.authority",
             Kind.TEXT,
             "",
-            "a PEM file that vouches for an existing ZooKeeper's certificates; the cluster's own ca.pem if empty"),
+            "only for moving off a stock ZooKeeper: a PEM file with its authority and the cluster's; the cluster's ca.pem if empty"),
     STORE_ROOT("store.root", Kind.TEXT, "/cleave", "the path in the store that this cluster keeps to");
 
     enum Kind {

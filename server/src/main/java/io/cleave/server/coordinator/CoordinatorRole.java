@@ -368,7 +368,7 @@ public final class CoordinatorRole implements Candidate, Monitored, AutoCloseabl
                     serve(fence.getAsLong());
                 }
             } else {
-                takeover.listenForOriginal();
+                takeover.checkForkHasACopy();
             }
             return Duration.ZERO;
         } catch (StoreException e) {

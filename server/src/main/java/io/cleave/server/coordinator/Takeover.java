@@ -34,7 +34,6 @@ import org.slf4j.LoggerFactory;
 final class Takeover {
     private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
     private static final Duration WAIT_FOR_PEERS = Duration.ofSeconds(5);
-    private static final Duration WAIT_FOR_WITNESSES = Duration.ofSeconds(5);
     private static final Duration WAIT_FOR_SETTINGS = Duration.ofSeconds(15);
     private static final Duration ASK_PEERS_EVERY = Duration.ofMillis(100);
 
@@ -53,7 +52,6 @@ final class Takeover {
     private final ProcessContext process;
     private final boolean founding;
     private final TableReader reader;
-    private final ForkGuard forkGuard;
 
     /** The first version of the epoch whose nodes are being waited for, and since when. */
     private long awaitedEpoch;
@@ -65,11 +63,6 @@ final class Takeover {
         this.founding = founding;
         this.process = process;
         reader = new TableReader(process.store());
-        forkGuard = new ForkGuard(
-                process.store(),
-                process.config().dataDir(),
-                () -> StoreFork.namesUnforkedMember(
-                        process.config(), process.identity().clusterId()));
     }
 
     /** Keeps a process that could only refuse from raising the fence over and over. */
@@ -119,12 +112,12 @@ final class Takeover {
      * If {@code cleave fork} has given this folder a new cluster, and the store is still a copy of the original's, gives
      * the store to the new cluster too. Says whether that was called for.
      */
-    boolean finishFork(Lease lease) throws InterruptedException {
+    boolean finishFork(Lease lease) {
         Optional<String> original = checkIsCopy();
         if (original.isEmpty()) {
             return false;
         }
-        // Another coordinator may have finished it during that wait.
+        // Another coordinator may have finished it meanwhile.
         if (process.store().isForeign() && lease.take().isPresent()) {
             new NewEpoch(process.store())
                     .fork(original.get(), process.identity().clusterId());
@@ -136,13 +129,13 @@ final class Takeover {
         return true;
     }
 
-    /** While somebody else holds the lease. If that is the original's coordinator, its nodes may be gone when it is. */
-    void listenForOriginal() throws InterruptedException {
+    /** While somebody else holds the lease, which may be the original's coordinator: throws if the store isn't a copy. */
+    void checkForkHasACopy() {
         checkIsCopy();
     }
 
     /** The original's id, if a fork is still to be finished here. Throws if the store is the original's own. */
-    private Optional<String> checkIsCopy() throws InterruptedException {
+    private Optional<String> checkIsCopy() {
         StoreSession store = process.store();
         if (store.trust().refusal().isEmpty() || !process.identity().isForking() || !store.isForeign()) {
             return Optional.empty();
@@ -153,11 +146,12 @@ final class Takeover {
         if (stored.isEmpty() || original.equals(process.identity().clusterId())) {
             return Optional.empty();
         }
-        if (forkGuard.isOriginal(stored.get(), WAIT_FOR_WITNESSES)) {
+        String fork = process.identity().clusterId();
+        if (ForkGuard.isOriginal(store, stored.get(), () -> StoreFork.isForked(store, process.config(), fork))) {
             throw new Unfit(("refusing to lead: data.dir was forked, but store.members names a store that cluster %s"
                             + " uses, or has barred. Give the copy a store of its own, at addresses that the original never had, and"
-                            + " run 'cleave fork' on each of its members that is embedded. If the original's store"
-                            + " is barred, settle that and take the snapshots again. These addresses stay refused until you stop this process and delete fork-refused in its data.dir")
+                            + " run 'cleave fork' on each of its members. If the original's store"
+                            + " is barred, settle that and take the snapshots again")
                     .formatted(original));
         }
         return Optional.of(original);

@@ -135,7 +135,7 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
         }
     }
 
-    private static List<Znode> readOthers(ZooKeeper client, Layout layout, List<String> own)
+    static List<Znode> readOthers(ZooKeeper client, Layout layout, List<String> own)
             throws KeeperException, InterruptedException {
         List<Znode> found = new ArrayList<>();
         for (String top : own) {

@@ -3,7 +3,6 @@ package io.cleave.server.store;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.common.ClientX509Util;
@@ -11,17 +10,7 @@ import org.apache.zookeeper.common.X509Exception;
 
 /** What a ZooKeeper server answers to {@code srvr}, the one question of that kind that it always allows. */
 public record ServerReport(String text) {
-    private static final int TIMEOUT_MS = 2_000;
     private static final int MAX_BYTES = 4_096;
-
-    /** Blocks. */
-    static ServerReport of(InetSocketAddress server, ZKClientConfig settings) throws IOException, X509Exception {
-        try (Socket socket = newSocket(settings)) {
-            socket.setSoTimeout(TIMEOUT_MS);
-            socket.connect(server, TIMEOUT_MS);
-            return ask(socket);
-        }
-    }
 
     /** Blocks. */
     public static ServerReport ask(Socket connected) throws IOException {
@@ -40,10 +29,6 @@ public record ServerReport(String text) {
     }
 
     public boolean isOutsideQuorum() {
-        return text.contains("not currently serving") || text.contains("Mode: read-only");
-    }
-
-    boolean isStandalone() {
-        return text.contains("Mode: standalone");
+        return text.contains("not currently serving");
     }
 }

@@ -4,10 +4,10 @@ import com.google.common.base.Throwables;
 import org.apache.zookeeper.KeeperException;
 
 /** The store gave no usable answer. A write that ends this way may have landed, or may land later. */
-public final class StoreException extends RuntimeException {
+public class StoreException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    StoreException(String message) {
+    protected StoreException(String message) {
         super(message);
     }
 

@@ -25,7 +25,6 @@ import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
-import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Stat;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +54,12 @@ public class StoreSession implements AutoCloseable {
     private volatile boolean connected;
     private volatile boolean repeatsLostCalls;
     private final AtomicLong connections = new AtomicLong();
+
+    /** Unlike {@link #connections}, it has risen before any answer comes over a new connection. */
     private final AtomicLong connectionAttempts = new AtomicLong();
-    private final MemberAgreement agreement = new MemberAgreement(this);
+
+    private volatile @Nullable MemberCheck memberCheck;
+    private volatile long checkedAttempt = -1;
     private long clients;
     private long lastConnectedNanos;
 
@@ -120,26 +123,54 @@ public class StoreSession implements AutoCloseable {
         return connections.get();
     }
 
-    /** Unlike {@link #connections}, it has risen before any answer comes over a new connection. */
-    long connectionAttempts() {
-        return connectionAttempts.get();
+    /** A question for the server at the other end of a connection. */
+    public interface MemberQuestion<T> {
+        T ask(ZooKeeper client, Supplier<InetSocketAddress> member) throws KeeperException, InterruptedException;
     }
 
-    MemberAgreement agreement() {
-        return agreement;
+    /** Gives the reason not to use a server, if there is one. */
+    public interface MemberCheck extends MemberQuestion<Optional<StoreException>> {}
+
+    /** From now on, every call fails unless its connection has passed that check. */
+    public StoreSession checkingEachMember(MemberCheck check) {
+        memberCheck = check;
+        return this;
     }
 
-    InetSocketAddress member() {
-        return Objects.requireNonNull(member);
+    /** Throws if the present connection fails its check. It blocks once for each connection. */
+    public void checkMember() {
+        call(client -> client);
     }
 
-    /** The session goes on at the next member. */
-    void hangUp() {
-        try {
-            current().getTestable().closeSocket();
-        } catch (IOException e) {
-            LOG.debug("the connection to the store had ended", e);
+    /** The answer of one member, over one connection. Blocks. */
+    public <T> T askMember(MemberQuestion<T> question) {
+        return call(client -> askOneMember(client, question).answer());
+    }
+
+    private record Answered<T>(T answer, long attempt) {}
+
+    private <T> Answered<T> askOneMember(ZooKeeper over, MemberQuestion<T> question)
+            throws KeeperException, InterruptedException {
+        while (true) {
+            long attempt = connectionAttempts.get();
+            T answer = question.ask(over, () -> Objects.requireNonNull(member));
+            if (attempt == connectionAttempts.get()) {
+                return new Answered<>(answer, attempt);
+            }
         }
+    }
+
+    private ZooKeeper checkedClient() throws KeeperException, InterruptedException {
+        ZooKeeper newest = current();
+        MemberCheck check = memberCheck;
+        if (check != null && checkedAttempt != connectionAttempts.get()) {
+            Answered<Optional<StoreException>> verdict = askOneMember(newest, check);
+            if (verdict.answer().isPresent()) {
+                throw verdict.answer().get();
+            }
+            checkedAttempt = verdict.attempt();
+        }
+        return newest;
     }
 
     public StoreLocation location() {
@@ -195,20 +226,6 @@ public class StoreSession implements AutoCloseable {
                 },
                 null);
         return result;
-    }
-
-    /** Asks the server that has just answered. Its data can't tell, since that may have been an ensemble's. Blocks. */
-    boolean isStandalone() {
-        InetSocketAddress asked = member();
-        try {
-            ServerReport report = ServerReport.of(asked, settings);
-            if (!report.text().isBlank() && !report.isOutsideQuorum()) {
-                return report.isStandalone();
-            }
-        } catch (IOException | X509Exception e) {
-            LOG.debug("the store's server at {} didn't say what it is", asked, e);
-        }
-        throw new StoreException(new KeeperException.ConnectionLossException());
     }
 
     /** Whether the store lacks the marker of this process's cluster. Blocks. */
@@ -301,7 +318,7 @@ public class StoreSession implements AutoCloseable {
 
     private <T> T callOnce(Operation<T> operation) {
         try {
-            return operation.on(current());
+            return operation.on(checkedClient());
         } catch (KeeperException e) {
             throw new StoreException(e);
         } catch (InterruptedException e) {

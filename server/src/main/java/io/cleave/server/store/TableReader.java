@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TableReader {
     private static final int COMMITS_AT_ONCE = 256;
-    private static final int TERMS_AT_ONCE = 16;
     private static final int LOAD_ATTEMPTS = 3;
     private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
 
@@ -86,10 +85,6 @@ public final class TableReader {
      * Consecutive commits from {@code version + 1}. Empty if there are none yet, or if the history no longer has it.
      */
     public List<Commit> commitsAfter(long version, int limit) {
-        return session.agreement().read(() -> readCommitsAfter(version, limit));
-    }
-
-    private List<Commit> readCommitsAfter(long version, int limit) {
         long last = Math.min(version(), version + limit);
         List<Commit> commits = new ArrayList<>();
         for (long first = version + 1; first <= last; first += COMMITS_AT_ONCE) {
@@ -124,7 +119,7 @@ public final class TableReader {
 
     /** The history as it is now, for marks that were made before this session last {@linkplain StoreSession#catchUp caught up}. */
     public TableMark.History history(long tableEpoch) {
-        long newest = session.agreement().read(this::version);
+        long newest = version();
         return new TableMark.History() {
             @Override
             public long tableEpoch() {
@@ -138,7 +133,7 @@ public final class TableReader {
 
             @Override
             public OptionalLong commitIdAt(long version) {
-                return session.agreement().read(() -> readWhilePresent(List.of(layout.commit(version)))).stream()
+                return readWhilePresent(List.of(layout.commit(version))).stream()
                         .mapToLong(bytes -> Formats.COMMIT.decode(bytes).id())
                         .findFirst();
             }
@@ -152,27 +147,6 @@ public final class TableReader {
                         .orElse(OptionalInt.empty());
             }
         };
-    }
-
-    /** As far as the history goes back. A term is listed in the same transaction as its first commit. */
-    boolean termsBeginWithTheirCommits() {
-        List<Term> terms = termsNewestFirst();
-        for (int from = 0; from < terms.size(); from += TERMS_AT_ONCE) {
-            List<Term> some = terms.subList(from, Math.min(terms.size(), from + TERMS_AT_ONCE));
-            List<byte[]> found = readWhilePresent(some.stream()
-                    .map(term -> layout.commit(term.firstVersion()))
-                    .toList());
-            for (int index = 0; index < found.size(); index++) {
-                if (Commit.termOf(Formats.COMMIT.decode(found.get(index)).id())
-                        != some.get(index).id()) {
-                    return false;
-                }
-            }
-            if (found.size() < some.size()) {
-                break;
-            }
-        }
-        return true;
     }
 
     private List<Term> termsNewestFirst() {

@@ -1,12 +1,9 @@
 package io.cleave.server.store;
 
 import io.cleave.core.rollback.WitnessQuorum.Witness;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.zookeeper.Op;
@@ -18,27 +15,22 @@ import org.apache.zookeeper.data.Stat;
  * The nodes that have checked the store in its present run, as one connection sees them. They say so in the store
  * itself, because after a full restart that is the only address that everybody knows.
  *
- * <p>A snapshot holds the witnesses of its own time, so each is named for a run. An ensemble begins a new epoch whenever
- * it starts or elects a leader, and that is its run. A standalone ZooKeeper never does, so there every new connection
- * begins a run, and the nodes answer again. Both kinds are numbered by the zxid at which they begin, so runs keep their
- * order if one kind of store is started on the other's data. Every method blocks.
+ * <p>A snapshot holds the witnesses of its own time, so each is named for a run. The store begins a new epoch whenever
+ * it starts or elects a leader, and that is its run, numbered by the zxid at which it begins. Every method blocks.
  */
 public final class Witnesses {
     private static final Pattern NAME = Pattern.compile("(\\d+)-(\\d+)(-new)?");
 
     private final StoreSession session;
     private final String folder;
-    private final boolean standalone;
-    private final long firstRun;
+    private final long run;
 
     private record Entry(String name, long run, Witness witness) {}
 
     private Witnesses(StoreSession session, String folder, Stat touched) {
         this.session = session;
         this.folder = folder;
-        long epoch = touched.getMzxid() >>> Integer.SIZE;
-        standalone = epoch == 0 || session.isStandalone();
-        firstRun = standalone ? touched.getMzxid() : epoch << Integer.SIZE;
+        run = touched.getMzxid() >>> Integer.SIZE << Integer.SIZE;
     }
 
     /** To be called once for each connection, before it is checked. */
@@ -60,14 +52,8 @@ public final class Witnesses {
                 .toList();
     }
 
-    /** The run for which a check that begins now can vouch. The watcher hears if it has to be made again. */
-    public long presentRun(Watcher watcher) {
-        Stat now = standalone ? session.call(client -> client.exists(folder, watcher)) : null;
-        return now == null ? firstRun : now.getMzxid();
-    }
-
     /** Replaces the node's earlier word, unless the store's record has changed since the check. */
-    public void add(Witness witness, long run, StoreRecord.Stored checked) {
+    public void add(Witness witness, StoreRecord.Stored checked) {
         String name = run + "-" + witness.node() + (witness.hasMarks() ? "" : "-new");
         List<String> names = session.children(folder);
         List<Op> edits = new ArrayList<>();
@@ -87,25 +73,9 @@ public final class Witnesses {
     /** The watcher hears of the next change. */
     public List<Witness> list(Watcher watcher) {
         return entries(session.call(client -> client.getChildren(folder, watcher))).stream()
-                .filter(entry -> entry.run() >= firstRun)
+                .filter(entry -> entry.run() >= run)
                 .map(Entry::witness)
                 .toList();
-    }
-
-    /**
-     * Whether any node vouches for this store. An election, or this very connection to a standalone ZooKeeper, may just
-     * have begun a new run, so the nodes are given that long to answer again.
-     */
-    public boolean hasAny(Duration patience) throws InterruptedException {
-        long deadline = System.nanoTime() + patience.toNanos();
-        Semaphore changed = new Semaphore(0);
-        Watcher onChange = event -> changed.release();
-        do {
-            if (!list(onChange).isEmpty()) {
-                return true;
-            }
-        } while (changed.tryAcquire(deadline - System.nanoTime(), TimeUnit.NANOSECONDS));
-        return false;
     }
 
     private static List<Entry> entries(List<String> names) {

@@ -2,6 +2,7 @@ package io.cleave.server.coordinator;
 
 import static io.cleave.server.store.LocalEnsemble.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.core.rollback.WitnessQuorum.Witness;
 import io.cleave.server.audit.AuditLog;
@@ -18,9 +19,7 @@ import io.cleave.server.store.StoreSession;
 import io.cleave.server.store.StoreTrust;
 import io.cleave.server.store.Witnesses;
 import io.cleave.server.store.member.StoreFork;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,7 +31,7 @@ class ForkBesideOriginalTest {
     @TempDir
     Path folder;
 
-    /** The members pass for a copy's, and so give the fork as little to go by as those of a stock ZooKeeper. */
+    /** The original's members were forked by mistake. */
     @Test
     void aForkNoticesTheOriginalsNodesWhileTheLeaseIsHeld() {
         try (Candidates candidates = new Candidates(folder)) {
@@ -64,15 +63,17 @@ class ForkBesideOriginalTest {
         await().until(() -> lease.take().isPresent());
         StoreRecord.Stored record = recordAnotherAddress(original);
         if (aNodeVouches) {
-            Witnesses witnesses = Witnesses.open(original, record);
-            witnesses.add(new Witness(1, true), witnesses.presentRun(event -> {}), record);
+            Witnesses.open(original, record).add(new Witness(1, true), record);
         }
-        Path data = folder.resolve("fork");
+        ProcessContext fork = fork(candidates, folder.resolve("fork"));
+        Takeover takeover = new Takeover(fork, false);
 
-        candidates.keep(CoordinatorRole.start(fork(candidates, data)));
+        assertThatThrownBy(takeover::checkForkHasACopy).hasMessageContaining("data.dir was forked");
+        original.close();
+        Lease forks = new Lease(fork.store(), "fork");
+        assertThatThrownBy(() -> takeover.finishFork(forks)).hasMessageContaining("data.dir was forked");
 
-        await().atMost(Duration.ofMinutes(1)).until(() -> Files.exists(data.resolve("fork-refused")));
-        assertThat(original.clustersInStore()).hasSize(1).doesNotContain("staging");
+        assertThat(candidates.store.connect().clustersInStore()).hasSize(1).doesNotContain("staging");
     }
 
     private static StoreRecord.Stored recordAnotherAddress(StoreSession node) {

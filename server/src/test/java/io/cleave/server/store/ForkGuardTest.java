@@ -1,22 +1,15 @@
 package io.cleave.server.store;
 
-import static io.cleave.server.store.LocalEnsemble.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.rollback.TableMark;
 import io.cleave.core.rollback.WitnessQuorum.Witness;
 import io.cleave.server.config.Config;
 import io.cleave.server.store.member.StoreFork;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -30,9 +23,6 @@ class ForkGuardTest {
     Path folder;
 
     private LocalEnsemble original;
-
-    /** Unless a test sets this, the members aren't asked, as a ZooKeeper of the operator's own can't be. */
-    private BooleanSupplier hasUnforkedMember = () -> false;
 
     @BeforeEach
     void startTheOriginal() throws Exception {
@@ -49,79 +39,65 @@ class ForkGuardTest {
     }
 
     @Test
-    void aRefusalOutlastsAnElectionAndTheForksRestart() throws Exception {
-        assertThat(isRefused(Duration.ZERO)).isTrue();
+    void anOriginalWhoseNodesVouchIsRefusedAlsoAfterAnElection() {
+        assertThat(isRefused()).isTrue();
 
         elect();
 
-        assertThat(isRefused(Duration.ZERO)).isTrue();
+        assertThat(isRefused()).isTrue();
     }
 
+    /** Nothing listens there but for sessions. */
     @Test
-    void aRefusalAtOtherAddressesDoesNotCount() throws Exception {
-        Files.writeString(folder.resolve("fork-refused"), "elsewhere:1\n");
+    void anOriginalThatIsDownAndHasElectedIsRefusedBehindAForwardedPort() throws Exception {
         elect();
-
-        assertThat(isRefused(Duration.ZERO)).isFalse();
+        try (LossyLink forwarded = new LossyLink(original.address(1))) {
+            assertThat(isRefusedAt(forwarded.address())).isTrue();
+        }
     }
 
     @Test
-    void theOriginalsNodesGetTimeToVouchAgainAfterAnElection() throws Exception {
-        elect();
-        CompletableFuture<?> answer =
-                CompletableFuture.runAsync(this::vouch, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+    void aStoreThatWasForkedIsNotRefused() {
+        forkTheMembers("staging");
 
-        assertThat(isRefused(Duration.ofMinutes(1))).isTrue();
-        answer.join();
+        assertThat(isRefused()).isFalse();
     }
 
     @Test
-    void anOriginalThatIsDownAndHasElectedIsRefusedToo() throws Exception {
-        elect();
+    void aStoreThatWasForkedForAnotherClusterIsRefused() {
+        forkTheMembers("another");
 
-        boolean refused = isRefused(Duration.ZERO);
-
-        KnownBug.stillShows("fork-takes-ensemble", () -> assertThat(refused).isTrue());
+        assertThat(isRefused()).isTrue();
     }
 
     @Test
-    void anEmbeddedStoreThatWasNotForkedIsRefusedWithoutAnyNode() throws Exception {
-        elect();
-        askTheMembers();
+    void aStoreThatTheOriginalsNodesUseIsRefusedThoughItWasForked() {
+        forkTheMembers("staging");
+        vouch();
 
-        assertThat(isRefused(Duration.ZERO)).isTrue();
+        assertThat(isRefused()).isTrue();
     }
 
     @Test
-    void anEmbeddedStoreThatWasForkedIsNotRefused() throws Exception {
-        original.stopAll();
-        StoreFork.fork(original.configOf(1, Map.of()), "staging");
-        elect();
-        askTheMembers();
-
-        assertThat(isRefused(Duration.ZERO)).isFalse();
-    }
-
-    @Test
-    void aStoreThatTheOriginalHasBarredIsRefusedAlsoOnceThatIsSettled() throws Exception {
+    void aStoreThatTheOriginalHasBarredIsRefusedAlsoOnceThatIsSettled() {
         elect();
         StoreSession node = original.connect();
         StoreRecord.Stored found = StoreRecord.read(node, CLUSTER, null).orElseThrow();
         StoreRecord.Stored barred =
                 StoreRecord.replace(node, found, found.value().withObjection("it went back", TableMark.NONE));
 
-        assertThat(isRefused(Duration.ZERO)).isTrue();
+        assertThat(isRefused()).isTrue();
         assertThatThrownBy(() -> new NewEpoch(node, 10).fork(CLUSTER, "staging"))
                 .hasMessageContaining("has barred");
 
         StoreRecord.replace(node, barred, found.value());
-        assertThat(isRefused(Duration.ZERO)).isTrue();
+        assertThat(isRefused()).isTrue();
     }
 
-    private void askTheMembers() {
-        Config config = original.configOf(1, Map.of());
-        await().until(() -> StoreFork.namesUnforkedMember(config, "another"));
-        hasUnforkedMember = () -> StoreFork.namesUnforkedMember(config, "staging");
+    private void forkTheMembers(String clusterId) {
+        original.stopAll();
+        StoreFork.fork(original.configOf(1, Map.of()), clusterId);
+        elect();
     }
 
     private void elect() {
@@ -133,12 +109,16 @@ class ForkGuardTest {
     private void vouch() {
         StoreSession node = original.connect();
         StoreRecord.Stored record = StoreRecord.read(node, CLUSTER, null).orElseThrow();
-        Witnesses witnesses = Witnesses.open(node, record);
-        witnesses.add(new Witness(1, true), witnesses.presentRun(event -> {}), record);
+        Witnesses.open(node, record).add(new Witness(1, true), record);
     }
 
-    private boolean isRefused(Duration patience) throws InterruptedException {
-        StoreSession fork = original.connect();
+    private boolean isRefused() {
+        return isRefusedAt(original.members());
+    }
+
+    private boolean isRefusedAt(String members) {
+        Config config = new Config(Map.of("store.members", members));
+        StoreSession fork = original.connect(Map.of("store.members", members));
         StoreRecord.Stored found = StoreRecord.read(fork, CLUSTER, null).orElseThrow();
         StoreRecord record = found.value();
         StoreRecord knownElsewhere = new StoreRecord(
@@ -151,7 +131,9 @@ class ForkGuardTest {
                 record.newestMissing(),
                 record.forkedFrom(),
                 record.liveAtFork());
-        return new ForkGuard(fork, folder, hasUnforkedMember)
-                .isOriginal(new StoreRecord.Stored(knownElsewhere, found.path(), found.version()), patience);
+        return ForkGuard.isOriginal(
+                fork,
+                new StoreRecord.Stored(knownElsewhere, found.path(), found.version()),
+                () -> StoreFork.isForked(fork, config, "staging"));
     }
 }

@@ -34,7 +34,7 @@ class InterruptedProceduresTest {
     private static final long SKIPPED = 10;
     private static final String CLUSTER = "cluster";
 
-    private static StandaloneStore store;
+    private static LoneStore store;
     private static Path folder;
 
     enum Procedure {
@@ -48,11 +48,11 @@ class InterruptedProceduresTest {
     @BeforeAll
     static void start(@TempDir Path temporary) throws Exception {
         folder = temporary;
-        store = new StandaloneStore(folder.resolve("store"));
+        store = new LoneStore(folder.resolve("store"));
     }
 
     @AfterAll
-    static void stop() throws IOException {
+    static void stop() {
         store.close();
     }
 

@@ -48,7 +48,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three nodes' checks of an operator's own ZooKeeper, which has none of the embedded members' safeguards. */
+/** Three nodes' checks of a store whose members can't tell that it has gone back. */
 class StoreVerifierTest {
     private static final String CLUSTER = "cluster";
     private static final Duration A_WHILE = Duration.ofMillis(500);
@@ -58,7 +58,7 @@ class StoreVerifierTest {
     private String clusterId = CLUSTER;
     private List<OwnLedgers.Held> onDisk = List.of();
     private Path folder;
-    private StandaloneStore store;
+    private LoneStore store;
 
     private record Process(StoreSession session, MarkFile marks, StoreVerifier verifier) implements AutoCloseable {
         boolean is(Level level) {
@@ -81,7 +81,7 @@ class StoreVerifierTest {
     @BeforeEach
     void seed(@TempDir Path temporary) throws Exception {
         folder = temporary;
-        store = keep(new StandaloneStore(folder.resolve("store")));
+        store = keep(new LoneStore(folder.resolve("store")));
         try (StoreSession session = tool(store)) {
             long fence = new Lease(session, "test").take().orElseThrow();
             new TableWriter(session).write(Commits.seed(fence, CLUSTER, 4));
@@ -184,7 +184,7 @@ class StoreVerifierTest {
 
     @Test
     void acceptingALossDoesNotTurnACopyIntoTheCluster() throws Exception {
-        StandaloneStore copy = keep(new StandaloneStore(store.snapshotTo(folder.resolve("copy"))));
+        LoneStore copy = keep(new LoneStore(store.snapshotTo(folder.resolve("copy"))));
         assertThatThrownBy(new NewEpoch(keep(tool(copy)))::acceptLoss).hasMessageContaining("cleave fork");
     }
 
@@ -293,7 +293,7 @@ class StoreVerifierTest {
 
     @Test
     void aCopyAtAnotherAddressIsRefusedUntilAnOperatorSaysThatTheStoreHasMoved() throws Exception {
-        StandaloneStore copy = keep(new StandaloneStore(store.snapshotTo(folder.resolve("copy"))));
+        LoneStore copy = keep(new LoneStore(store.snapshotTo(folder.resolve("copy"))));
         Process first = start(0, copy);
         Process second = start(1, copy);
         first.awaitRefusal("may be a copy of another store");
@@ -307,7 +307,7 @@ class StoreVerifierTest {
 
     @Test
     void aNodeThatIsAdmittedByAnotherStoreWritesNoChainToItsOwn() throws Exception {
-        StandaloneStore other = keep(new StandaloneStore(store.snapshotTo(folder.resolve("other"))));
+        LoneStore other = keep(new LoneStore(store.snapshotTo(folder.resolve("other"))));
         Process first = start(0, store);
         start(1, store);
         await().until(() -> first.is(Level.CONFIRMED));
@@ -402,7 +402,7 @@ class StoreVerifierTest {
         start(0, store.address(), false).awaitRefusal("written with other keys");
     }
 
-    private Process start(int node, StandaloneStore at) throws Exception {
+    private Process start(int node, LoneStore at) throws Exception {
         return start(node, at.address());
     }
 
@@ -448,7 +448,7 @@ class StoreVerifierTest {
                 .lastLedgerId();
     }
 
-    private static Table admit(StandaloneStore at, int node) {
+    private static Table admit(LoneStore at, int node) {
         Address nowhere = new Address("127.0.0.1", 1);
         NodeInfo info = new NodeInfo(node, "machine" + node, nowhere, nowhere, nowhere);
         return commit(
@@ -457,7 +457,7 @@ class StoreVerifierTest {
                         new Change.PutMember(new Member(info, 0, new Incarnation(node, version), true, false))));
     }
 
-    private static Table commit(StandaloneStore at, LongFunction<List<Change>> changes) {
+    private static Table commit(LoneStore at, LongFunction<List<Change>> changes) {
         try (StoreSession session = tool(at)) {
             long fence = new Lease(session, "test").take().orElseThrow();
             Table before = new TableReader(session).load().orElseThrow();
@@ -476,7 +476,7 @@ class StoreVerifierTest {
         }
     }
 
-    private static StoreSession tool(StandaloneStore at) {
+    private static StoreSession tool(LoneStore at) {
         StoreSession session =
                 new StoreSession(new Config(Map.of("store.members", at.address(), "coordinator.lease", "1s")));
         await().until(session::isConnected);

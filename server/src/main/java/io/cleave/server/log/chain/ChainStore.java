@@ -29,9 +29,6 @@ public final class ChainStore {
     private static final int ATTEMPTS = 10;
     private static final long TIMEOUT_MILLIS = 2_000;
 
-    /** After any other, a write may or may not have landed. */
-    private static final Set<Code> VERDICTS = Set.of(Code.OK, Code.BADVERSION, Code.NODEEXISTS, Code.NONODE);
-
     /** A chain with the store's count of its writes. */
     public record Stored(Chain chain, int version) {
         /** Never if it lacks a ledger or a fence, which can't be done without. */
@@ -52,7 +49,6 @@ public final class ChainStore {
     private final String folder;
     private final Layout layout;
     private final Map<Long, Stored> newest = new ConcurrentHashMap<>();
-    private final UnansweredWrites unanswered = new UnansweredWrites();
     private final AtomicReference<Removals> removals = new AtomicReference<>(new Removals(RemovedLogs.NONE, 0));
     private final Doubts doubts = new Doubts();
 
@@ -229,9 +225,9 @@ public final class ChainStore {
 
     private CompletableFuture<Chain> update(
             long logId, UnaryOperator<Chain> change, List<Op> checks, int attemptsLeft) {
-        return fetchForChange(logId).thenCompose(before -> {
+        return fetch(logId).thenCompose(before -> {
             Chain after = change.apply(before.chain());
-            if (after.equals(before.chain()) && !unanswered.contains(logId, before)) {
+            if (after.equals(before.chain())) {
                 return CompletableFuture.completedFuture(after);
             }
             return write(logId, after, before.version(), checks).thenCompose(code -> {
@@ -244,28 +240,6 @@ public final class ChainStore {
                         : (lostRace ? forgetIfAhead(logId) : CompletableFuture.<Void>completedFuture(null))
                                 .thenCompose(ignored -> CompletableFuture.<Chain>failedFuture(
                                         KeeperException.create(code, path(logId))));
-            });
-        });
-    }
-
-    /**
-     * If it reads back a write that was never answered, it sends that again, which lands if the store's leader lacks it.
-     * If the leader has it, its followers may not, so the caller must then write the chain even if it is unchanged.
-     */
-    private CompletableFuture<Stored> fetchForChange(long logId) {
-        return fetch(logId).thenCompose(found -> {
-            List<Op> checks = unanswered.checksOf(logId, found).orElse(null);
-            if (checks == null) {
-                return CompletableFuture.completedFuture(found);
-            }
-            return write(logId, found.chain(), found.version() - 1, checks).thenCompose(code -> {
-                if (code == Code.OK) {
-                    return CompletableFuture.completedFuture(found);
-                }
-                // Another's write may have got that version, and a read that follows a refusal shows it.
-                return VERDICTS.contains(code)
-                        ? fetch(logId)
-                        : CompletableFuture.failedFuture(KeeperException.create(code, path(logId)));
             });
         });
     }
@@ -305,7 +279,6 @@ public final class ChainStore {
                 .thenApply(found -> {
                     found.ifPresent(read -> removals.updateAndGet(old -> read.version() >= old.version() ? read : old));
                     newest.keySet().removeIf(removed()::hasLog);
-                    unanswered.forgetLogs(removed()::hasLog);
                     return removals();
                 });
     }
@@ -319,13 +292,7 @@ public final class ChainStore {
     }
 
     private Stored remember(long logId, Stored stored) {
-        return newest.merge(
-                logId,
-                stored,
-                (old, now) -> now.version() > old.version()
-                                || (now.version() == old.version() && unanswered.contains(logId, old))
-                        ? now
-                        : old);
+        return newest.merge(logId, stored, (old, now) -> now.version() > old.version() ? now : old);
     }
 
     private CompletableFuture<Code> write(long logId, Chain chain, int expectedVersion, List<Op> checks) {
@@ -353,15 +320,12 @@ public final class ChainStore {
                         store.creation(path(logId), bytes));
     }
 
-    /** An answer that comes after the timeout still counts, so a store that is merely slow costs no further writes. */
+    /** An answer that comes after the timeout still counts. */
     private CompletableFuture<Code> send(long logId, Stored result, List<Op> checks, Op edit) {
         List<Op> edits = Stream.concat(checks.stream(), Stream.of(edit)).toList();
         return timed(store.transact(edits).whenComplete((code, failure) -> {
-            if (failure != null || !VERDICTS.contains(code)) {
-                unanswered.add(logId, result, checks);
-            } else if (code == Code.OK) {
+            if (code == Code.OK) {
                 remember(logId, result);
-                unanswered.forgetThrough(logId, result.version());
             }
         }));
     }

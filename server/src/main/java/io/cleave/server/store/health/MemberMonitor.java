@@ -2,7 +2,6 @@ package io.cleave.server.store.health;
 
 import io.cleave.core.ring.Address;
 import io.cleave.server.config.Config;
-import io.cleave.server.config.Role;
 import io.cleave.server.config.Setting;
 import io.cleave.server.process.FailStop;
 import io.cleave.server.store.ServerReport;
@@ -30,7 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Asks each store member every second whether it serves. A session can't tell, since it works as long as any majority
- * does. The question is ZooKeeper's own {@code srvr}, so an ensemble that Cleave doesn't run answers it too.
+ * does. The question is ZooKeeper's own {@code srvr}.
  */
 public final class MemberMonitor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MemberMonitor.class);
@@ -40,10 +39,6 @@ public final class MemberMonitor implements AutoCloseable {
 
     private final Config config;
     private final ZKClientConfig settings;
-
-    /** Only a process that is a member itself knows that the others are Cleave's, and have a port for more questions. */
-    private final boolean embedded;
-
     private final List<Probe> probes;
 
     /** Two threads for each member, its poll and a status's question, so that a frozen one doesn't delay the news of the others. */
@@ -52,7 +47,6 @@ public final class MemberMonitor implements AutoCloseable {
     public MemberMonitor(Config config) {
         List<Address> members = config.addresses(Setting.STORE_MEMBERS);
         this.config = config;
-        embedded = config.given().containsKey(Setting.ROLES) && config.roles().contains(Role.STORE);
         settings = StoreSession.clientSettings(config);
         probes = IntStream.range(0, members.size())
                 .mapToObj(index -> new Probe(index + 1, members.get(index)))
@@ -127,8 +121,7 @@ public final class MemberMonitor implements AutoCloseable {
         public synchronized void run() {
             CompletableFuture<MemberHealth> awaited = wanted.getAndSet(null);
             MemberHealth.State state = ask();
-            String refusal =
-                    embedded && state != MemberHealth.State.SERVING ? EmbeddedStore.refusalOf(address, config) : "";
+            String refusal = state != MemberHealth.State.SERVING ? EmbeddedStore.refusalOf(address, config) : "";
             MemberHealth now = new MemberHealth(
                     id, address, state, Arrays.stream(connectMs).min().orElseThrow(), refusal);
             if (state != latest.getNow(now).state()) {
@@ -155,7 +148,6 @@ public final class MemberMonitor implements AutoCloseable {
         }
     }
 
-    /** An ensemble whose operators have forbidden the question shows only that it runs, which has to do. */
     private static MemberHealth.State stateOf(ServerReport answer) {
         if (answer.text().isBlank()) {
             return MemberHealth.State.UNREACHABLE;

@@ -1,10 +1,15 @@
 package io.cleave.server.store.member;
 
 import java.io.IOException;
+import java.util.function.Supplier;
 import org.apache.jute.InputArchive;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.data.Stat;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.util.SerializeUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A member's tree and files. Whenever it joins a leader, that leader's tree replaces both. ZooKeeper would rather cut
@@ -13,16 +18,25 @@ import org.apache.zookeeper.server.util.SerializeUtils;
 final class MemberDatabase extends VerifyingPeer.FailStopDatabase {
     private final MemberFiles files;
     private final MemberDisk disk;
+    private final Supplier<byte[]> introduction;
     private volatile long droppedAt;
 
-    MemberDatabase(MemberFiles files, MemberDisk disk) {
+    /** @param introduction the answer to {@link OwnMembers#ASKED} */
+    MemberDatabase(MemberFiles files, MemberDisk disk, Supplier<byte[]> introduction) {
         super(files);
+        this.introduction = introduction;
         this.files = files;
         this.disk = disk;
     }
 
     CheckedTree tree() {
         return (CheckedTree) getDataTree();
+    }
+
+    @Override
+    public byte[] getData(String path, Stat stat, @Nullable Watcher watcher) throws KeeperException.NoNodeException {
+        byte[] stored = super.getData(path, stat, watcher);
+        return path.equals(OwnMembers.ASKED) ? introduction.get() : stored;
     }
 
     @Override

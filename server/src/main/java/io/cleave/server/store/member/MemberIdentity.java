@@ -47,6 +47,12 @@ final class MemberIdentity {
         return record != null && record.storeId().equals(storeId);
     }
 
+    /** Empty until it has joined a leader. */
+    String recordedStoreId() {
+        MemberRecord record = recorded;
+        return record == null ? "" : record.storeId();
+    }
+
     long processId() {
         return processId;
     }

@@ -4,6 +4,7 @@ import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.store.MemberRecord;
 import io.cleave.server.store.MemberStatus;
+import io.cleave.server.store.StoreSession;
 import io.cleave.server.util.ConfigException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -59,10 +60,15 @@ public final class StoreFork {
     }
 
     /**
-     * Whether a configured member is an embedded one that has served in a store which {@link #fork} hasn't given to that
-     * cluster. It blocks. A ZooKeeper of the operator's own doesn't answer, and so never counts.
+     * Whether {@link #fork} has given the session's store to that cluster. The member that it has reached must say so, and
+     * no other that is configured may say otherwise. It blocks.
      */
-    public static boolean namesUnforkedMember(Config config, String newClusterId) {
+    public static boolean isForked(StoreSession session, Config config, String newClusterId) {
+        return OwnMembers.storeIdOf(session, config).equals(Optional.of(storeIdOf(newClusterId)))
+                && !namesUnforkedMember(config, newClusterId);
+    }
+
+    private static boolean namesUnforkedMember(Config config, String newClusterId) {
         return config.addresses(Setting.STORE_MEMBERS).stream()
                 .flatMap(member -> StatusExchange.fetch(member, config.keys()).stream())
                 .filter(status -> status.trust() == MemberStatus.Trust.CAUGHT_UP)

@@ -80,9 +80,10 @@ final class VerifyingPeer extends QuorumPeer {
         root = roll.ensemble().root();
         MemberFiles files = disk.open(roll.ensemble().size() > 1);
         setTxnFactory(files);
-        database = new MemberDatabase(files, disk);
+        MemberIdentity own = new MemberIdentity(roll.ensemble(), disk.recordFile());
+        identity = own;
+        database = new MemberDatabase(files, disk, () -> OwnMembers.answerOf(own));
         setZKDatabase(database);
-        identity = new MemberIdentity(roll.ensemble(), disk.recordFile());
         succession = new Succession(this, roll, identity);
         guard = new ElectionGuard(this, roll, disk, identity, succession, refusal);
         for (int id = 1; id <= roll.ensemble().size(); id++) {

@@ -92,7 +92,7 @@ final class StoreCheck {
             return Optional.of(Refusals.copy(here, record, consentFile()));
         }
         // Before the check, so that it can't vouch for a store that restarts after it.
-        long run = witnesses(found).presentRun(onChange);
+        Witnesses ofThisRun = witnesses(found);
         StoreRecord next = missing(marks, onDisk, record)
                 .map(what -> record.withObjection(what + ", as " + self() + " remembers", marks.newest()))
                 .or(() -> aheadOfCopiedDisk(clusterId, record).map(why -> record.withObjection(why, TableMark.NONE)))
@@ -109,7 +109,7 @@ final class StoreCheck {
         if (record.tableEpoch() > 0 && config.roles().contains(Role.NODE)) {
             new CarriedSettings(session).noteHeard(config.number(Setting.NODE_ID), checked);
         }
-        accept(checked, marks, run);
+        accept(checked, marks, ofThisRun);
         return Optional.empty();
     }
 
@@ -177,12 +177,12 @@ final class StoreCheck {
                 .map(what -> Refusals.newerThanDisk(node, what));
     }
 
-    private void accept(StoreRecord.Stored record, Marks marks, long run) {
+    private void accept(StoreRecord.Stored record, Marks marks, Witnesses ofThisRun) {
         accepted = record.value();
         markFile.foundIn(session.location(), marks);
         if (config.roles().contains(Role.NODE)) {
             boolean hasMarks = !marks.tables().isEmpty();
-            witnesses(record).add(new WitnessQuorum.Witness(config.number(Setting.NODE_ID), hasMarks), run, record);
+            ofThisRun.add(new WitnessQuorum.Witness(config.number(Setting.NODE_ID), hasMarks), record);
         }
         session.trust().checked(record);
     }

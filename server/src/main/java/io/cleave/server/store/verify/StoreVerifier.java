@@ -14,6 +14,8 @@ import io.cleave.server.store.StoreSession;
 import io.cleave.server.store.StoreTrust;
 import io.cleave.server.store.StoreTrust.Level;
 import io.cleave.server.store.TableReader;
+import io.cleave.server.store.member.OwnMembers;
+import io.cleave.server.util.ConfigException;
 import io.cleave.server.util.IntervalLimiter;
 import java.time.Duration;
 import java.util.List;
@@ -60,6 +62,7 @@ public final class StoreVerifier implements AutoCloseable {
     private @Nullable StoreCheck check;
     private long checkedConnection;
     private boolean confirmed;
+    private boolean hasUsedStore;
     private final IntervalLimiter explanations = new IntervalLimiter(EXPLAIN_EVERY);
     private long connectedAtNanos = System.nanoTime();
 
@@ -181,6 +184,12 @@ public final class StoreVerifier implements AutoCloseable {
                 try {
                     verify();
                     boolean unused = wake.tryAcquire(LOOK_AGAIN.toMillis(), TimeUnit.MILLISECONDS);
+                } catch (OwnMembers.Refused stock) {
+                    if (stock.isCertain() && !hasUsedStore) {
+                        throw new ConfigException(String.valueOf(stock.getMessage()));
+                    }
+                    refuse(trust.round(), String.valueOf(stock.getMessage()));
+                    Thread.sleep(LOOK_AGAIN.toMillis());
                 } catch (StoreException | CompletionException e) {
                     LOG.debug("can't check the store", e);
                     if (e instanceof StoreException failure && failure.isForWantOfRights()) {
@@ -200,7 +209,12 @@ public final class StoreVerifier implements AutoCloseable {
         session.current(); // Replaces a session that is locked out, even if nothing else needs the store.
         long round = trust.round();
         String cluster = clusterId.get();
-        if (!session.isConnected() || cluster.isEmpty()) {
+        if (!session.isConnected()) {
+            return;
+        }
+        session.checkMember();
+        hasUsedStore = true;
+        if (cluster.isEmpty()) {
             return;
         }
         StoreCheck current = checkOfThisConnection();

@@ -8,10 +8,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.proto.SetDataRequest;
 
@@ -48,18 +45,6 @@ public final class PausedChains {
                             : result;
                 });
         return new ChainStore(slow, Scheduler.SYSTEM);
-    }
-
-    /** While {@code cutOff} says so, its writes reach the store but are reported as lost. It uses the newest session. */
-    public static ChainStore losingAnswers(Supplier<StoreSession> session, BooleanSupplier cutOff) {
-        Znodes lossy = (Znodes) Proxy.newProxyInstance(
-                Znodes.class.getClassLoader(), new Class<?>[] {Znodes.class}, (self, method, arguments) -> {
-                    Object result = method.invoke(ZooKeeperZnodes.onceTrusted(session.get()), arguments);
-                    return method.getName().equals("transact") && cutOff.getAsBoolean()
-                            ? ((CompletableFuture<?>) result).thenApply(answer -> Code.CONNECTIONLOSS)
-                            : result;
-                });
-        return new ChainStore(lossy, Scheduler.SYSTEM);
     }
 
     private static boolean writes(Op edit, Predicate<Chain> wanted) {

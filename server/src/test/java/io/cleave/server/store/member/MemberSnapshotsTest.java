@@ -72,7 +72,7 @@ class MemberSnapshotsTest {
     void aLateThreadDoesNotSaveATreeThatHasBeenDropped() throws IOException {
         MemberDisk disk = new MemberDisk(folder);
         MemberFiles files = disk.open(true);
-        MemberDatabase database = new MemberDatabase(files, disk);
+        MemberDatabase database = new MemberDatabase(files, disk, () -> new byte[0]);
         CheckedTree dropped = database.tree();
         database.clear();
 
@@ -86,7 +86,7 @@ class MemberSnapshotsTest {
         MemberDisk disk = new MemberDisk(folder);
         MemberFiles files = disk.open(true);
         files.save(treeAt(1), new ConcurrentHashMap<>(), true);
-        MemberDatabase database = new MemberDatabase(files, disk);
+        MemberDatabase database = new MemberDatabase(files, disk, () -> new byte[0]);
         database.loadDataBase();
         database.clear();
         database.loadDataBase();
@@ -115,7 +115,7 @@ class MemberSnapshotsTest {
     @Test
     void aCommitThatItsThreadLeftUnfinishedDoesNotFailTheNext() throws IOException {
         MemberDisk disk = new MemberDisk(folder);
-        MemberDatabase database = new MemberDatabase(disk.open(true), disk);
+        MemberDatabase database = new MemberDatabase(disk.open(true), disk, () -> new byte[0]);
         for (long zxid : new long[] {1, 3}) {
             TxnHeader header = new TxnHeader(1, 1, zxid, 1, ZooDefs.OpCode.setData);
             Request commit = new Request(header, new SetDataTxn("/", new byte[0], 1), null);
@@ -129,7 +129,7 @@ class MemberSnapshotsTest {
         MemberDisk disk = new MemberDisk(folder);
         MemberFiles files = disk.open(true);
         files.save(treeAt(0), new ConcurrentHashMap<>(), true);
-        MemberDatabase database = new MemberDatabase(files, disk);
+        MemberDatabase database = new MemberDatabase(files, disk, () -> new byte[0]);
         for (int zxid = 1; zxid <= 2; zxid++) {
             TxnHeader header = new TxnHeader(1, 1, zxid, 1, ZooDefs.OpCode.setData);
             database.append(new Request(header, new SetDataTxn("/", new byte[0], zxid), null));

@@ -65,7 +65,7 @@ class UnreachableFilesTest {
         MemberDisk disk = new MemberDisk(folder);
         MemberFiles files = disk.open(true);
         files.save(new CheckedTree(), new ConcurrentHashMap<>(), true);
-        MemberDatabase database = new MemberDatabase(files, disk);
+        MemberDatabase database = new MemberDatabase(files, disk, () -> new byte[0]);
         database.loadDataBase();
         TxnHeader acknowledged = new TxnHeader(1, 1, 1, 1, ZooDefs.OpCode.setData);
         database.append(new Request(acknowledged, new SetDataTxn("/", new byte[0], 1), null));

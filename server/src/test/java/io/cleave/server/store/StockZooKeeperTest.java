@@ -7,49 +7,50 @@ import static io.cleave.server.store.StoreSteps.replace;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cleave.core.knownbugs.KnownBug;
-import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
-import io.cleave.core.table.Table;
+import io.cleave.server.config.Config;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
-import io.cleave.server.log.chain.PausedChains;
+import io.cleave.server.process.FailStop;
+import io.cleave.server.store.member.OwnMembers;
+import io.cleave.server.store.verify.MarkFile;
+import io.cleave.server.store.verify.OwnLedgers;
+import io.cleave.server.store.verify.StoreVerifier;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
+import org.apache.zookeeper.server.ZooKeeperServer;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeer.QuorumServer;
 import org.apache.zookeeper.server.quorum.flexible.QuorumMaj;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
-/** Three stock ZooKeeper members, such as an operator may bring. Embedded members write their first files. */
-class OwnZooKeeperTest {
-    private static final int FIRST_PORT = 12_200;
+/** Stock ZooKeeper servers, on files that Cleave's members wrote: no cluster uses them, and one can leave them. */
+class StockZooKeeperTest {
     private static final long LOG = new Incarnation(1, 1).logId();
     private static final Ledger FIRST = Ledger.on(Ledger.id(1, 1, 0), List.of(1, 2, 3));
     private static final Ledger NEXT = Ledger.on(Ledger.id(1, 1, 1), List.of(1, 2, 3));
-    private static final UnaryOperator<Chain> JOIN = chain -> chain.join(NEXT);
+
+    private static final String WAY_OUT = "Moving off a stock ZooKeeper";
 
     /** Among members with the same history, the highest id wins an election. */
     private static final int HOLDER = 3;
@@ -57,47 +58,23 @@ class OwnZooKeeperTest {
     private static final List<Integer> OTHERS = List.of(1, 2);
 
     private final List<QuorumPeer> stock = new ArrayList<>();
-    private final AtomicReference<StoreSession> session = new AtomicReference<>();
 
     @TempDir
     Path folder;
 
     @Test
-    void aCommitThatNoQuorumTookIsNotRead() throws Exception {
+    void aCommitThatNoQuorumTookIsNeitherReadNorBackedUp() throws Exception {
         try (LocalEnsemble store = LocalEnsemble.found(folder, 3)) {
             commit(store, 1);
             leaveOnOneMember(store, () -> commit(store, 2));
-
             assertThat(versionAt(store, OTHERS.get(0))).isEqualTo(1);
             assertThat(versionAt(store, HOLDER)).isEqualTo(2);
-            assertIsNotReadAt(store, HOLDER);
 
-            StoreSession moving =
-                    store.connect(Map.of("store.members", addressOf(store, HOLDER) + "," + addressOf(store, 1)));
-            await().until(() -> {
-                moving.hangUp();
-                moving.awaitConnection(Duration.ofSeconds(1));
-                return moving.member().getPort() == portOf(HOLDER);
-            });
-            assertThat(tableFor(moving).version()).isEqualTo(1);
-        }
-    }
+            assertIsRefused(new TableReader(ownOnly(store, HOLDER))::load);
+            assertIsRefused(new Lease(ownOnly(store, OTHERS.get(0)), "another")::take);
 
-    @Test
-    void aCommitThatNoQuorumTookIsNotReadInPlaceOfTheTrueOne() throws Exception {
-        try (LocalEnsemble store = LocalEnsemble.found(folder, 3)) {
-            commit(store, 1);
-            leaveOnOneMember(store, () -> commit(store, 2));
-
-            StoreSession holder = sessionAt(store, OTHERS.get(0));
-            Lease lease = new Lease(holder, "another");
-            long fence = await().until(lease::take, taken -> taken.isPresent()).orElseThrow();
-            Commit truly = Commits.lead(2, fence);
-            assertThat(new TableWriter(holder).write(truly)).isEqualTo(TableWriter.Verdict.COMMITTED);
-
-            assertThat(tableFor(holder).snapshot().commitId()).isEqualTo(truly.id());
-            assertThat(versionAt(store, HOLDER)).isEqualTo(2);
-            assertIsNotReadAt(store, HOLDER);
+            Backup backup = backupOnceTheHolderHasStopped(store, OTHERS.get(0));
+            assertThat(backup.table().version()).isEqualTo(1);
         }
     }
 
@@ -107,95 +84,118 @@ class OwnZooKeeperTest {
             commit(store, 1);
             leaveOnOneMember(store, () -> commit(store, 2));
             makeHolderLead(store);
+            assertThat(versionAt(store, HOLDER)).isEqualTo(2);
 
-            long version = tableFor(sessionAt(store, HOLDER)).version();
-
-            KnownBug.stillShows(
-                    "uncommitted-write-returns", () -> assertThat(version).isEqualTo(1));
+            assertIsRefused(new TableReader(ownOnly(store, HOLDER))::load);
         }
     }
 
     @Test
-    void anotherProcessDoesNotReadAJoinThatNoQuorumTook() throws Exception {
+    void aJoinThatNoQuorumTookIsNeitherReadNorBackedUp() throws Exception {
         try (LocalEnsemble store = LocalEnsemble.found(folder, 3)) {
-            leaveJoinOnOneMember(store, false);
-
-            long last = lastLedgerFor(new ChainStore(sessionAt(store, HOLDER)));
-
-            KnownBug.stillShows(
-                    "uncommitted-write-returns", () -> assertThat(last).isEqualTo(FIRST.id()));
-        }
-    }
-
-    private static void assertIsNotReadAt(LocalEnsemble store, int id) {
-        TableReader reader = new TableReader(sessionAt(store, id));
-        await().untilAsserted(() -> assertThatThrownBy(reader::load).hasMessageContaining("hold different tables"));
-    }
-
-    private static Table tableFor(StoreSession session) {
-        return await().ignoreExceptionsInstanceOf(StoreException.class)
-                .until(() -> new TableReader(session).load(), Optional::isPresent)
-                .orElseThrow();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"false, false", "false, true", "true, false"})
-    void aWriterIsToldThatItsLedgerHasJoinedOnlyOnceEveryMemberHasIt(boolean holderLeads, boolean isFirst)
-            throws Exception {
-        try (LocalEnsemble store = LocalEnsemble.found(folder, 3)) {
-            ChainStore writer = leaveJoinOnOneMember(store, isFirst);
-            if (holderLeads) {
-                makeHolderLead(store);
-            }
-
-            session.set(sessionAt(store, HOLDER));
-            assertThat(untilAnswered(writer, JOIN).lastLedgerId()).isEqualTo(NEXT.id());
-
-            for (int id : OTHERS) {
-                StoreSession other = sessionAt(store, id);
-                other.catchUp();
-                assertThat(lastLedgerFor(new ChainStore(other))).isEqualTo(NEXT.id());
-            }
-        }
-    }
-
-    @Test
-    void aWriterThatHasReadItsUncommittedJoinDoesNotUndoTheClosingThatTookItsPlace() throws Exception {
-        try (LocalEnsemble store = LocalEnsemble.found(folder, 3)) {
-            ChainStore writer = leaveJoinOnOneMember(store, false);
-            session.set(sessionAt(store, HOLDER));
-            assertThat(lastLedgerFor(writer)).isEqualTo(NEXT.id());
-
-            Chain closing = untilAnswered(new ChainStore(sessionAt(store, OTHERS.get(0))), Chain::closing);
-
-            assertThat(untilAnswered(writer, JOIN)).isEqualTo(closing);
-        }
-    }
-
-    private ChainStore leaveJoinOnOneMember(LocalEnsemble store, boolean isFirst) throws Exception {
-        commit(store, 1);
-        session.set(store.connect());
-        AtomicBoolean cutOff = new AtomicBoolean();
-        ChainStore writer = PausedChains.losingAnswers(this::session, cutOff::get);
-        // Another log makes the folder of the chains.
-        await().ignoreExceptions()
-                .until(() -> writer.update(isFirst ? LOG + 1 : LOG, chain -> chain.join(FIRST))
-                        .thenApply(written -> true)
-                        .join());
-        leaveOnOneMember(store, () -> {
-            cutOff.set(true);
-            await().until(() -> {
-                assertThatThrownBy(() -> writer.update(LOG, JOIN).join()).isInstanceOf(CompletionException.class);
-                return lastLedgerFor(new ChainStore(session())) == NEXT.id();
+            commit(store, 1);
+            StoreSession writer = store.connect();
+            untilAnswered(new ChainStore(writer), chain -> chain.join(FIRST));
+            leaveOnOneMember(store, () -> {
+                untilAnswered(new ChainStore(writer), chain -> chain.join(NEXT));
+                writer.close();
             });
-            cutOff.set(false);
-            session().close();
-        });
-        return writer;
+            assertThat(lastLedgerFor(new ChainStore(sessionAt(store, HOLDER)))).isEqualTo(NEXT.id());
+
+            StoreSession node = ownOnly(store, HOLDER);
+            try (MarkFile marks = new MarkFile(Files.createDirectories(folder.resolve("node")))) {
+                CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+                new Thread(
+                                new FailStop(exitCode::complete),
+                                () -> verifierOf(node, marks).start())
+                        .start();
+
+                assertThat(exitCode).succeedsWithin(Duration.ofMinutes(1)).isEqualTo(FailStop.BAD_CONFIGURATION);
+                assertThatThrownBy(() -> new ChainStore(node).read(LOG).join())
+                        .hasCauseInstanceOf(StoreException.class);
+            }
+
+            Backup backup = backupOnceTheHolderHasStopped(store, HOLDER);
+            try (LocalEnsemble own = LocalEnsemble.found(folder.resolve("own"), 1)) {
+                new Restoration(own.connect()).restore(backup, false);
+                assertThat(lastLedgerFor(new ChainStore(own.connect()))).isEqualTo(FIRST.id());
+            }
+        }
     }
 
-    private StoreSession session() {
-        return Objects.requireNonNull(session.get());
+    /** Such a copy used to inherit the original's witnesses, and so pass for the true store. */
+    @Test
+    void aRunningProcessLeavesAStandaloneServerThatTakesAMembersPlace() throws Exception {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 1)) {
+            commit(store, 1);
+            TableReader reader = new TableReader(ownOnly(store, 1));
+            assertThat(reader.version()).isEqualTo(1);
+            store.stopAll();
+
+            File data = store.folderOf(1).resolve("store/data").toFile();
+            ServerCnxnFactory alone = ServerCnxnFactory.createFactory(socketOf(store, 1, 0), 0);
+            alone.startup(new ZooKeeperServer(data, data, 500));
+            try {
+                assertThat(versionAt(store, 1)).isEqualTo(1);
+                assertIsRefused(reader::version);
+            } finally {
+                alone.shutdown();
+            }
+        }
+    }
+
+    private StoreVerifier verifierOf(StoreSession session, MarkFile marks) {
+        Config config = new Config(Map.of(
+                "roles",
+                "node",
+                "node.id",
+                "1",
+                "data.dir",
+                folder.resolve("node").toString()));
+        return new StoreVerifier(
+                config, session, marks, () -> "cluster", ledger -> true, new OwnLedgers(Optional::empty, List::of));
+    }
+
+    /** While the holder runs, a backup that was read at the given server is refused. */
+    private Backup backupOnceTheHolderHasStopped(LocalEnsemble store, int readAt) throws InterruptedException {
+        Config all = store.configOf(1, Map.of());
+        Backup doubtful = completeBackup(sessionAt(store, readAt));
+        assertThatThrownBy(() -> StockCopies.checkAgreeWith(doubtful, all))
+                .hasMessageContaining("hold something else than")
+                .hasMessageContaining("[" + store.address(HOLDER) + "]");
+
+        QuorumPeer holder = stock.stream()
+                .filter(each -> each.getMyId() == HOLDER)
+                .findAny()
+                .orElseThrow();
+        stock.remove(holder);
+        holder.shutdown();
+        holder.join();
+        return await().ignoreExceptionsInstanceOf(StoreException.class)
+                .until(
+                        () -> {
+                            Backup backup = completeBackup(store.connect());
+                            StockCopies.checkAgreeWith(backup, all);
+                            return backup;
+                        },
+                        any -> true);
+    }
+
+    private static Backup completeBackup(StoreSession session) {
+        return await().ignoreExceptionsInstanceOf(StoreException.class)
+                .until(() -> Backup.take(session), backup -> !backup.running());
+    }
+
+    private static StoreSession ownOnly(LocalEnsemble store, int id) {
+        return OwnMembers.require(sessionAt(store, id), store.configOf(id, Map.of()));
+    }
+
+    private static void assertIsRefused(ThrowingCallable call) {
+        await().untilAsserted(() -> assertThatThrownBy(call)
+                .hasMessageContaining(WAY_OUT)
+                .isInstanceOfSatisfying(
+                        OwnMembers.Refused.class,
+                        refusal -> assertThat(refusal.isCertain()).isTrue()));
     }
 
     private static long lastLedgerFor(ChainStore reader) {
@@ -269,11 +269,7 @@ class OwnZooKeeperTest {
     }
 
     private static StoreSession sessionAt(LocalEnsemble store, int id) {
-        return store.connect(Map.of("store.members", addressOf(store, id)));
-    }
-
-    private static String addressOf(LocalEnsemble store, int id) {
-        return store.host() + ":" + portOf(id);
+        return store.connect(Map.of("store.members", store.address(id).toString()));
     }
 
     private void awaitServing() {
@@ -283,12 +279,7 @@ class OwnZooKeeperTest {
     private void startStock(LocalEnsemble store, int id) throws IOException {
         Map<Long, QuorumServer> members = new HashMap<>();
         for (int each = 1; each <= 3; each++) {
-            members.put(
-                    (long) each,
-                    new QuorumServer(
-                            each,
-                            new InetSocketAddress(store.host(), portOf(each) + 1),
-                            new InetSocketAddress(store.host(), portOf(each) + 2)));
+            members.put((long) each, new QuorumServer(each, socketOf(store, each, 1), socketOf(store, each, 2)));
         }
         File data = store.folderOf(id).resolve("store/data").toFile();
         QuorumPeer member = new QuorumPeer();
@@ -301,13 +292,14 @@ class OwnZooKeeperTest {
         member.setInitLimit(50);
         member.setSyncLimit(50);
         member.setQuorumVerifier(new QuorumMaj(members), false);
-        member.setCnxnFactory(ServerCnxnFactory.createFactory(new InetSocketAddress(store.host(), portOf(id)), 0));
+        member.setCnxnFactory(ServerCnxnFactory.createFactory(socketOf(store, id, 0), 0));
         member.initialize();
         stock.add(member);
         member.start();
     }
 
-    private static int portOf(int id) {
-        return FIRST_PORT + 4 * id;
+    /** The very ports that the member had. */
+    private static InetSocketAddress socketOf(LocalEnsemble store, int id, int offset) {
+        return new InetSocketAddress(store.host(), store.address(id).port() + offset);
     }
 }

@@ -1,0 +1,73 @@
+package io.cleave.server.store.member;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cleave.server.config.Config;
+import io.cleave.server.store.LocalEnsemble;
+import io.cleave.server.store.MemberStatus;
+import io.cleave.server.store.StoreSession;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OwnMembersTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void aMemberSaysTheSameOfItsStoreInASessionAsInAPoll() {
+        try (LocalEnsemble store = LocalEnsemble.found(folder, 1)) {
+            MemberStatus polled = LocalEnsemble.await()
+                    .until(() -> StatusExchange.fetch(store.address(1), Optional.empty()), Optional::isPresent)
+                    .orElseThrow();
+
+            assertThat(OwnMembers.storeIdOf(store.connect(), store.configOf(1, Map.of())))
+                    .contains(polled.identity().storeId());
+        }
+    }
+
+    /** As a member of 5ad369d does. While it gives no answer it isn't used, but that is no reason to exit. */
+    @Test
+    void aServerThatIntroducesItselfOnlyInAPollIsUsedOnceItHas() throws Exception {
+        try (LocalEnsemble store = new LocalEnsemble(folder, 1)) {
+            Config config = store.configOf(1, Map.of());
+            ServerCnxnFactory server = ServerCnxnFactory.createFactory(
+                    new InetSocketAddress(store.host(), store.address(1).port()), 0);
+            server.startup(new ZooKeeperServer(folder.toFile(), folder.toFile(), 500));
+            try (StatusExchange polls = new StatusExchange(Ensemble.of(config));
+                    StoreSession session = OwnMembers.require(store.connect(), config)) {
+                AtomicReference<Optional<MemberStatus>> answer = new AtomicReference<>(Optional.empty());
+                polls.answerWith(answer::get);
+                assertThatThrownBy(session::checkMember)
+                        .isInstanceOfSatisfying(
+                                OwnMembers.Refused.class,
+                                refusal -> assertThat(refusal.isCertain()).isFalse());
+
+                answer.set(Optional.of(new MemberStatus(
+                        1,
+                        MemberStatus.Trust.CAUGHT_UP,
+                        1,
+                        1,
+                        1,
+                        "",
+                        MemberStatus.Progress.NONE,
+                        new MemberStatus.Identity("older", true, List.of(store.address(1)), 1),
+                        "")));
+
+                LocalEnsemble.await()
+                        .ignoreExceptions()
+                        .until(() -> OwnMembers.storeIdOf(session, config), Optional.of("older")::equals);
+            } finally {
+                server.shutdown();
+            }
+        }
+    }
+}
