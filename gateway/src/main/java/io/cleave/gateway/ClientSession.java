@@ -28,6 +28,7 @@ import io.cleave.server.kafka.wire.ApiVersionsApi;
 import io.cleave.server.kafka.wire.ConnectionHandler;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.LateRequestGuard;
+import io.cleave.server.kafka.wire.Ordering;
 import io.cleave.server.kafka.wire.Retirable;
 import io.cleave.server.process.PauseDetector;
 import java.time.Duration;
@@ -45,7 +46,7 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.jspecify.annotations.Nullable;
 
-/** Decides where each request of one client's connection goes. A new Kafka API gets its case in {@link #query}. */
+/** Decides where each request of one client's connection goes. A new Kafka API gets its case in {@link #routeOf}. */
 final class ClientSession implements ConnectionHandler {
     /** A node tries for up to 10 s to reach a topic's owner. */
     private static final RetryPolicy CHANGE = RetryPolicy.atMostOnce(Duration.ofSeconds(12));
@@ -131,37 +132,31 @@ final class ClientSession implements ConnectionHandler {
         if (request.api() == Api.METADATA) {
             impatient.noteMetadata(request);
         }
-        switch (request.api()) {
-            case API_VERSIONS -> {
-                String cluster = Objects.requireNonNullElse(upstream.queryEngine.clusterId(), "");
-                greeting.answer(request, cluster, SingleBroker.ID);
-            }
-            case INIT_PRODUCER_ID -> CoordinatorApis.initProducerId(request);
-            case PRODUCE -> {
-                hasAppended = true;
-                PendingProduce production =
-                        PendingProduce.of(this, request, pauses.earliestArrival(request.arrivedAtNanos()));
-                impatient.inTurn(
-                        request,
-                        production,
-                        () -> submit(upstream.appendEngine, request, () -> upstream.appends.add(production)));
-            }
-            default -> {
-                if (deleter == null) {
-                    clientKey = sender.clientKey(request);
-                    connectedAtNanos = request.followsGreeting() ? unansweredAtNanos : acceptedAtNanos;
-                    backlogNanos = request.followsGreeting() ? 0 : acceptedAtNanos - earliestArrivalNanos;
-                    deleter = upstream.deletions.newClient(connectedAtNanos - backlogNanos);
-                }
-                if (request.api() == Api.DELETE_TOPICS || request.api().isHarmfulIfLate()) {
-                    Retirable socket = request.retirable();
-                    upstream.onQueryThread(() -> upstream.deletions.changesTopics(deleter(), socket));
-                }
-                long pausesBefore = pauses.count();
-                var unused = sender.admit(request, task -> submit(upstream.queryEngine, request, task));
-                inTurn(upstream, request, () -> query(upstream, request, () -> pauses.count() != pausesBefore));
-            }
+        Runnable route =
+                routeOf(upstream, request, request.api().ordering().takesClaim() ? pausedFromNow() : () -> false);
+        if (request.api() == Api.PRODUCE
+                || request.api() == Api.API_VERSIONS
+                || request.api() == Api.INIT_PRODUCER_ID) {
+            route.run();
+            return;
         }
+        if (deleter == null) {
+            clientKey = sender.clientKey(request);
+            connectedAtNanos = request.lateness().followsGreeting() ? unansweredAtNanos : acceptedAtNanos;
+            backlogNanos = request.lateness().followsGreeting() ? 0 : acceptedAtNanos - earliestArrivalNanos;
+            deleter = upstream.deletions.newClient(connectedAtNanos - backlogNanos);
+        }
+        if (request.api().changesTopics()) {
+            Retirable socket = request.lateness().retirable();
+            upstream.onQueryThread(() -> upstream.deletions.changesTopics(deleter(), socket));
+        }
+        var unused = sender.admit(request, task -> submit(upstream.queryEngine, request, task));
+        inTurn(upstream, request, () -> query(request, route));
+    }
+
+    private BooleanSupplier pausedFromNow() {
+        long before = pauses.count();
+        return () -> pauses.count() != before;
     }
 
     private void inTurn(Upstream upstream, KafkaRequest request, Runnable query) {
@@ -193,48 +188,81 @@ final class ClientSession implements ConnectionHandler {
         engine.submit(() -> request.guarded(work), () -> request.hangUp("the gateway is stopping"));
     }
 
-    /** @param wasPaused whether this process has been paused since the request came */
-    private void query(Upstream upstream, KafkaRequest request, BooleanSupplier wasPaused) {
+    private void query(KafkaRequest request, Runnable route) {
         if (request.api().isHarmfulIfLate() && lateRequests.mayBeLate(request)) {
             request.hangUp(LateRequestGuard.REASON);
-            return;
+        } else {
+            route.run();
         }
-        switch (request.api()) {
-            case FETCH -> fetches(upstream).handle(request);
-            case LIST_OFFSETS -> forward(upstream, request, new ListOffsetsCall(request));
-            case METADATA -> metadata(upstream, request, wasPaused);
-            case DELETE_TOPICS -> upstream.deletions.delete(deleter(), request);
-            case DELETE_RECORDS -> deleteRecords(forwarder(upstream), request, wasPaused);
-            case DESCRIBE_CONFIGS -> describeConfigs(forwarder(upstream), request);
-            case DESCRIBE_CLUSTER ->
-                forward(
-                        upstream,
-                        request,
-                        readIfSound(request, new DescribeClusterRequestData())
-                                .onAnswer(response -> request.answer(broker.cluster(response))));
-            case DESCRIBE_LOG_DIRS ->
-                forwarder(upstream)
-                        .inTurn(
-                                request,
-                                () -> forward(
-                                        upstream,
-                                        request,
-                                        new DescribeLogDirsCall(
-                                                request, forwarder(upstream).ring())));
-            case FIND_COORDINATOR,
-                    JOIN_GROUP,
-                    SYNC_GROUP,
-                    HEARTBEAT,
-                    LEAVE_GROUP,
-                    OFFSET_COMMIT,
-                    OFFSET_FETCH,
-                    OFFSET_DELETE,
-                    LIST_GROUPS,
-                    DESCRIBE_GROUPS,
-                    DELETE_GROUPS -> groups(upstream).handle(request);
-            default ->
-                forwarder(upstream).forwardUnlessLate(request, VerbatimCall.toAnyNode(request, CHANGE), wasPaused);
+    }
+
+    /**
+     * It has no default, so a request without a route doesn't compile.
+     *
+     * @param wasPaused for a change: whether this process has been paused since it came
+     */
+    private Runnable routeOf(Upstream upstream, KafkaRequest request, BooleanSupplier wasPaused) {
+        return switch (request.api()) {
+            case CREATE_TOPICS, CREATE_PARTITIONS, ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS ->
+                () -> passOn(forwarder(upstream), request, wasPaused);
+            case API_VERSIONS -> () -> greet(upstream, request);
+            case INIT_PRODUCER_ID -> () -> CoordinatorApis.initProducerId(request);
+            case PRODUCE -> () -> produce(upstream, request);
+            case FETCH -> () -> fetches(upstream).handle(request);
+            case LIST_OFFSETS -> () -> forward(upstream, request, new ListOffsetsCall(request));
+            case METADATA -> () -> metadata(upstream, request, wasPaused);
+            case DELETE_TOPICS -> () -> upstream.deletions.delete(deleter(), request);
+            case DELETE_RECORDS -> () -> deleteRecords(forwarder(upstream), request, wasPaused);
+            case DESCRIBE_CONFIGS -> () -> describeConfigs(forwarder(upstream), request);
+            case DESCRIBE_CLUSTER -> () -> describeCluster(forwarder(upstream), request);
+            case DESCRIBE_LOG_DIRS -> () -> describeLogDirs(forwarder(upstream), request);
+            case FIND_COORDINATOR -> () -> groups(upstream).findCoordinator(request);
+            case JOIN_GROUP -> () -> groups(upstream).join(request);
+            case SYNC_GROUP -> () -> groups(upstream).sync(request);
+            case HEARTBEAT -> () -> groups(upstream).heartbeat(request);
+            case LEAVE_GROUP -> () -> groups(upstream).leave(request);
+            case OFFSET_COMMIT -> () -> groups(upstream).commit(request);
+            case OFFSET_FETCH -> () -> groups(upstream).fetchOffsets(request);
+            case OFFSET_DELETE -> () -> groups(upstream).deleteOffsets(request);
+            case LIST_GROUPS -> () -> groups(upstream).listAll(request);
+            case DESCRIBE_GROUPS -> () -> groups(upstream).describe(request);
+            case DELETE_GROUPS -> () -> groups(upstream).delete(request);
+        };
+    }
+
+    /** For a request that any node can serve, and whose answer names no node. A read is repeated freely, and a change never. */
+    private static void passOn(Forwarder forwarder, KafkaRequest request, BooleanSupplier wasPaused) {
+        if (request.api().ordering() == Ordering.CHANGES_NOTHING) {
+            forwarder.forward(
+                    request,
+                    readIfSound(request, request.api().key().messageType.newRequest()));
+        } else {
+            forwarder.forwardUnlessLate(request, VerbatimCall.toAnyNode(request, CHANGE), wasPaused);
         }
+    }
+
+    private void greet(Upstream upstream, KafkaRequest request) {
+        greeting.answer(request, Objects.requireNonNullElse(upstream.queryEngine.clusterId(), ""), SingleBroker.ID);
+    }
+
+    private void produce(Upstream upstream, KafkaRequest request) {
+        hasAppended = true;
+        PendingProduce production = PendingProduce.of(this, request, pauses.earliestArrival(request.arrivedAtNanos()));
+        impatient.inTurn(
+                request,
+                production,
+                () -> submit(upstream.appendEngine, request, () -> upstream.appends.add(production)));
+    }
+
+    private void describeCluster(Forwarder forwarder, KafkaRequest request) {
+        forwarder.forward(
+                request,
+                readIfSound(request, new DescribeClusterRequestData())
+                        .onAnswer(response -> request.answer(broker.cluster(response))));
+    }
+
+    private static void describeLogDirs(Forwarder forwarder, KafkaRequest request) {
+        forwarder.inTurn(request, () -> forwarder.forward(request, new DescribeLogDirsCall(request, forwarder.ring())));
     }
 
     private static void describeConfigs(Forwarder forwarder, KafkaRequest request) {

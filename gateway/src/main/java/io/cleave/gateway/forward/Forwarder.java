@@ -7,8 +7,8 @@ import io.cleave.client.internal.transport.Guest;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.core.Clock;
 import io.cleave.core.ring.Ring;
-import io.cleave.server.kafka.order.Ordering;
 import io.cleave.server.kafka.wire.KafkaRequest;
+import io.cleave.server.kafka.wire.Ordering;
 import io.cleave.server.process.PauseDetector;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +77,7 @@ public final class Forwarder implements Activity {
 
     /** Runs {@code send} on this thread, once it is the turn of a request whose answer may be huge. */
     public void inTurn(KafkaRequest request, Runnable send) {
-        CompletableFuture<Void> turn = request.awaitTurn();
+        CompletableFuture<Void> turn = request.memory().awaitTurn();
         if (turn.isDone()) {
             send.run();
         } else {
@@ -87,7 +87,7 @@ public final class Forwarder implements Activity {
 
     /** About a group. The changes to topics come through {@link #forwardUnlessLate}. */
     private static boolean isChange(KafkaRequest request) {
-        return Ordering.of(request.api()) == Ordering.CLAIM_AND_RING;
+        return request.api().ordering() == Ordering.CLAIM_AND_RING;
     }
 
     /**
@@ -218,7 +218,7 @@ public final class Forwarder implements Activity {
          */
         private void sendIfStillWanted(long now) {
             if (progress.change != null && wanted == null) {
-                wanted = progress.change.isStillWanted();
+                wanted = progress.change.lateness().isStillWanted();
                 var unused = wanted.thenRunAsync(() -> {}, thread);
             }
             isHeldUp |= wanted != null && !wanted.isDone();

@@ -77,62 +77,73 @@ public final class GroupRouter {
         this.gateway = gateway;
     }
 
-    public void handle(KafkaRequest request) {
-        switch (request.api()) {
-            case FIND_COORDINATOR ->
-                FindCoordinatorApi.handle(
-                        request, group -> Optional.of(new FindCoordinatorApi.Location(SingleBroker.ID, gateway)));
-            case JOIN_GROUP -> {
-                JoinGroupRequestData join = request.parse(new JoinGroupRequestData());
-                Duration hold = Duration.ofMillis(Math.max(join.rebalanceTimeoutMs(), join.sessionTimeoutMs()));
-                forwardAndWait(
-                        request,
-                        join.groupId(),
-                        hold,
-                        raw -> raw.parse(new JoinGroupResponseData()).errorCode(),
-                        new JoinGroupResponseData().setErrorCode(NO_ROOM));
-            }
-            case SYNC_GROUP ->
-                forwardAndWait(
-                        request,
-                        request.parse(new SyncGroupRequestData()).groupId(),
-                        USUAL_REBALANCE_TIMEOUT,
-                        raw -> raw.parse(new SyncGroupResponseData()).errorCode(),
-                        new SyncGroupResponseData().setErrorCode(NO_ROOM));
-            case HEARTBEAT ->
-                forwarder.forward(
-                        request,
-                        promptCall(
-                                request,
-                                request.parse(new HeartbeatRequestData()).groupId(),
-                                raw -> raw.parse(new HeartbeatResponseData()).errorCode()));
-            case LEAVE_GROUP ->
-                forwardAfterOffsets(
-                        request,
-                        promptCall(
-                                request,
-                                request.parse(new LeaveGroupRequestData()).groupId(),
-                                raw -> raw.parse(new LeaveGroupResponseData()).errorCode()));
-            case OFFSET_COMMIT -> {
-                OffsetCommitRequestData asked = request.parse(new OffsetCommitRequestData());
-                repeats.admit(request, asked).ifPresent(expectRepeat -> commit(request, asked.groupId(), expectRepeat));
-            }
-            case OFFSET_FETCH -> fetchOffsets(request);
-            case OFFSET_DELETE -> deleteOffsets(request);
-            case LIST_GROUPS ->
-                forwarder.inTurn(request, () -> forwarder.forward(request, new RingRefresh(() -> list(request))));
-            case DESCRIBE_GROUPS ->
-                forwarder.inTurn(request, () -> forwarder.forward(request, ManyGroupsCall.describe(request)));
-            case DELETE_GROUPS -> forwardAfterOffsets(request, ManyGroupsCall.delete(request));
-            default -> throw new IllegalArgumentException(request.api() + " isn't about groups");
-        }
+    public void findCoordinator(KafkaRequest request) {
+        FindCoordinatorApi.handle(
+                request, group -> Optional.of(new FindCoordinatorApi.Location(SingleBroker.ID, gateway)));
     }
 
-    private void fetchOffsets(KafkaRequest request) {
+    public void join(KafkaRequest request) {
+        JoinGroupRequestData join = request.parse(new JoinGroupRequestData());
+        Duration hold = Duration.ofMillis(Math.max(join.rebalanceTimeoutMs(), join.sessionTimeoutMs()));
+        forwardAndWait(
+                request,
+                join.groupId(),
+                hold,
+                raw -> raw.parse(new JoinGroupResponseData()).errorCode(),
+                new JoinGroupResponseData().setErrorCode(NO_ROOM));
+    }
+
+    public void sync(KafkaRequest request) {
+        forwardAndWait(
+                request,
+                request.parse(new SyncGroupRequestData()).groupId(),
+                USUAL_REBALANCE_TIMEOUT,
+                raw -> raw.parse(new SyncGroupResponseData()).errorCode(),
+                new SyncGroupResponseData().setErrorCode(NO_ROOM));
+    }
+
+    public void heartbeat(KafkaRequest request) {
+        String group = request.parse(new HeartbeatRequestData()).groupId();
+        forwarder.forward(
+                request,
+                promptCall(
+                        request,
+                        group,
+                        raw -> raw.parse(new HeartbeatResponseData()).errorCode()));
+    }
+
+    public void leave(KafkaRequest request) {
+        String group = request.parse(new LeaveGroupRequestData()).groupId();
+        forwardAfterOffsets(
+                request,
+                promptCall(
+                        request,
+                        group,
+                        raw -> raw.parse(new LeaveGroupResponseData()).errorCode()));
+    }
+
+    public void commit(KafkaRequest request) {
+        OffsetCommitRequestData asked = request.parse(new OffsetCommitRequestData());
+        repeats.admit(request, asked).ifPresent(expectRepeat -> commit(request, asked.groupId(), expectRepeat));
+    }
+
+    public void listAll(KafkaRequest request) {
+        forwarder.inTurn(request, () -> forwarder.forward(request, new RingRefresh(() -> list(request))));
+    }
+
+    public void describe(KafkaRequest request) {
+        forwarder.inTurn(request, () -> forwarder.forward(request, ManyGroupsCall.describe(request)));
+    }
+
+    public void delete(KafkaRequest request) {
+        forwardAfterOffsets(request, ManyGroupsCall.delete(request));
+    }
+
+    public void fetchOffsets(KafkaRequest request) {
         OffsetFetchRequestData asked = request.parse(new OffsetFetchRequestData());
         RequestLine.Persistent fetch =
                 persistently(request, asked.groupId(), GroupRouter::isRefusedFetch, () -> {}, response -> {
-                    if (request.isFromLibrdkafka() && isRefusedFetch(response)) {
+                    if (request.client().refetchesOffsetsOnlyAfterHangUp() && isRefusedFetch(response)) {
                         // It would never ask again, as it does after a lost connection.
                         request.hangUp("no node served the group's offsets in time");
                     } else {
@@ -142,7 +153,7 @@ public final class GroupRouter {
         line.add(asked.topics() == null ? done -> forwarder.inTurn(request, () -> fetch.send(done)) : fetch);
     }
 
-    private void deleteOffsets(KafkaRequest request) {
+    public void deleteOffsets(KafkaRequest request) {
         EarlierAttempts earlier = new EarlierAttempts();
         line.add(persistently(
                 request,
@@ -157,7 +168,10 @@ public final class GroupRouter {
         forwarder.forward(
                 request,
                 new ListGroupsCall(
-                        asked, forwarder.ring(), request::keepPartOfResponse, list -> GroupLists.send(request, list)));
+                        asked,
+                        forwarder.ring(),
+                        request.memory()::keepPartOfResponse,
+                        list -> GroupLists.send(request, list)));
     }
 
     /** A rebalance may take minutes, so its requests have memory of their own, and don't keep appends out. */
@@ -171,12 +185,12 @@ public final class GroupRouter {
         VerbatimCall call =
                 VerbatimCall.toOwnerOf(GroupIds.hash(group), request, new RetryPolicy(Integer.MAX_VALUE, wait, wait));
         int bytes = request.size() + WAITING_OVERHEAD_BYTES;
-        MemoryPool share = request.shareOf(waitingBytes);
+        MemoryPool share = request.memory().shareOf(waitingBytes);
         if (!share.tryTake(bytes)) {
             request.answer(ifNoRoom);
             return;
         }
-        request.discardBody();
+        request.memory().discardBody();
         call.refusedIf(raw -> errorOf.apply(raw) == NOT_COORDINATOR)
                 .onAnswer(response -> {
                     share.giveBack(bytes);

@@ -50,7 +50,7 @@ final class ManyGroupsCall<R> implements Call<String> {
         this.request = request;
         this.policy = policy;
         this.shape = shape;
-        request.holdEntries(ids.size());
+        request.memory().holdEntries(ids.size());
         ids.forEach(id -> results.put(id, shape.unanswered().apply(id)));
     }
 
@@ -124,7 +124,7 @@ final class ManyGroupsCall<R> implements Call<String> {
     @Override
     public List<String> answered(List<String> ids, ApiMessage response) {
         if (request.api() == Api.DESCRIBE_GROUPS) {
-            request.keepPartOfResponse(((RawMessage) response).body().remaining());
+            request.memory().keepPartOfResponse(((RawMessage) response).body().remaining());
         }
         Iterator<R> answers = shape.results().apply((RawMessage) response).iterator();
         List<String> refused = new ArrayList<>();

@@ -11,7 +11,6 @@ import io.cleave.server.kafka.produce.BatchChecker;
 import io.cleave.server.kafka.produce.ProduceApi;
 import io.cleave.server.kafka.produce.ProduceRequest;
 import io.cleave.server.kafka.produce.ProducerKind;
-import io.cleave.server.kafka.wire.ApiVersionsApi;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RequestMetrics;
 import java.nio.ByteBuffer;
@@ -57,7 +56,7 @@ public final class PendingProduce {
     PendingProduce(
             Object source,
             ProduceRequest asked,
-            boolean isFromJava,
+            boolean renumbersTimedOutBatches,
             int bytes,
             long nowNanos,
             Consumer<ProduceResponseData> answer) {
@@ -81,7 +80,7 @@ public final class PendingProduce {
             response.responses().add(answers);
         }
         unfinished = batches.size();
-        isImpatient = isFromJava
+        isImpatient = renumbersTimedOutBatches
                 && asked.timeoutMs() < JAVAS_DEFAULT_TIMEOUT_MILLIS
                 && !batches.isEmpty()
                 && Batches.isIdempotent(batches.get(0).records);
@@ -101,7 +100,7 @@ public final class PendingProduce {
         PendingProduce production = new PendingProduce(
                 source,
                 asked,
-                ApiVersionsApi.isFromJava(request),
+                request.client().renumbersTimedOutBatches(),
                 request.size(),
                 asked.acks() == 0 ? request.arrivedAtNanos() : earliestArrivalNanos,
                 response -> request.onIoThread(() -> send(request, asked.acks(), response)));

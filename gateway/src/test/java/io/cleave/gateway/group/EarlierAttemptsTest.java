@@ -54,8 +54,8 @@ class EarlierAttemptsTest {
             },
             new Random(0),
             Runnable::run);
-    private final ClientEnd client =
-            new ClientEnd(new GroupRouter(forwarder, new MemoryPool(20_000), new Address("here", 1))::handle);
+    private final ClientEnd client = new ClientEnd(
+            GroupRequests.routedBy(new GroupRouter(forwarder, new MemoryPool(20_000), new Address("here", 1))));
 
     @ParameterizedTest
     @CsvSource({"NONE, NONE", "ILLEGAL_GENERATION, REQUEST_TIMED_OUT", "UNKNOWN_MEMBER_ID, REQUEST_TIMED_OUT"})

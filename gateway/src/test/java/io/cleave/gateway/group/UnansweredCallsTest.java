@@ -47,8 +47,8 @@ class UnansweredCallsTest {
             },
             new Random(0),
             Runnable::run);
-    private final ClientEnd client =
-            new ClientEnd(new GroupRouter(forwarder, new MemoryPool(20_000), new Address("here", 1))::handle);
+    private final ClientEnd client = new ClientEnd(
+            GroupRequests.routedBy(new GroupRouter(forwarder, new MemoryPool(20_000), new Address("here", 1))));
 
     @Test
     void aRequestBehindASlowJoinDoesNotCostTheConnection() {

@@ -32,8 +32,8 @@ class WaitingSyncsTest {
     private boolean isRefused(String token) {
         Forwarder forwarder =
                 new Forwarder(new ModelOwners().transport(0), SystemClock.INSTANCE, new Random(0), Runnable::run);
-        ClientEnd client =
-                new ClientEnd(token, new GroupRouter(forwarder, waitingBytes, new Address("here", 1))::handle);
+        ClientEnd client = new ClientEnd(
+                token, GroupRequests.routedBy(new GroupRouter(forwarder, waitingBytes, new Address("here", 1))));
         client.send(new SyncGroupRequestData().setGroupId("g"), VERSION);
         return client.receive(new SyncGroupResponseData(), VERSION).isPresent();
     }

@@ -32,7 +32,6 @@ import io.cleave.server.admin.api.TokenOrder;
 import io.cleave.server.admin.api.TokenView;
 import io.cleave.server.config.Setting;
 import io.cleave.server.kafka.wire.Api;
-import io.cleave.server.kafka.wire.LimitedApis;
 import io.cleave.server.security.KeyFolder;
 import io.cleave.server.security.Tokens;
 import java.nio.file.Path;
@@ -145,7 +144,9 @@ class TenantsIT {
 
         for (Address door : doors) {
             try (TenantSocket socket = new TenantSocket(door, tenant)) {
-                for (Api api : LimitedApis.CHECKED) {
+                for (Api api : Stream.of(Api.values())
+                        .filter(each -> each.access() == Api.Access.BY_NAME)
+                        .toList()) {
                     var versions = Api.advertised().apiKeys().find(api.key().id);
                     for (int version = Math.max(versions.minVersion(), api.key().oldestVersion());
                             version <= versions.maxVersion();

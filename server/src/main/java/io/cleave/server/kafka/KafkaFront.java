@@ -253,7 +253,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         @Override
         public void handle(KafkaRequest request) {
             if (lane.equals(queryThread)) {
-                lane = queryThreads.laneOn(queryThread, request.principalName());
+                lane = queryThreads.laneOn(queryThread, request.access().principalName());
             }
             if (!greeting.admits(request)) {
                 return;
@@ -267,45 +267,52 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 hurry();
             }
             justFetched = request.api() == Api.FETCH;
-            switch (request.api()) {
-                case PRODUCE -> produce.handle(request);
-                case API_VERSIONS -> {
-                    sender.hear(request);
-                    greeting.answer(request, clusterId.get(), self.id());
-                }
-                case FETCH -> request.on(thread, () -> fetcher.handle(request));
-                case LIST_OFFSETS -> request.on(thread, () -> listOffsets.handle(request, thread));
-                case METADATA -> request.on(thread, () -> metadata.handle(request, lateRequests, thread));
-                case CREATE_TOPICS ->
-                    after(inTurn(announced, request), request, () -> topicAdmin.create(request, thread));
-                case CREATE_PARTITIONS ->
-                    after(inTurn(announced, request), request, () -> createPartitions.handle(request, thread));
-                case DELETE_TOPICS ->
-                    after(turns.turnOf(request), request, () -> topicAdmin.delete(request, caller, thread));
-                case ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS, DELETE_RECORDS ->
-                    after(inTurn(announced, request), request, () -> admin.handle(request, thread));
-                case DESCRIBE_CONFIGS, DESCRIBE_CLUSTER, DESCRIBE_LOG_DIRS -> admin.handle(request, thread);
-                case INIT_PRODUCER_ID -> request.on(thread, () -> CoordinatorApis.initProducerId(request));
-                case FIND_COORDINATOR,
-                        JOIN_GROUP,
-                        SYNC_GROUP,
-                        HEARTBEAT,
-                        LEAVE_GROUP,
-                        OFFSET_COMMIT,
-                        OFFSET_FETCH,
-                        OFFSET_DELETE,
-                        LIST_GROUPS,
-                        DESCRIBE_GROUPS,
-                        DELETE_GROUPS -> groups.handle(request);
+            Runnable work = handlerOf(request);
+            if (request.api() == Api.PRODUCE || request.api() == Api.API_VERSIONS) {
+                work.run();
+            } else if (request.api().isHarmfulIfLate()) {
+                request.after(CompletableFuture.allOf(announced, turns.turnOf(request)), thread, work);
+            } else if (request.api().changesTopics()) {
+                request.after(turns.turnOf(request), thread, work);
+            } else {
+                request.on(thread, work);
             }
         }
 
-        private CompletableFuture<Void> inTurn(CompletableFuture<Void> announced, KafkaRequest request) {
-            return CompletableFuture.allOf(announced, turns.turnOf(request));
+        /** It has no default, so a request without a handler doesn't compile. */
+        private Runnable handlerOf(KafkaRequest request) {
+            return switch (request.api()) {
+                case PRODUCE -> () -> produce.handle(request);
+                case API_VERSIONS -> () -> greet(request);
+                case FETCH -> () -> fetcher.handle(request);
+                case LIST_OFFSETS -> () -> listOffsets.handle(request, thread);
+                case METADATA -> () -> metadata.handle(request, lateRequests, thread);
+                case CREATE_TOPICS -> () -> topicAdmin.create(request, thread);
+                case CREATE_PARTITIONS -> () -> createPartitions.handle(request, thread);
+                case DELETE_TOPICS -> () -> topicAdmin.delete(request, caller, thread);
+                case ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS -> () -> admin.alterConfigs(request, thread);
+                case DELETE_RECORDS -> () -> admin.deleteRecords(request, thread);
+                case DESCRIBE_CONFIGS -> () -> admin.describeConfigs(request, thread);
+                case DESCRIBE_CLUSTER -> () -> admin.describeCluster(request);
+                case DESCRIBE_LOG_DIRS -> () -> admin.describeLogDirs(request, thread);
+                case INIT_PRODUCER_ID -> () -> CoordinatorApis.initProducerId(request);
+                case FIND_COORDINATOR -> () -> groups.findCoordinator(request);
+                case JOIN_GROUP -> () -> groups.join(request);
+                case SYNC_GROUP -> () -> groups.sync(request);
+                case HEARTBEAT -> () -> groups.heartbeat(request);
+                case LEAVE_GROUP -> () -> groups.leave(request);
+                case OFFSET_COMMIT -> () -> groups.commit(request);
+                case OFFSET_FETCH -> () -> groups.fetchOffsets(request);
+                case OFFSET_DELETE -> () -> groups.deleteOffsets(request);
+                case LIST_GROUPS -> () -> groups.list(request);
+                case DESCRIBE_GROUPS -> () -> groups.describe(request);
+                case DELETE_GROUPS -> () -> groups.delete(request);
+            };
         }
 
-        private void after(CompletableFuture<Void> mayBegin, KafkaRequest request, Runnable work) {
-            request.after(mayBegin, thread, work);
+        private void greet(KafkaRequest request) {
+            sender.hear(request);
+            greeting.answer(request, clusterId.get(), self.id());
         }
 
         @Override

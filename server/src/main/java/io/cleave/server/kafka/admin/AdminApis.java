@@ -10,7 +10,7 @@ import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
-/** The handlers of this package, as one node has them. */
+/** The handlers of this package, as one node has them. Each is called on the thread that it is given. */
 public final class AdminApis {
     private static final int FEW_NAMES_BYTES = 512;
 
@@ -35,25 +35,34 @@ public final class AdminApis {
         return describeConfigs.size() > FEW_NAMES_BYTES;
     }
 
-    private void describeConfigs(KafkaRequest request, Executor thread) {
+    public void describeConfigs(KafkaRequest request, Executor thread) {
         if (describesMany(request)) {
-            request.after(request.awaitTurn(), thread, () -> describeConfigs.handle(request, thread));
+            request.after(
+                    request.memory().awaitTurn(),
+                    thread,
+                    () -> describeConfigs.handle(request, guarding(request, thread)));
         } else {
-            describeConfigs.handle(request, thread);
+            describeConfigs.handle(request, guarding(request, thread));
         }
     }
 
-    public void handle(KafkaRequest request, Executor queryThread) {
-        Executor thread = task -> request.on(queryThread, task);
-        thread.execute(() -> {
-            switch (request.api()) {
-                case DESCRIBE_CONFIGS -> describeConfigs(request, thread);
-                case ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS -> alterConfigs.handle(request, thread);
-                case DELETE_RECORDS -> deleteRecords.handle(request, thread);
-                case DESCRIBE_CLUSTER -> describeCluster.handle(request);
-                case DESCRIBE_LOG_DIRS -> describeLogDirs.handle(request, thread);
-                default -> throw new IllegalArgumentException(request.api() + " has its handler elsewhere");
-            }
-        });
+    public void alterConfigs(KafkaRequest request, Executor thread) {
+        alterConfigs.handle(request, guarding(request, thread));
+    }
+
+    public void deleteRecords(KafkaRequest request, Executor thread) {
+        deleteRecords.handle(request, guarding(request, thread));
+    }
+
+    public void describeCluster(KafkaRequest request) {
+        describeCluster.handle(request);
+    }
+
+    public void describeLogDirs(KafkaRequest request, Executor thread) {
+        describeLogDirs.handle(request, guarding(request, thread));
+    }
+
+    private static Executor guarding(KafkaRequest request, Executor thread) {
+        return task -> request.on(thread, task);
     }
 }

@@ -60,11 +60,14 @@ record AlterConfigsApi(SettingsEditor editor, Supplier<SettingRules> rules) {
             }
         }
         var unusedChain = editor.apply(
-                        List.copyOf(changes.values()), (Boolean) asked.get("validate_only"), request::isStillWanted)
+                        List.copyOf(changes.values()),
+                        (Boolean) asked.get("validate_only"),
+                        request.lateness()::isStillWanted)
                 .thenRun(() -> thread.execute(() -> {
                     changes.values().forEach(change -> audit(request, change));
                     changes.forEach((resource, change) -> outcomes.put(resource, change.refusal));
-                    var unused = request.foundMissing(changes.values().stream()
+                    var unused = request.lateness()
+                            .foundMissing(changes.values().stream()
                                     .filter(change -> change.proposed != null
                                             && errorOf(change.refusal) == Errors.UNKNOWN_TOPIC_OR_PARTITION)
                                     .map(change -> change.topic)
@@ -94,7 +97,7 @@ record AlterConfigsApi(SettingsEditor editor, Supplier<SettingRules> rules) {
     private void audit(KafkaRequest request, SettingsEditor.Change change) {
         Errors error = errorOf(change.refusal);
         if (change.proposed != null && (error == Errors.NONE || error == Errors.REQUEST_TIMED_OUT)) {
-            request.audit(ConfigMessages.describe(change.topic, change.proposed, rules.get()), error);
+            request.access().audit(ConfigMessages.describe(change.topic, change.proposed, rules.get()), error);
         }
     }
 

@@ -36,10 +36,12 @@ record DeleteRecordsApi(Broker broker, LogReader logs) {
         List<RecordDeletion> deletions =
                 items.stream().map(RecordDeletions.Item::deletion).toList();
         // The check and the place in the node's queue are one step, so no retry can come between them.
-        var unused = request.catchUpWithClient()
+        var unused = request.lateness()
+                .catchUpWithClient()
                 .thenRun(() -> {
-                    String doubt = request.actUnlessLate(
-                            () -> broker.deleteRecords(request.senderRing(), deletions, stored::complete));
+                    String doubt = request.lateness()
+                            .actUnlessLate(() ->
+                                    broker.deleteRecords(request.lateness().senderRing(), deletions, stored::complete));
                     if (doubt != null) {
                         request.closeAfterAnswer();
                         Errors error = doubt.equals(ChangeClaim.GUEST_OVERTAKEN)
@@ -52,11 +54,13 @@ record DeleteRecordsApi(Broker broker, LogReader logs) {
                 .exceptionally(request::fail);
         return stored.thenComposeAsync(
                 results -> {
-                    CompletableFuture<Void> told = request.foundMissing(IntStream.range(0, results.size())
-                            .filter(i -> errorOf(items.get(i), results.get(i)) == Errors.UNKNOWN_TOPIC_OR_PARTITION)
-                            .mapToObj(i -> items.get(i).topic())
-                            .distinct()
-                            .toList());
+                    CompletableFuture<Void> told = request.lateness()
+                            .foundMissing(IntStream.range(0, results.size())
+                                    .filter(i ->
+                                            errorOf(items.get(i), results.get(i)) == Errors.UNKNOWN_TOPIC_OR_PARTITION)
+                                    .mapToObj(i -> items.get(i).topic())
+                                    .distinct()
+                                    .toList());
                     return CompletableFuture.allOf(IntStream.range(0, results.size())
                                     .mapToObj(i -> answer(request, items.get(i), results.get(i)))
                                     .toArray(CompletableFuture[]::new))
@@ -70,7 +74,7 @@ record DeleteRecordsApi(Broker broker, LogReader logs) {
         Errors error = errorOf(item, result);
         if (error == Errors.NONE || error == Errors.REQUEST_TIMED_OUT) {
             long offset = view != null && item.beforeOffset() == RecordDeletion.END ? view.end() : item.beforeOffset();
-            request.audit(PartitionRef.label(item.topic(), item.index()) + " before=" + offset, error);
+            request.access().audit(PartitionRef.label(item.topic(), item.index()) + " before=" + offset, error);
         }
         if (view == null || error != Errors.NONE) {
             item.refuse(error);

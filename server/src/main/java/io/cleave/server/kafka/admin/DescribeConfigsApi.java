@@ -52,8 +52,9 @@ record DescribeConfigsApi(TopicDirectory directory, Supplier<SettingRules> rules
             return;
         }
         DescribeConfigsRequestData asked = request.parse(new DescribeConfigsRequestData());
-        request.holdEntries(asked.resources().size()
-                + ENTRIES_PER_DESCRIPTION * Math.min(asked.resources().size(), MAX_RESOURCES));
+        request.memory()
+                .holdEntries(asked.resources().size()
+                        + ENTRIES_PER_DESCRIPTION * Math.min(asked.resources().size(), MAX_RESOURCES));
         DescribeConfigsResponseData response = new DescribeConfigsResponseData();
         SettingRules current = rules.get();
         List<Answer> open = new ArrayList<>();

@@ -63,12 +63,12 @@ final class DescribeLogDirsApi {
             result = joinNextFullReport(thread);
         } else {
             List<PartitionRef> partitions = partitionsIn(asked);
-            request.holdEntries(partitions.size());
+            request.memory().holdEntries(partitions.size());
             Report report = new Report(thread, request::hasLostItsClient);
             result = report.resultAfter(report.add(partitions));
         }
         // A connection with many open requests isn't read, so its hang-up must be looked for.
-        request.after(result.thenCompose(done -> request.catchUpWithClient()), thread, () -> {
+        request.after(result.thenCompose(done -> request.lateness().catchUpWithClient()), thread, () -> {
             if (request.hasLostItsClient()) {
                 request.answerNothing();
             } else {

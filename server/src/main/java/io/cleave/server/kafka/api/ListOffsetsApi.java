@@ -59,7 +59,7 @@ public final class ListOffsetsApi {
         Entries.hold(request, topics, ListOffsetsTopic::partitions);
         topics.forEach(listing::add);
         if (listing.questions.stream().anyMatch(Question::isSearch)) {
-            request.after(request.awaitTurn(), thread, listing::step);
+            request.after(request.memory().awaitTurn(), thread, listing::step);
         } else {
             listing.step();
         }
@@ -121,7 +121,7 @@ public final class ListOffsetsApi {
                 some.add(questions.remove());
             }
             broker.readState(
-                    request.ring(),
+                    request.tags().ring(),
                     request.arrivedAtNanos(),
                     some.stream().map(Question::partition).toList(),
                     results -> thread.execute(() -> seen(some, results)));
@@ -154,7 +154,7 @@ public final class ListOffsetsApi {
                 return;
             }
             broker.readState(
-                    request.ring(),
+                    request.tags().ring(),
                     clock.nanos(),
                     expired.stream().map(Question::partition).toList(),
                     results -> thread.execute(() -> {

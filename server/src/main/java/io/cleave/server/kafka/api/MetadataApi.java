@@ -42,9 +42,6 @@ public final class MetadataApi {
 
     private static final int BYTES_PER_PARTITION = 48;
 
-    /** Sarama 1.22 names no software, and may have any client id. No other consumer that is tested uses this version. */
-    private static final short SARAMA_VERSION = 5;
-
     /** Longer than a failover, and shorter than the 5 s that kcat waits. */
     private static final Duration FAILOVER_WAIT = Duration.ofSeconds(4);
 
@@ -90,11 +87,11 @@ public final class MetadataApi {
             lists.listPage(request, page.get());
             return;
         }
-        if (asked.topics().isEmpty() && request.ringVersion().isPresent()) {
+        if (asked.topics().isEmpty() && request.tags().ringVersion().isPresent()) {
             handleRingQuestion(request, asked, thread);
             return;
         }
-        request.holdEntries(asked.topics().size());
+        request.memory().holdEntries(asked.topics().size());
         Set<PartitionRef> topics = new LinkedHashSet<>();
         asked.topics().forEach(topic -> topics.add(TopicIds.partition(topic.name(), topic.topicId(), 0)));
         boolean wantsTopicsCreated = asked.allowAutoTopicCreation();
@@ -105,11 +102,12 @@ public final class MetadataApi {
         for (PartitionRef topic : topics) {
             if (Refusal.of(topic) != null) {
                 entries.add(ClusterMetadata.Entry.refused(topic, Errors.INVALID_TOPIC_EXCEPTION));
-            } else if (topic.hasName() && !request.may(Permission.DESCRIBE, topic.topic())) {
+            } else if (topic.hasName() && !request.access().may(Permission.DESCRIBE, topic.topic())) {
                 entries.add(ClusterMetadata.Entry.refused(topic, Errors.TOPIC_AUTHORIZATION_FAILED));
             } else {
-                boolean creates =
-                        mayCreate && topic.hasName() && request.scope().permits(Permission.WRITE, topic.topic());
+                boolean creates = mayCreate
+                        && topic.hasName()
+                        && request.access().scope().permits(Permission.WRITE, topic.topic());
                 orders.add(TopicOrder.of(creates ? TopicAction.CREATE : TopicAction.CHECK, topic));
             }
         }
@@ -117,7 +115,7 @@ public final class MetadataApi {
         // gone, and rebalances. So a silent owner's heir is waited for.
         directory
                 .submitThroughFailover(
-                        orders, request.arrivedAtNanos() + FAILOVER_WAIT.toNanos(), request::isStillWanted)
+                        orders, request.arrivedAtNanos() + FAILOVER_WAIT.toNanos(), request.lateness()::isStillWanted)
                 .thenAccept(results -> request.on(thread, () -> {
                     for (int i = 0; i < orders.size(); i++) {
                         entries.add(entryOf(request, orders.get(i).partition(), results.get(i)));
@@ -135,11 +133,11 @@ public final class MetadataApi {
     private static ClusterMetadata.Entry entryOf(KafkaRequest request, PartitionRef asked, TopicResult result) {
         // A topic that was asked for by its id has had no name until now.
         if (result.topic() != null
-                && !request.may(Permission.DESCRIBE, result.found().name())) {
+                && !request.access().may(Permission.DESCRIBE, result.found().name())) {
             return ClusterMetadata.Entry.refused(asked, Errors.TOPIC_AUTHORIZATION_FAILED);
         }
         if (result.outcome() == Outcome.TOPIC_QUOTA_EXCEEDED) {
-            request.auditRefusal(asked.topic(), Errors.POLICY_VIOLATION);
+            request.access().auditRefusal(asked.topic(), Errors.POLICY_VIOLATION);
         }
         if (!result.isDecided()) {
             return ClusterMetadata.Entry.refused(asked, Errors.LEADER_NOT_AVAILABLE);
@@ -161,7 +159,7 @@ public final class MetadataApi {
 
     private void handleRingQuestion(KafkaRequest request, MetadataRequestData asked, Executor thread) {
         if (asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.AWAIT_RING)) {
-            ringWaits.newerThan(request.ring()).thenRun(() -> request.on(thread, () -> answerWithRing(request)));
+            ringWaits.newerThan(request.tags().ring()).thenRun(() -> request.on(thread, () -> answerWithRing(request)));
         } else if (!answerWithRing(request)) {
             refreshTable.run();
         }
@@ -191,25 +189,21 @@ public final class MetadataApi {
             Runnable granted = () -> request.on(thread, () -> {
                 request.guarded(() -> answer(request, topics));
                 // By then the connection has charged the budget for the response itself.
-                request.onIoThread(() -> request.shareOf(responses).giveBack(bytes));
+                request.onIoThread(() -> request.memory().shareOf(responses).giveBack(bytes));
             });
-            if (request.shareOf(responses).take(bytes, granted)) {
+            if (request.memory().shareOf(responses).take(bytes, granted)) {
                 granted.run();
             }
         }
     }
 
-    private static boolean seemsFromSarama(KafkaRequest request) {
-        return request.version() == SARAMA_VERSION || request.clientId().equals("sarama");
-    }
-
     private void answer(KafkaRequest request, List<ClusterMetadata.Entry> topics) {
         ClusterMetadata cluster = new ClusterMetadata(self, tables.get());
         MetadataResponseData response = cluster.describe(topics);
-        if (!topics.isEmpty() && seemsFromSarama(request)) {
+        if (!topics.isEmpty() && request.client().needsEvictedNodesListed()) {
             cluster.standInForEvictedNodes(response);
         }
-        if (request.ringVersion().isPresent() && !ringUpdates.attach(request, response)) {
+        if (request.tags().ringVersion().isPresent() && !ringUpdates.attach(request, response)) {
             refreshTable.run();
         }
         request.answer(response);

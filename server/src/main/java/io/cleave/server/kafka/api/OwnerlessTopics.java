@@ -16,10 +16,10 @@ public final class OwnerlessTopics {
     private OwnerlessTopics() {}
 
     public static boolean mayBeShownTo(KafkaRequest request, boolean wantsTopicsCreated) {
-        if (request.seemsFromLibrdkafkaConsumer(wantsTopicsCreated)) {
+        if (request.client().seemsLibrdkafkaConsumer(wantsTopicsCreated)) {
             return false;
         }
-        return !request.mayBeFromJavaConsumer() || request.clientId().startsWith(DEFAULT_PRODUCER_ID);
+        return !request.client().mayBeJavaConsumer() || request.clientId().startsWith(DEFAULT_PRODUCER_ID);
     }
 
     /**

@@ -99,7 +99,7 @@ public final class TopicListApi {
 
     /** It waits for memory first, so that a token whose clients don't read holds none of the open pages. */
     void listPage(KafkaRequest request, ListQuery query) {
-        MemoryPool share = request.shareOf(responses);
+        MemoryPool share = request.memory().shareOf(responses);
         Runnable granted = () -> thread.execute(() -> {
             var unused = answerWithPage(request, query)
                     .exceptionally(request::fail)
@@ -116,8 +116,8 @@ public final class TopicListApi {
             request.guarded(() -> request.answer(ClusterMetadata.bare(tables.get())));
             return CompletableFuture.completedFuture(null);
         }
-        request.principal().chargeAsIf(LISTING_COST_BYTES);
-        return lister.list(query.within(request.scope())).thenAccept(page -> {
+        request.access().principal().chargeAsIf(LISTING_COST_BYTES);
+        return lister.list(query.within(request.access().scope())).thenAccept(page -> {
             openPages.release();
             MetadataResponseData response = ClusterMetadata.bare(tables.get());
             if (!page.isStuckAt(query.from())) {
@@ -129,7 +129,7 @@ public final class TopicListApi {
 
     void listAll(KafkaRequest request) {
         request.on(thread, () -> {
-            waiting.computeIfAbsent(everything.within(request.scope()), query -> byVersion())
+            waiting.computeIfAbsent(everything.within(request.access().scope()), query -> byVersion())
                     .add(request);
             startListing();
         });
@@ -143,7 +143,7 @@ public final class TopicListApi {
             if (refusedUntilNanos.containsKey(query)) {
                 refuseAsTooMany(askers);
             } else {
-                askers.element().principal().chargeAsIf(LISTING_COST_BYTES);
+                askers.element().access().principal().chargeAsIf(LISTING_COST_BYTES);
                 listing = true;
                 startedAtNanos = System.nanoTime();
                 var unused = lister.list(query)
@@ -211,7 +211,7 @@ public final class TopicListApi {
         private void answerWhenThereIsRoom(KafkaRequest asker) {
             blocked = asker;
             Runnable granted = () -> thread.execute(() -> answer(asker));
-            if (asker.shareOf(responses).take(0, granted)) {
+            if (asker.memory().shareOf(responses).take(0, granted)) {
                 granted.run();
             } else {
                 makeWayIfDue(asker);
@@ -232,7 +232,8 @@ public final class TopicListApi {
             if (!asker.equals(blocked)) {
                 return;
             }
-            Predicate<KafkaRequest> sameToken = other -> other.principalName().equals(asker.principalName());
+            Predicate<KafkaRequest> sameToken = other ->
+                    other.access().principalName().equals(asker.access().principalName());
             if (System.nanoTime() - beganAtNanos < PATIENCE.toNanos()
                     || Stream.concat(askers.stream(), waiting.values().stream().flatMap(Queue::stream))
                             .allMatch(sameToken)) {

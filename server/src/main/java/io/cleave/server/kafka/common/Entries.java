@@ -27,8 +27,9 @@ public final class Entries {
 
     /** As {@link KafkaRequest#holdEntries}. A topic without partitions takes memory too. */
     public static <T> void hold(KafkaRequest request, Collection<T> topics, Function<T, Collection<?>> partitions) {
-        request.holdEntries(topics.stream()
-                .mapToLong(topic -> Math.max(1, partitions.apply(topic).size()))
-                .sum());
+        request.memory()
+                .holdEntries(topics.stream()
+                        .mapToLong(topic -> Math.max(1, partitions.apply(topic).size()))
+                        .sum());
     }
 }

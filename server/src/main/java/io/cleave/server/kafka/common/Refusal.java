@@ -136,7 +136,7 @@ public record Refusal(Errors error, String message) {
 
     /** Null if such a partition can exist, and the client may do this with it. */
     public static @Nullable Refusal ofAccess(KafkaRequest request, Permission permission, String topic, int partition) {
-        return request.may(permission, topic) ? ofName(topic, partition) : NOT_AUTHORIZED;
+        return request.access().may(permission, topic) ? ofName(topic, partition) : NOT_AUTHORIZED;
     }
 
     /** A look has no effect, so one that a deposed node couldn't finish just sends the reader elsewhere. */

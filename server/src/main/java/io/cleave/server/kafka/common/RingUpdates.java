@@ -32,13 +32,14 @@ public final class RingUpdates {
     /** For a client that only asks, and hasn't been refused. */
     public boolean attachIfNews(KafkaRequest request, ApiMessage response) {
         Table table = tables.get();
-        return delay.isDue(table, request.ring(), System.nanoTime()) && attach(table, request, response);
+        return delay.isDue(table, request.tags().ring(), System.nanoTime()) && attach(table, request, response);
     }
 
     private boolean attach(Table table, KafkaRequest request, ApiMessage response) {
-        boolean behind = request.ringVersion().isPresent() && request.ring() < table.ringVersion();
+        boolean behind =
+                request.tags().ringVersion().isPresent() && request.tags().ring() < table.ringVersion();
         if (behind) {
-            response.unknownTaggedFields().add(update(table, request.ring()));
+            response.unknownTaggedFields().add(update(table, request.tags().ring()));
         }
         return behind;
     }

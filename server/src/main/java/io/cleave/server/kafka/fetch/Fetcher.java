@@ -85,12 +85,12 @@ public final class Fetcher {
     private void start(KafkaRequest request) {
         FetchRequestData asked = request.parse(new FetchRequestData());
         Entries.hold(request, asked.topics(), topic -> topic.partitions());
-        if (!request.isLimited()) {
+        if (!request.access().isLimited()) {
             start(request, asked, Refusal::of);
             return;
         }
         // The whole request is kept until its names are authorized.
-        request.holdEntries(asked.forgottenTopicsData().size());
+        request.memory().holdEntries(asked.forgottenTopicsData().size());
         List<PartitionRef> partitions = new ArrayList<>();
         FetchMessages.forEachAsked(asked, (partition, place) -> partitions.add(partition));
         var decided = api.authorizer().decide(request, Permission.READ, partitions);

@@ -81,7 +81,7 @@ final class Poll {
 
     /** A gateway tells its readers where the topics end that an answer leaves out. */
     static boolean isForGateway(KafkaRequest request, Session session) {
-        return request.ringVersion().isPresent() && !session.isLive();
+        return request.tags().ringVersion().isPresent() && !session.isLive();
     }
 
     void start() {
@@ -154,7 +154,7 @@ final class Poll {
         }
         api.broker()
                 .readState(
-                        request.ring(),
+                        request.tags().ring(),
                         request.arrivedAtNanos(),
                         topics,
                         results -> thread.execute(() -> seen(cursors, results)));
@@ -194,7 +194,7 @@ final class Poll {
             answer();
         });
         reservedBytes = maxBytes;
-        if (request.shareOf(api.responses()).take(maxBytes, () -> thread.execute(reading::run))) {
+        if (request.memory().shareOf(api.responses()).take(maxBytes, () -> thread.execute(reading::run))) {
             reading.run();
         }
     }
@@ -269,7 +269,7 @@ final class Poll {
         if (timeout != null) {
             timeout.cancel(false);
         }
-        request.shareOf(api.responses()).giveBack(reservedBytes);
+        request.memory().shareOf(api.responses()).giveBack(reservedBytes);
         reservedBytes = 0;
         finished.run();
     }

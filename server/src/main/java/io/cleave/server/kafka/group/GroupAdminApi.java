@@ -43,8 +43,9 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares) {
     /** As in Kafka, a client asks every node and joins the answers. A gateway checks for itself that no range is left out. */
     void list(KafkaRequest request) {
         ListGroupsRequestData asked = request.parse(new ListGroupsRequestData());
-        request.holdEntries(
-                (long) asked.statesFilter().size() + asked.typesFilter().size());
+        request.memory()
+                .holdEntries(
+                        (long) asked.statesFilter().size() + asked.typesFilter().size());
         Consumer<Optional<List<GroupResponse.Summary>>> answer =
                 found -> request.on(calls.thread(), () -> GroupLists.send(request, listed(request, asked, found)));
         if (RangeTags.isIn(asked)) {
@@ -55,7 +56,7 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares) {
                                 .add(RangeTags.of(found.map(GroupList::served).orElse(List.of())));
                         request.answer(response);
                     }));
-        } else if (request.mayBeFromJavaConsumer()) {
+        } else if (request.client().mayBeJavaConsumer()) {
             // That includes Java's admin client, which keeps the groups in a map.
             shares.overlapping(answer);
         } else {
@@ -70,7 +71,7 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares) {
         ListFilter states = new ListFilter(asked.statesFilter());
         ListFilter types = new ListFilter(asked.typesFilter());
         for (GroupResponse.Summary group : found.orElse(List.of())) {
-            if (request.scope().permits(Permission.DESCRIBE_GROUP, group.id())
+            if (request.access().scope().permits(Permission.DESCRIBE_GROUP, group.id())
                     && states.passes(nameOf(group.state()))
                     && types.passes(CLASSIC)) {
                 response.groups()
@@ -133,7 +134,7 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares) {
                 .toList();
         BiConsumer<String, GroupError> audit = (id, error) -> {
             if (error == GroupError.NONE) {
-                request.audit(id, Errors.NONE);
+                request.access().audit(id, Errors.NONE);
             }
         };
         calls.askEach(request, ids.stream().map(GroupRequest.Delete::new).toList(), audit, errors -> {

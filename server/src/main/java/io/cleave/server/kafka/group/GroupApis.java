@@ -3,8 +3,6 @@ package io.cleave.server.kafka.group;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.table.Table;
 import io.cleave.server.kafka.common.TopicDirectory;
-import io.cleave.server.kafka.order.Ordering;
-import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RepeatedCommits;
 import io.cleave.server.listing.GroupShares;
@@ -13,7 +11,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 
-/** A node's side of the requests about consumer groups, for one connection. */
+/** A node's side of the requests about consumer groups, for one connection. Every method is for that connection's thread. */
 public final class GroupApis {
     private final Executor thread;
     private final Supplier<Table> tables;
@@ -40,72 +38,89 @@ public final class GroupApis {
         admin = new GroupAdminApi(calls, shares);
     }
 
-    public void handle(KafkaRequest request) {
-        request.on(thread, () -> {
-            if (request.api() == Api.OFFSET_COMMIT) {
-                inTurn(request, offsets.prepareCommit(request).thenCompose(step -> afterCatchingUp(request, step)));
-            } else if (request.api() == Api.JOIN_GROUP) {
-                inTurn(request, membership.prepareJoin(request).thenCompose(step -> afterCatchingUp(request, step)));
-            } else if (request.api() == Api.OFFSET_DELETE) {
-                // It reads every member's assignment, on the node's thread.
-                inTurn(
-                        request,
-                        request.awaitTurn()
-                                .thenCompose(
-                                        begun -> afterCatchingUp(request, () -> dispatchUnlessAbandoned(request))));
-            } else if (Ordering.of(request.api()).takesClaim()) {
-                inTurn(request, afterCatchingUp(request, () -> dispatch(request)));
-            } else if (isCostly(request)) {
-                inTurn(request, request.awaitTurn().thenApply(begun -> () -> dispatchUnlessAbandoned(request)));
-            } else if (turn.isDone() || request.api() == Api.HEARTBEAT) {
-                dispatch(request);
-            } else {
-                inTurn(request, CompletableFuture.completedFuture(() -> dispatch(request)));
-            }
-        });
+    public void findCoordinator(KafkaRequest request) {
+        inOrder(
+                request,
+                () -> FindCoordinatorApi.handle(request, group -> FindCoordinatorApi.ownerIn(tables.get(), group)));
     }
 
-    /** A consumer names the offsets that it fetches, so none of its requests is. */
-    private static boolean isCostly(KafkaRequest request) {
-        return switch (request.api()) {
-            case LIST_GROUPS, DESCRIBE_GROUPS -> true;
-            case OFFSET_FETCH -> request.parse(new OffsetFetchRequestData()).topics() == null;
-            default -> false;
-        };
+    public void join(KafkaRequest request) {
+        inTurn(request, membership.prepareJoin(request).thenCompose(step -> afterCatchingUp(request, step)));
     }
 
-    private void dispatchUnlessAbandoned(KafkaRequest request) {
-        if (request.hasLostItsClient()) {
-            request.answerNothing();
+    public void sync(KafkaRequest request) {
+        inOrder(request, () -> membership.sync(request));
+    }
+
+    /** It waits for no earlier request. */
+    public void heartbeat(KafkaRequest request) {
+        membership.heartbeat(request);
+    }
+
+    public void leave(KafkaRequest request) {
+        inTurn(request, afterCatchingUp(request, () -> membership.leave(request)));
+    }
+
+    public void commit(KafkaRequest request) {
+        inTurn(request, offsets.prepareCommit(request).thenCompose(step -> afterCatchingUp(request, step)));
+    }
+
+    /** A consumer names the offsets that it fetches, so none of its requests is costly. */
+    public void fetchOffsets(KafkaRequest request) {
+        if (request.parse(new OffsetFetchRequestData()).topics() == null) {
+            costly(request, () -> offsets.fetch(request));
         } else {
-            dispatch(request);
+            inOrder(request, () -> offsets.fetch(request));
         }
     }
 
+    /** It is costly, since it reads every member's assignment on the node's thread. */
+    public void deleteOffsets(KafkaRequest request) {
+        Runnable work = unlessAbandoned(request, () -> offsets.delete(request));
+        inTurn(request, request.memory().awaitTurn().thenCompose(begun -> afterCatchingUp(request, work)));
+    }
+
+    public void list(KafkaRequest request) {
+        costly(request, () -> admin.list(request));
+    }
+
+    public void describe(KafkaRequest request) {
+        costly(request, () -> admin.describe(request));
+    }
+
+    public void delete(KafkaRequest request) {
+        inTurn(request, afterCatchingUp(request, () -> admin.delete(request)));
+    }
+
+    private void costly(KafkaRequest request, Runnable work) {
+        inTurn(request, request.memory().awaitTurn().thenApply(begun -> unlessAbandoned(request, work)));
+    }
+
+    private void inOrder(KafkaRequest request, Runnable work) {
+        if (turn.isDone()) {
+            work.run();
+        } else {
+            inTurn(request, CompletableFuture.completedFuture(work));
+        }
+    }
+
+    private static Runnable unlessAbandoned(KafkaRequest request, Runnable work) {
+        return () -> {
+            if (request.hasLostItsClient()) {
+                request.answerNothing();
+            } else {
+                work.run();
+            }
+        };
+    }
+
     private static CompletableFuture<Runnable> afterCatchingUp(KafkaRequest request, Runnable step) {
-        return request.catchUpWithClient().thenApply(done -> step);
+        return request.lateness().catchUpWithClient().thenApply(done -> step);
     }
 
     private void inTurn(KafkaRequest request, CompletableFuture<Runnable> step) {
         // A failed turn would leave all later requests unanswered, and holding their memory.
         CompletableFuture<Runnable> surely = step.exceptionally(failure -> () -> request.fail(failure));
         turn = turn.thenAcceptBothAsync(surely, (earlier, work) -> request.guarded(work), thread);
-    }
-
-    private void dispatch(KafkaRequest request) {
-        switch (request.api()) {
-            case FIND_COORDINATOR ->
-                FindCoordinatorApi.handle(request, group -> FindCoordinatorApi.ownerIn(tables.get(), group));
-            case SYNC_GROUP -> membership.sync(request);
-            case HEARTBEAT -> membership.heartbeat(request);
-            case LEAVE_GROUP -> membership.leave(request);
-
-            case OFFSET_FETCH -> offsets.fetch(request);
-            case OFFSET_DELETE -> offsets.delete(request);
-            case LIST_GROUPS -> admin.list(request);
-            case DESCRIBE_GROUPS -> admin.describe(request);
-            case DELETE_GROUPS -> admin.delete(request);
-            default -> throw new IllegalArgumentException(request.api() + " isn't about groups");
-        }
     }
 }

@@ -5,7 +5,6 @@ import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.node.state.Broker;
-import io.cleave.server.kafka.order.Ordering;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,10 +36,11 @@ record GroupCalls(GroupBroker broker, Executor thread) {
         coordinate(
                 request,
                 question,
-                request.whileConnected(answer -> request.on(thread, () -> request.answer(response.apply(answer)))));
+                request.memory()
+                        .whileConnected(answer -> request.on(thread, () -> request.answer(response.apply(answer)))));
         broker.coordinate(
                 new GroupRequest.FetchOffsets(question.groupId(), List.of()),
-                taken -> request.on(thread, request::discardBody));
+                taken -> request.on(thread, request.memory()::discardBody));
     }
 
     /**
@@ -52,7 +52,7 @@ record GroupCalls(GroupBroker broker, Executor thread) {
             List<? extends GroupRequest<R>> questions,
             BiConsumer<String, R> each,
             Function<List<R>, ApiMessage> response) {
-        request.holdEntries(questions.size());
+        request.memory().holdEntries(questions.size());
         askNext(request, questions, new ArrayList<>(), each, response);
     }
 
@@ -91,12 +91,12 @@ record GroupCalls(GroupBroker broker, Executor thread) {
     /** Every request about a group passes here, and one of a new kind needs the stronger permission. */
     <R> void coordinate(KafkaRequest request, GroupRequest<R> question, Consumer<R> answer) {
         boolean onlyLooks = question instanceof GroupRequest.Describe || question instanceof GroupRequest.FetchOffsets;
-        IntConsumer written = request.principal()::chargeGroupWrite;
-        if (!request.may(onlyLooks ? Permission.DESCRIBE_GROUP : Permission.USE_GROUP, question.groupId())) {
+        IntConsumer written = request.access().principal()::chargeGroupWrite;
+        if (!request.access().may(onlyLooks ? Permission.DESCRIBE_GROUP : Permission.USE_GROUP, question.groupId())) {
             answer.accept(question.failure(GroupError.GROUP_AUTHORIZATION_FAILED));
-        } else if (!Ordering.of(request.api()).takesClaim() || isOwnLeave(question)) {
+        } else if (!request.api().ordering().takesClaim() || isOwnLeave(question)) {
             broker.coordinate(0, question, written, answer);
-        } else if (request.actUnlessLate(() -> change(request, question, written, answer)) != null) {
+        } else if (request.lateness().actUnlessLate(() -> change(request, question, written, answer)) != null) {
             // Every client retries this. NOT_COORDINATOR would make a gateway do so, without asking its own client.
             request.closeAfterAnswer();
             answer.accept(question.failure(GroupError.COORDINATOR_NOT_AVAILABLE));
@@ -111,18 +111,20 @@ record GroupCalls(GroupBroker broker, Executor thread) {
         boolean concernsOffsets = question instanceof GroupRequest.CommitOffsets
                 || question instanceof GroupRequest.DeleteOffsets
                 || question instanceof GroupRequest.Delete;
-        if (!concernsOffsets || request.senderRing() == Broker.NO_RING) {
-            broker.coordinate(request.senderRing(), question, written, answer);
+        if (!concernsOffsets || request.lateness().senderRing() == Broker.NO_RING) {
+            broker.coordinate(request.lateness().senderRing(), question, written, answer);
             return;
         }
         AtomicBoolean isInLog = new AtomicBoolean();
-        broker.coordinate(request.senderRing(), question, written.andThen(bytes -> isInLog.set(true)), result -> {
-            if (isInLog.get() && question.failure(GroupError.NOT_COORDINATOR).equals(result)) {
-                request.hangUp("this node was deposed before it knew whether the change was stored");
-            } else {
-                answer.accept(result);
-            }
-        });
+        broker.coordinate(
+                request.lateness().senderRing(), question, written.andThen(bytes -> isInLog.set(true)), result -> {
+                    if (isInLog.get()
+                            && question.failure(GroupError.NOT_COORDINATOR).equals(result)) {
+                        request.hangUp("this node was deposed before it knew whether the change was stored");
+                    } else {
+                        answer.accept(result);
+                    }
+                });
     }
 
     /** A consumer that is closing may not wait for the answer. Its id is never used again, so a late leave does no harm. */

@@ -10,9 +10,7 @@ public final class GroupLists {
 
     /** Sarama takes an error for an empty list, so only the clients that are known to look at it are given one. */
     public static void send(KafkaRequest request, ListGroupsResponseData response) {
-        if (response.errorCode() == Errors.NONE.code()
-                || request.mayBeFromJavaConsumer()
-                || request.isFromLibrdkafka()) {
+        if (response.errorCode() == Errors.NONE.code() || request.client().noticesErrorsInGroupLists()) {
             request.answer(response);
         } else {
             request.hangUp("its list of groups would not be whole just now, and it may not notice an error");

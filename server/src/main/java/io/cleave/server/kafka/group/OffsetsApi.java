@@ -45,7 +45,6 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
     private static final int MAX_METADATA_LENGTH = 4096;
 
     private static final int MAX_AUDITED_OFFSETS = 10;
-    private static final short SARAMAS_FETCH = 1;
     private static final short FIRST_FETCH_WITH_A_GROUP_ERROR = 2;
     /** Clients repeat the request at the same coordinator. */
     private static final Errors TRY_AGAIN = Errors.COORDINATOR_LOAD_IN_PROGRESS;
@@ -67,7 +66,7 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
             var answers = new OffsetCommitResponseTopic().setName(topic.name());
             response.topics().add(answers);
             for (var partition : topic.partitions()) {
-                Errors error = request.may(Permission.READ, topic.name())
+                Errors error = request.access().may(Permission.READ, topic.name())
                         ? check(topic.name(), partition)
                         : Errors.TOPIC_AUTHORIZATION_FAILED;
                 var answer = new OffsetCommitResponsePartition()
@@ -142,7 +141,7 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
 
     /** See {@link OffsetsRelay}. */
     private static boolean needsRelay(KafkaRequest request, GroupResponse.Fetched fetched) {
-        return (request.isFromLibrdkafka() || request.version() == SARAMAS_FETCH)
+        return request.client().mishandlesRefusedOffsetFetch()
                 && (fetched.error() == GroupError.NOT_COORDINATOR
                         || fetched.error() == GroupError.COORDINATOR_NOT_AVAILABLE);
     }
@@ -152,7 +151,7 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
         var unused = relay.offsets
                 .pass(group, keys)
                 .thenAccept(fetched -> request.on(calls.thread(), () -> {
-                    if (fetched.error() == GroupError.NONE || !request.isFromLibrdkafka()) {
+                    if (fetched.error() == GroupError.NONE || !request.client().refetchesOffsetsOnlyAfterHangUp()) {
                         answerFetch(request, keys, fetched);
                     } else {
                         request.hangUp("it asked for the offsets of a group that this node doesn't serve");
@@ -167,7 +166,8 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
                     Map<OffsetKey, CommittedOffset> valid = new TreeMap<>(fetched.offsets());
                     valid.entrySet()
                             .removeIf(each -> !topics.isComplete()
-                                    || !request.scope()
+                                    || !request.access()
+                                            .scope()
                                             .permits(
                                                     Permission.DESCRIBE,
                                                     each.getKey().topic())
@@ -195,7 +195,7 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
                             .setCommittedLeaderEpoch(found.leaderEpoch())
                             .setMetadata(found.metadata())
                             .setErrorCode(
-                                    request.may(Permission.DESCRIBE, key.topic())
+                                    request.access().may(Permission.DESCRIBE, key.topic())
                                             ? error
                                             : Errors.TOPIC_AUTHORIZATION_FAILED.code()));
         }
@@ -204,9 +204,9 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
 
     void delete(KafkaRequest request) {
         OffsetDeleteRequest asked = OffsetDeleteRequest.parse(request);
-        request.holdEntries(asked.keys().size());
+        request.memory().holdEntries(asked.keys().size());
         List<OffsetKey> permitted = asked.keys().stream()
-                .filter(key -> request.may(Permission.READ, key.topic()))
+                .filter(key -> request.access().may(Permission.READ, key.topic()))
                 .toList();
         calls.ask(request, new GroupRequest.DeleteOffsets(asked.groupId(), permitted), deleted -> {
             if (deleted.error() != GroupError.NONE) {
@@ -214,10 +214,10 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
             }
             // One line for the request, or a few large ones could push everything else out of the audit log.
             if (deleted.inUse().size() < permitted.size()) {
-                request.audit(asked.groupId() + ": " + labelsOf(permitted, deleted.inUse()), Errors.NONE);
+                request.access().audit(asked.groupId() + ": " + labelsOf(permitted, deleted.inUse()), Errors.NONE);
             }
             return asked.response(key -> {
-                if (!request.scope().permits(Permission.READ, key.topic())) {
+                if (!request.access().scope().permits(Permission.READ, key.topic())) {
                     return Errors.TOPIC_AUTHORIZATION_FAILED;
                 }
                 return deleted.inUse().contains(key) ? Errors.GROUP_SUBSCRIBED_TO_TOPIC : Errors.NONE;

@@ -35,7 +35,7 @@ record UnreadPartitions(GroupCalls calls, TopicDirectory directory) {
         if (join.sender().instanceId().isEmpty()
                 || !join.sender().memberId().isEmpty()
                 || !join.protocolType().equals(CONSUMERS)
-                || !request.scope().permits(Permission.USE_GROUP, join.groupId())) {
+                || !request.access().scope().permits(Permission.USE_GROUP, join.groupId())) {
             return NONE;
         }
         CompletableFuture<Description> described = new CompletableFuture<>();
@@ -59,7 +59,7 @@ record UnreadPartitions(GroupCalls calls, TopicDirectory directory) {
             for (Subscriber each : group.members()) {
                 count(request, each.member().assignment(), assigned);
             }
-            request.holdEntries(assigned.size());
+            request.memory().holdEntries(assigned.size());
         } catch (MalformedException unreadableOrNoMemory) {
             return NONE;
         }
@@ -99,7 +99,7 @@ record UnreadPartitions(GroupCalls calls, TopicDirectory directory) {
     }
 
     private static boolean mayLookUp(KafkaRequest request, String topic) {
-        return TopicNames.isLegal(topic) && request.scope().permits(Permission.DESCRIBE, topic);
+        return TopicNames.isLegal(topic) && request.access().scope().permits(Permission.DESCRIBE, topic);
     }
 
     private static ByteReader afterVersion(Bytes bytes) {

@@ -237,7 +237,8 @@ public final class Precedence implements Announcer.Listener {
     private static Runnable borrowForNews(KafkaRequest request, Subjects subjects, Claim claim) {
         boolean hasNews = claim.origin.guestBeganAt() != 0 || !subjects.changes.isEmpty();
         try {
-            return request.borrowEntries(hasNews && subjects.size() > Parts.MAX_TOLD ? subjects.size() / 2 : 0);
+            return request.memory()
+                    .borrowEntries(hasNews && subjects.size() > Parts.MAX_TOLD ? subjects.size() / 2 : 0);
         } catch (MalformedException noRoom) {
             claim.fail(UNTOLD);
             throw noRoom;
@@ -278,7 +279,7 @@ public final class Precedence implements Announcer.Listener {
                         throw new MalformedException("a client's key must be 8 bytes");
                     }
                     namedKey = OptionalLong.of(ByteBuffer.wrap(field.data()).getLong());
-                    ring = greeting.ring();
+                    ring = greeting.tags().ring();
                 } else if (field.tag() == Tags.CLIENT_CONNECTION && field.size() == 2 * Long.BYTES) {
                     ByteBuffer guest = ByteBuffer.wrap(field.data());
                     source = guest.getLong();
@@ -295,8 +296,8 @@ public final class Precedence implements Announcer.Listener {
         /** The same for each connection of one client. Clients on one host that have the same id and token count as one. */
         public long clientKey(KafkaRequest request) {
             return namedKey.isPresent()
-                    ? Subjects.key(request.principalName(), namedKey.getAsLong())
-                    : Subjects.key(request.principalName(), token, request.clientHost(), request.clientId());
+                    ? Subjects.key(request.access().principalName(), namedKey.getAsLong())
+                    : Subjects.key(request.access().principalName(), token, request.clientHost(), request.clientId());
         }
 
         /** For a gateway, whose principals have no names. */
@@ -317,17 +318,17 @@ public final class Precedence implements Announcer.Listener {
          * @return when a change to topics may begin, since the other nodes have heard of it, or else its claim has failed
          */
         public CompletableFuture<Void> admit(KafkaRequest request, Executor queryThread) {
-            Retirable retirable = isListed ? null : request.retirable();
+            Retirable retirable = isListed ? null : request.lateness().retirable();
             if (retirable != null) {
                 isListed = true;
                 admins.add(number, clientKey(request), retirable);
             }
             roundTrips.note(request, queryThread);
-            if (!Ordering.of(request.api()).takesClaim()) {
+            if (!request.api().ordering().takesClaim()) {
                 return AT_ONCE;
             }
             long client = clientKey(request);
-            long asker = Subjects.key(request.principalName(), token, Math.floorMod(client, ASKERS_PER_TOKEN));
+            long asker = Subjects.key(request.access().principalName(), token, Math.floorMod(client, ASKERS_PER_TOKEN));
             long namedRing = ring;
             // Cleave's client repeats a change at its owner, and that one checks its ring.
             boolean isOwnClient = namedKey.isPresent() && guestBeganAt == 0;
@@ -337,7 +338,7 @@ public final class Precedence implements Announcer.Listener {
             queryThread.execute(() -> {
                 Subjects subjects = new Subjects(request, client);
                 Claim claim = new Claim(origin, asker, namedRing, roundTrips.sentAfter(), subjects);
-                request.orderBy(claim);
+                request.lateness().orderBy(claim);
                 Runnable giveBack = borrowForNews(request, subjects, claim);
                 List<Youngest.Guest> takenOver = note(origin, asker, subjects);
                 if (!subjects.touched.isEmpty()) {

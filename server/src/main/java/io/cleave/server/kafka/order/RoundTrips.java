@@ -48,7 +48,7 @@ final class RoundTrips {
     void note(KafkaRequest request, Executor queryThread) {
         switch (request.api()) {
             case HEARTBEAT -> {
-                if (request.mayBeFromJavaConsumer()) {
+                if (request.client().mayBeJavaConsumer()) {
                     return;
                 }
                 Supplier<String> member =
@@ -74,7 +74,7 @@ final class RoundTrips {
     }
 
     private void begin(First first, KafkaRequest request, Supplier<String> member, Executor queryThread) {
-        first.isAnswered = request.progress()::wasAnsweredBeforeTheNextCame;
+        first.isAnswered = request.lateness().progress()::wasAnsweredBeforeTheNextCame;
         long now = clock.getAsLong();
         queryThread.execute(() -> {
             first.member = member.get();

@@ -131,7 +131,7 @@ final class Subjects {
     /** What is refused anyway changes nothing, and takes no room in anybody's memory. */
     private boolean mayChange(Permission needed, String name) {
         return (needed.isForGroups() ? GroupIds.isLegal(name) : TopicNames.isLegal(name))
-                && request.scope().permits(needed, name);
+                && request.access().scope().permits(needed, name);
     }
 
     private void addChange(long topic, long change, LongList list) {

@@ -12,13 +12,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TopicTurns {
     private static final CompletableFuture<Void> AT_ONCE = CompletableFuture.completedFuture(null);
-    private static final Set<Api> CHANGES = Set.of(
-            Api.CREATE_TOPICS,
-            Api.CREATE_PARTITIONS,
-            Api.ALTER_CONFIGS,
-            Api.INCREMENTAL_ALTER_CONFIGS,
-            Api.DELETE_RECORDS,
-            Api.DELETE_TOPICS);
     private static final Set<Api> EDITS = Set.of(Api.ALTER_CONFIGS, Api.INCREMENTAL_ALTER_CONFIGS);
 
     private @Nullable Api kind;
@@ -27,14 +20,15 @@ public final class TopicTurns {
 
     /** Returns when the request may begin. */
     public CompletableFuture<Void> turnOf(KafkaRequest request) {
-        if (!CHANGES.contains(request.api())) {
+        if (!request.api().changesTopics()) {
             return AT_ONCE;
         }
         if (request.api() != kind || EDITS.contains(request.api())) {
             kind = request.api();
             turn = allAnswered;
         }
-        allAnswered = CompletableFuture.allOf(allAnswered, request.progress().whenAnswered());
+        allAnswered = CompletableFuture.allOf(
+                allAnswered, request.lateness().progress().whenAnswered());
         return turn;
     }
 }

@@ -86,7 +86,7 @@ public final class ProduceApi {
 
     public void handle(KafkaRequest request) {
         ProduceRequest asked = ProduceRequest.parse(request);
-        if (request.isLimited()) {
+        if (request.access().isLimited()) {
             request.inTurnAfter(
                     authorizer.decide(request, Permission.WRITE, partitionsOf(asked)),
                     decisions -> start(request, asked, decisions));
@@ -98,7 +98,7 @@ public final class ProduceApi {
     private void start(KafkaRequest request, ProduceRequest asked, TopicAuthorizer.@Nullable Decisions decisions) {
         Production production = new Production(request, asked, decisions);
         if (hasCompression(asked)) {
-            request.inTurnOn(inflaters.apply(request.principalName()), () -> {
+            request.inTurnOn(inflaters.apply(request.access().principalName()), () -> {
                 // A producer that wants no answer may well hang up at once.
                 if (asked.acks() != 0 && request.hasLostItsClient()) {
                     request.answerNothing();
@@ -160,7 +160,7 @@ public final class ProduceApi {
             int topics = asked.topics().size();
             this.request = request;
             acks = asked.acks();
-            checker = new BatchChecker(topics, request.isForStockClient());
+            checker = new BatchChecker(topics, request.tags().isForStockClient());
             // A collection of exactly the right size rehashes itself at the last entry.
             response = new ProduceResponseData().setResponses(new TopicProduceResponseCollection(topics + 1));
             awaited = new ArrayList<>(topics);
@@ -202,12 +202,12 @@ public final class ProduceApi {
                 answerAsOwner(List.of());
             } else if (ticket == null) {
                 broker.append(
-                        request.ring(),
+                        request.tags().ring(),
                         withResumptions(checker.accepted()),
                         results -> request.onIoThread(() -> answerOnceCompared(results)));
             } else {
                 relaying.relay(
-                        new Relayed.Request(request.ring(), ticket, checker.accepted()),
+                        new Relayed.Request(request.tags().ring(), ticket, checker.accepted()),
                         answer -> request.onIoThread(() -> answerAsRelay(answer)));
             }
         }
@@ -244,7 +244,11 @@ public final class ProduceApi {
         private CompletableFuture<List<Appended>> compare(int index, List<Appended> results) {
             Append append = checker.accepted().get(index);
             return rebatched
-                    .settle(append, results.get(index), request, inflaters.apply(request.principalName()))
+                    .settle(
+                            append,
+                            results.get(index),
+                            request,
+                            inflaters.apply(request.access().principalName()))
                     .thenApply(result -> {
                         results.set(index, result);
                         return results;
@@ -257,7 +261,7 @@ public final class ProduceApi {
                 ringUpdates.attach(request, response);
             }
             Relayed.Advice advice = relaying.advice();
-            if (request.ringVersion().isPresent() && !advice.relays().isEmpty() && !results.isEmpty()) {
+            if (request.tags().ringVersion().isPresent() && !advice.relays().isEmpty() && !results.isEmpty()) {
                 response.unknownTaggedFields().add(RelayTags.of(advice));
             }
             send();
@@ -284,12 +288,14 @@ public final class ProduceApi {
             if (refusal == null) {
                 // A gateway that was paused may pass on a batch long after its topic was deleted. Its clients create
                 // topics as they do on Kafka, by asking for metadata.
-                boolean createsTopic = partition.index() == 0 && partition.hasName() && !request.isFromGateway();
+                boolean createsTopic = partition.index() == 0
+                        && partition.hasName()
+                        && !request.tags().isFromGateway();
                 refusal = checker.check(partition, createsTopic, batchOf(data));
             }
             if (refusal == null) {
                 awaited.add(answer);
-                kinds.add(request.isFromGateway() ? ProducerKind.taggedOn(data) : ProducerKind.of(request));
+                kinds.add(request.tags().isFromGateway() ? ProducerKind.taggedOn(data) : ProducerKind.of(request));
             } else {
                 refuse(answer, refusal);
             }
@@ -313,7 +319,7 @@ public final class ProduceApi {
                             screened(refusal, result, partition.label()).wordedFor(partition));
                 }
                 if (result.outcome() == Outcome.NOT_OWNER
-                        && request.ringVersion().isEmpty()) {
+                        && request.tags().ringVersion().isEmpty()) {
                     hintAtLeader(awaited.get(i), checker.accepted().get(i).hash());
                 }
             }
@@ -322,9 +328,9 @@ public final class ProduceApi {
         private @Nullable Refusal refusalOf(Append append, ProducerKind kind, Appended result) {
             if (kind == ProducerKind.LIBRDKAFKA
                     && resumptions.sendsBack(append, result.outcome(), request.arrivedAtNanos())) {
-                return request.isFromGateway() ? BACK_THROUGH_GATEWAY : Refusal.NOT_OWNER;
+                return request.tags().isFromGateway() ? BACK_THROUGH_GATEWAY : Refusal.NOT_OWNER;
             }
-            return request.isForStockClient()
+            return request.tags().isForStockClient()
                     ? unknownProducers.answer(append, result, request.arrivedAtNanos())
                     : Refusal.of(result);
         }
@@ -332,10 +338,10 @@ public final class ProduceApi {
         /** Audits a refusal by a quota, and keeps another tenant's topic out of the message. */
         private Refusal screened(Refusal refusal, Appended result, String topic) {
             if (result.outcome() == Outcome.TOPIC_QUOTA_EXCEEDED) {
-                request.auditRefusal(topic, refusal.error());
+                request.access().auditRefusal(topic, refusal.error());
             }
             boolean hidesTwin = result.outcome() == Outcome.NAME_COLLIDES
-                    && !request.scope().permits(Permission.DESCRIBE, result.twin());
+                    && !request.access().scope().permits(Permission.DESCRIBE, result.twin());
             return hidesTwin ? Refusal.collidingWith("of somebody else") : refusal;
         }
 

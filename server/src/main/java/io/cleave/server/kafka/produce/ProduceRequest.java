@@ -39,12 +39,12 @@ public record ProduceRequest(
         for (TopicProduceData topic : topics) {
             entries += Math.max(1, topic.partitionData().size());
         }
-        request.holdEntries(entries - request.size() / SMALLEST_ENTRY_BYTES);
+        request.memory().holdEntries(entries - request.size() / SMALLEST_ENTRY_BYTES);
         List<RawTaggedField> fields = new ArrayList<>(2);
         for (int tags = flexible ? in.readUnsignedVarint() : 0; tags > 0; tags--) {
             in.readUnknownTaggedField(fields, in.readUnsignedVarint(), in.readUnsignedVarint());
         }
-        request.noteTags(fields);
+        request.tags().note(fields);
         return new ProduceRequest(acks, timeoutMs, topics, RelayTags.ticketIn(fields));
     }
 }

@@ -13,12 +13,6 @@ public enum ProducerKind {
     /** See {@link RebatchedRetries}. */
     SARAMA(2);
 
-    /**
-     * Sarama 1.22 names no software, but is known by this version. kafkajs uses a later one. It mustn't be taken for Sarama,
-     * because what looks like its rebatched retry is other records.
-     */
-    private static final short SARAMA_VERSION = 3;
-
     private final byte code;
 
     ProducerKind(int code) {
@@ -27,12 +21,10 @@ public enum ProducerKind {
 
     /** Of a Produce request, on its I/O thread. */
     public static ProducerKind of(KafkaRequest request) {
-        if (request.isFromLibrdkafka()) {
+        if (request.client().mustResumeAfterBeingForgotten()) {
             return LIBRDKAFKA;
         }
-        boolean isSarama = request.version() == SARAMA_VERSION
-                || (request.ringVersion().isEmpty() && request.clientId().equals("sarama"));
-        return isSarama ? SARAMA : OTHER;
+        return request.client().rebatchesRetries(request.tags().ringVersion().isPresent()) ? SARAMA : OTHER;
     }
 
     static ProducerKind taggedOn(PartitionProduceData batch) {

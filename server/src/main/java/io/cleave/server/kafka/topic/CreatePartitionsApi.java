@@ -24,7 +24,7 @@ public record CreatePartitionsApi(TopicCreator creator) {
         for (Struct topic : SchemaReader.structs(asked, "topics")) {
             String name = (String) topic.get("name");
             Refusal objection = SchemaReader.structs(topic, "assignments").isEmpty() ? null : Refusal.ASSIGNED;
-            objection = request.may(Permission.MANAGE, name) ? objection : Refusal.NOT_AUTHORIZED;
+            objection = request.access().may(Permission.MANAGE, name) ? objection : Refusal.NOT_AUTHORIZED;
             changes.put(
                     name,
                     new Change(
@@ -33,17 +33,18 @@ public record CreatePartitionsApi(TopicCreator creator) {
                             changes.containsKey(name) ? Refusal.REPEATED : objection));
         }
         boolean validateOnly = (Boolean) asked.get("validate_only");
-        request.holdEntries(TopicCreator.entriesOf(changes.values()));
+        request.memory().holdEntries(TopicCreator.entriesOf(changes.values()));
         creator.grow(
                         List.copyOf(changes.values()),
                         validateOnly,
                         TopicCreator.timeout((Integer) asked.get("timeout_ms")),
-                        request::isStillWanted)
+                        request.lateness()::isStillWanted)
                 .thenRun(() -> request.on(thread, () -> {
                     if (!validateOnly) {
                         changes.values().forEach(change -> audit(request, change));
                     }
-                    var unused = request.foundMissing(changes.values().stream()
+                    var unused = request.lateness()
+                            .foundMissing(changes.values().stream()
                                     .filter(change ->
                                             !validateOnly && errorOf(change) == Errors.UNKNOWN_TOPIC_OR_PARTITION)
                                     .map(Change::topic)
@@ -61,7 +62,7 @@ public record CreatePartitionsApi(TopicCreator creator) {
     private static void audit(KafkaRequest request, Change change) {
         Errors error = errorOf(change);
         if (error == Errors.NONE || error == Errors.REQUEST_TIMED_OUT) {
-            request.audit(change.topic() + " partitions=" + change.count(), error);
+            request.access().audit(change.topic() + " partitions=" + change.count(), error);
         }
     }
 

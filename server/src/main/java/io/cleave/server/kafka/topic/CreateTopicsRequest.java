@@ -19,8 +19,8 @@ record CreateTopicsRequest(List<NewTopic> topics, int timeoutMs, boolean validat
     static CreateTopicsRequest parse(KafkaRequest request) {
         Struct asked = SchemaReader.read(request, CreateTopicsRequestData.SCHEMAS);
         if (asked.hasField("_tagged_fields") && asked.get("_tagged_fields") instanceof Map<?, ?> tags) {
-            request.noteTags(
-                    tags.values().stream().map(RawTaggedField.class::cast).toList());
+            request.tags()
+                    .note(tags.values().stream().map(RawTaggedField.class::cast).toList());
         }
         List<NewTopic> topics = SchemaReader.structs(asked, "topics").stream()
                 .map(topic -> new NewTopic(

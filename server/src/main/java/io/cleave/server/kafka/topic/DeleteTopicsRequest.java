@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 public record DeleteTopicsRequest(Set<PartitionRef> topics, int timeoutMs) {
     public static DeleteTopicsRequest parse(KafkaRequest request) {
         DeleteTopicsRequestData asked = request.parse(new DeleteTopicsRequestData());
-        request.holdEntries((long) asked.topicNames().size() + asked.topics().size());
+        request.memory()
+                .holdEntries((long) asked.topicNames().size() + asked.topics().size());
         Set<PartitionRef> topics = new LinkedHashSet<>();
         asked.topicNames().forEach(name -> topics.add(PartitionRef.named(name)));
         asked.topics().forEach(topic -> topics.add(TopicIds.partition(topic.name(), topic.topicId(), 0)));

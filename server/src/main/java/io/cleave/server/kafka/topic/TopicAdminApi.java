@@ -60,20 +60,20 @@ public final class TopicAdminApi {
         Map<String, TopicCreator.Change> changes = new LinkedHashMap<>();
         for (NewTopic topic : asked.topics()) {
             Refusal objection = changes.containsKey(topic.name()) ? Refusal.REPEATED : objectionTo(topic);
-            objection = objection == null && hasMovedSince(request.ring(), topic)
+            objection = objection == null && hasMovedSince(request.tags().ring(), topic)
                     ? Refusal.ofOrder(Outcome.NOT_OWNER)
                     : objection;
-            objection = request.may(Permission.WRITE, topic.name()) ? objection : Refusal.NOT_AUTHORIZED;
+            objection = request.access().may(Permission.WRITE, topic.name()) ? objection : Refusal.NOT_AUTHORIZED;
             changes.put(topic.name(), changeFor(topic, objection, rules));
         }
-        request.holdEntries(TopicCreator.entriesOf(changes.values()));
+        request.memory().holdEntries(TopicCreator.entriesOf(changes.values()));
         // What waits for the answer mustn't keep the parsed request, whose settings and repeated topics aren't counted.
         boolean validateOnly = asked.validateOnly();
         creator.create(
                         List.copyOf(changes.values()),
                         validateOnly,
                         TopicCreator.timeout(asked.timeoutMs()),
-                        request::isStillWanted)
+                        request.lateness()::isStillWanted)
                 .thenRun(() -> request.on(thread, () -> {
                     if (!validateOnly) {
                         changes.values().forEach(change -> auditSettings(request, change, rules));
@@ -108,7 +108,7 @@ public final class TopicAdminApi {
     private static void auditSettings(KafkaRequest request, TopicCreator.Change change, SettingRules rules) {
         Errors error = change.refusal() == null ? Errors.NONE : change.refusal().error();
         if (change.settings().version() > 0 && (error == Errors.NONE || error == Errors.REQUEST_TIMED_OUT)) {
-            request.audit(ConfigMessages.describe(change.topic(), change.settings(), rules), error);
+            request.access().audit(ConfigMessages.describe(change.topic(), change.settings(), rules), error);
         }
     }
 
@@ -123,7 +123,7 @@ public final class TopicAdminApi {
 
     public void delete(KafkaRequest request, Caller caller, Executor thread) {
         DeleteTopicsRequest asked = DeleteTopicsRequest.parse(request);
-        caller.token = request.principalName();
+        caller.token = request.access().principalName();
         if (asked.topics().isEmpty() && !caller.metTheController) {
             // That is how a gateway learns that its spare connection is of no use.
             request.hangUp("this node wasn't the controller yet when the connection was opened");
@@ -159,7 +159,7 @@ public final class TopicAdminApi {
             }
         }
         controller
-                .delete(caller, legal, TopicCreator.timeout(asked.timeoutMs()), request::isStillWanted)
+                .delete(caller, legal, TopicCreator.timeout(asked.timeoutMs()), request.lateness()::isStillWanted)
                 .thenAccept(result -> request.on(thread, () -> {
                     result.results().forEach((topic, outcome) -> audit(request, topic, outcome));
                     DeleteTopicsResponseData response = asked.response(
@@ -183,7 +183,7 @@ public final class TopicAdminApi {
                     Unkeyed.created(response.topics().size()).setName(change.topic());
             Refusal refusal = change.refusal();
             if (Refusal.TOPIC_QUOTA_EXCEEDED.equals(refusal)) {
-                request.auditRefusal(change.topic(), Errors.POLICY_VIOLATION);
+                request.access().auditRefusal(change.topic(), Errors.POLICY_VIOLATION);
             }
             if (refusal == null) {
                 result.setErrorMessage(null)
@@ -202,9 +202,10 @@ public final class TopicAdminApi {
     private static void audit(KafkaRequest request, PartitionRef topic, TopicResult deletion) {
         if (deletion.outcome() == Outcome.OK || (!deletion.isDecided() && deletion.outcome() != Outcome.NOT_OWNER)) {
             String given = topic.hasName() ? topic.topic() : "the topic with the id " + TopicIds.uuidOf(topic);
-            request.audit(
-                    deletion.topic() == null ? given : deletion.found().name(),
-                    deletion.outcome() == Outcome.OK ? Errors.NONE : Errors.REQUEST_TIMED_OUT);
+            request.access()
+                    .audit(
+                            deletion.topic() == null ? given : deletion.found().name(),
+                            deletion.outcome() == Outcome.OK ? Errors.NONE : Errors.REQUEST_TIMED_OUT);
         }
     }
 

@@ -70,7 +70,7 @@ public final class TopicAuthorizer {
         /** Null if such a partition can exist, and the client may do this with it. */
         public @Nullable Refusal refusalOf(PartitionRef partition) {
             Refusal impossible = Refusal.of(partition);
-            if (impossible != null || !request.isLimited()) {
+            if (impossible != null || !request.access().isLimited()) {
                 return impossible;
             }
             if (matchesNoTopic(partition)) {
@@ -84,7 +84,7 @@ public final class TopicAuthorizer {
                 return unnamed.getOrDefault(partition.sibling(0), Refusal.NOT_OWNER)
                         .wordedFor(partition);
             }
-            return request.may(permission, name) ? null : Refusal.NOT_AUTHORIZED;
+            return request.access().may(permission, name) ? null : Refusal.NOT_AUTHORIZED;
         }
     }
 
@@ -94,7 +94,7 @@ public final class TopicAuthorizer {
         Decisions decisions = new Decisions(request, permission, new HashMap<>(), new HashMap<>());
         Map<PartitionRef, TopicOrder> lookups = new LinkedHashMap<>();
         for (PartitionRef partition : partitions) {
-            if (request.isLimited()
+            if (request.access().isLimited()
                     && !partition.hasName()
                     && Refusal.of(partition) == null
                     && !matchesNoTopic(partition)) {

@@ -1,52 +1,126 @@
 package io.cleave.server.kafka.wire;
 
+import static io.cleave.server.kafka.wire.Api.Access.ANY_TOKEN;
+import static io.cleave.server.kafka.wire.Api.Access.BY_NAME;
+import static io.cleave.server.kafka.wire.Api.Access.UNLIMITED_TOKEN;
+import static io.cleave.server.kafka.wire.Api.Footprint.BY_PARTITIONS;
+import static io.cleave.server.kafka.wire.Api.Footprint.BY_SIZE;
+import static io.cleave.server.kafka.wire.Api.Target.ANY_NODE;
+import static io.cleave.server.kafka.wire.Api.Target.CONTROLLER;
+import static io.cleave.server.kafka.wire.Api.Target.EVERY_NODE;
+import static io.cleave.server.kafka.wire.Api.Target.GROUP_OWNER;
+import static io.cleave.server.kafka.wire.Api.Target.RECEIVER;
+import static io.cleave.server.kafka.wire.Api.Target.TOPIC_OWNER;
+import static io.cleave.server.kafka.wire.Ordering.CHANGES_NOTHING;
+import static io.cleave.server.kafka.wire.Ordering.CLAIM_AND_LIFE;
+import static io.cleave.server.kafka.wire.Ordering.CLAIM_AND_RING;
+import static io.cleave.server.kafka.wire.Ordering.CLAIM_AND_TICKET;
+import static io.cleave.server.kafka.wire.Ordering.GENERATION;
+import static io.cleave.server.kafka.wire.Ordering.SEQUENCE;
+import static io.cleave.server.security.Throttles.Kind.GROUP_CHANGE;
+import static io.cleave.server.security.Throttles.Kind.OTHER;
+import static io.cleave.server.security.Throttles.Kind.READ;
+import static io.cleave.server.security.Throttles.Kind.WRITE;
+
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.server.security.Throttles;
 import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
 import org.apache.kafka.common.protocol.ApiKeys;
 
-/** The requests that a node answers. */
+/**
+ * The requests that Cleave answers, each with all that the code around its handler must know. A new row doesn't compile until
+ * the node's {@code KafkaFront} and the gateway's {@code ClientSession} have a case for it.
+ */
 public enum Api {
     /** librdkafka silently leaves gzip and snappy off unless version 0 is advertised. It never sends that version. */
-    PRODUCE(ApiKeys.PRODUCE, 0, 13),
-    FETCH(ApiKeys.FETCH, 4, 18),
-    LIST_OFFSETS(ApiKeys.LIST_OFFSETS, 1, 10),
-    METADATA(ApiKeys.METADATA, 0, 13),
-    FIND_COORDINATOR(ApiKeys.FIND_COORDINATOR, 0, 4),
-    JOIN_GROUP(ApiKeys.JOIN_GROUP, 0, 9),
-    SYNC_GROUP(ApiKeys.SYNC_GROUP, 0, 5),
-    HEARTBEAT(ApiKeys.HEARTBEAT, 0, 4),
-    LEAVE_GROUP(ApiKeys.LEAVE_GROUP, 0, 5),
-    OFFSET_COMMIT(ApiKeys.OFFSET_COMMIT, 1, 8),
+    PRODUCE(ApiKeys.PRODUCE, 0, 13, TOPIC_OWNER, SEQUENCE, WRITE, BY_SIZE, BY_NAME),
+    FETCH(ApiKeys.FETCH, 4, 18, TOPIC_OWNER, CHANGES_NOTHING, READ, BY_PARTITIONS, BY_NAME),
+    LIST_OFFSETS(ApiKeys.LIST_OFFSETS, 1, 10, TOPIC_OWNER, CHANGES_NOTHING, OTHER, BY_PARTITIONS, BY_NAME),
+    METADATA(ApiKeys.METADATA, 0, 13, ANY_NODE, CLAIM_AND_TICKET, OTHER, BY_PARTITIONS, BY_NAME),
+    FIND_COORDINATOR(ApiKeys.FIND_COORDINATOR, 0, 4, RECEIVER, CHANGES_NOTHING, OTHER, BY_SIZE, ANY_TOKEN),
+    JOIN_GROUP(ApiKeys.JOIN_GROUP, 0, 9, GROUP_OWNER, CLAIM_AND_RING, GROUP_CHANGE, BY_SIZE, BY_NAME),
+    SYNC_GROUP(ApiKeys.SYNC_GROUP, 0, 5, GROUP_OWNER, GENERATION, GROUP_CHANGE, BY_SIZE, BY_NAME),
+    HEARTBEAT(ApiKeys.HEARTBEAT, 0, 4, GROUP_OWNER, GENERATION, OTHER, BY_SIZE, BY_NAME),
+    LEAVE_GROUP(ApiKeys.LEAVE_GROUP, 0, 5, GROUP_OWNER, CLAIM_AND_RING, GROUP_CHANGE, BY_SIZE, BY_NAME),
+    OFFSET_COMMIT(ApiKeys.OFFSET_COMMIT, 1, 8, GROUP_OWNER, CLAIM_AND_RING, GROUP_CHANGE, BY_PARTITIONS, BY_NAME),
     /** Later versions ask about several groups at once. */
-    OFFSET_FETCH(ApiKeys.OFFSET_FETCH, 1, 7),
-    OFFSET_DELETE(ApiKeys.OFFSET_DELETE, 0, 0),
-    LIST_GROUPS(ApiKeys.LIST_GROUPS, 0, 5),
-    DESCRIBE_GROUPS(ApiKeys.DESCRIBE_GROUPS, 0, 6),
-    DELETE_GROUPS(ApiKeys.DELETE_GROUPS, 0, 2),
-    API_VERSIONS(ApiKeys.API_VERSIONS, 0, 5),
-    CREATE_TOPICS(ApiKeys.CREATE_TOPICS, 2, 7),
-    CREATE_PARTITIONS(ApiKeys.CREATE_PARTITIONS, 0, 3),
-    DELETE_TOPICS(ApiKeys.DELETE_TOPICS, 1, 6),
-    DELETE_RECORDS(ApiKeys.DELETE_RECORDS, 0, 2),
-    DESCRIBE_CONFIGS(ApiKeys.DESCRIBE_CONFIGS, 1, 4),
-    ALTER_CONFIGS(ApiKeys.ALTER_CONFIGS, 0, 2),
-    INCREMENTAL_ALTER_CONFIGS(ApiKeys.INCREMENTAL_ALTER_CONFIGS, 0, 1),
-    DESCRIBE_CLUSTER(ApiKeys.DESCRIBE_CLUSTER, 0, 2),
-    DESCRIBE_LOG_DIRS(ApiKeys.DESCRIBE_LOG_DIRS, 1, 4),
-    INIT_PRODUCER_ID(ApiKeys.INIT_PRODUCER_ID, 0, 4);
+    OFFSET_FETCH(ApiKeys.OFFSET_FETCH, 1, 7, GROUP_OWNER, CHANGES_NOTHING, OTHER, BY_PARTITIONS, BY_NAME),
+    OFFSET_DELETE(ApiKeys.OFFSET_DELETE, 0, 0, GROUP_OWNER, CLAIM_AND_RING, GROUP_CHANGE, BY_PARTITIONS, BY_NAME),
+    LIST_GROUPS(ApiKeys.LIST_GROUPS, 0, 5, EVERY_NODE, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME),
+    DESCRIBE_GROUPS(ApiKeys.DESCRIBE_GROUPS, 0, 6, GROUP_OWNER, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME),
+    DELETE_GROUPS(ApiKeys.DELETE_GROUPS, 0, 2, GROUP_OWNER, CLAIM_AND_RING, GROUP_CHANGE, BY_SIZE, BY_NAME),
+    API_VERSIONS(ApiKeys.API_VERSIONS, 0, 5, RECEIVER, CHANGES_NOTHING, OTHER, BY_SIZE, ANY_TOKEN),
+    CREATE_TOPICS(ApiKeys.CREATE_TOPICS, 2, 7, ANY_NODE, CLAIM_AND_TICKET, OTHER, BY_SIZE, BY_NAME),
+    CREATE_PARTITIONS(ApiKeys.CREATE_PARTITIONS, 0, 3, ANY_NODE, CLAIM_AND_LIFE, OTHER, BY_SIZE, BY_NAME),
+    DELETE_TOPICS(ApiKeys.DELETE_TOPICS, 1, 6, CONTROLLER, CLAIM_AND_LIFE, OTHER, BY_SIZE, BY_NAME),
+    DELETE_RECORDS(ApiKeys.DELETE_RECORDS, 0, 2, TOPIC_OWNER, CLAIM_AND_RING, OTHER, BY_PARTITIONS, BY_NAME),
+    DESCRIBE_CONFIGS(ApiKeys.DESCRIBE_CONFIGS, 1, 4, ANY_NODE, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME),
+    ALTER_CONFIGS(ApiKeys.ALTER_CONFIGS, 0, 2, ANY_NODE, CLAIM_AND_TICKET, OTHER, BY_SIZE, BY_NAME),
+    INCREMENTAL_ALTER_CONFIGS(
+            ApiKeys.INCREMENTAL_ALTER_CONFIGS, 0, 1, ANY_NODE, CLAIM_AND_TICKET, OTHER, BY_SIZE, BY_NAME),
+    DESCRIBE_CLUSTER(ApiKeys.DESCRIBE_CLUSTER, 0, 2, ANY_NODE, CHANGES_NOTHING, OTHER, BY_SIZE, ANY_TOKEN),
+    DESCRIBE_LOG_DIRS(ApiKeys.DESCRIBE_LOG_DIRS, 1, 4, EVERY_NODE, CHANGES_NOTHING, OTHER, BY_SIZE, UNLIMITED_TOKEN),
+    INIT_PRODUCER_ID(ApiKeys.INIT_PRODUCER_ID, 0, 4, RECEIVER, CHANGES_NOTHING, OTHER, BY_SIZE, ANY_TOKEN);
+
+    /** Who serves a request. */
+    public enum Target {
+        /** Whichever process it reaches, even a gateway. */
+        RECEIVER,
+        /** A gateway may pass it on as it is. */
+        ANY_NODE,
+        CONTROLLER,
+        TOPIC_OWNER,
+        GROUP_OWNER,
+        /** Each node answers for what it owns. */
+        EVERY_NODE
+    }
+
+    /** What decides how much memory a request takes while it is served. */
+    enum Footprint {
+        BY_SIZE,
+        /** It may name thousands of partitions, each of which takes many times its bytes. See {@link WideRequests}. */
+        BY_PARTITIONS
+    }
+
+    /** Which tokens may make a request. Any other is refused before the handler runs. */
+    public enum Access {
+        /** It touches no topic or group. */
+        ANY_TOKEN,
+        /** Its handler asks {@link RequestAccess#may} for every name. {@code TenantsIT} tries it on another tenant's names. */
+        BY_NAME,
+        UNLIMITED_TOKEN
+    }
 
     private static final List<Api> ALL = List.of(values());
 
     private final ApiKeys key;
     private final short oldest;
     private final short newest;
+    private final Target target;
+    private final Ordering ordering;
+    private final Throttles.Kind quota;
+    private final Footprint footprint;
+    private final Access access;
 
-    Api(ApiKeys key, int oldest, int newest) {
+    Api(
+            ApiKeys key,
+            int oldest,
+            int newest,
+            Target target,
+            Ordering ordering,
+            Throttles.Kind quota,
+            Footprint footprint,
+            Access access) {
         this.key = key;
         this.oldest = (short) oldest;
         this.newest = (short) newest;
+        this.target = target;
+        this.ordering = ordering;
+        this.quota = quota;
+        this.footprint = footprint;
+        this.access = access;
     }
 
     static Api withKey(short id) {
@@ -78,18 +152,40 @@ public enum Api {
         return key;
     }
 
-    /**
-     * Whether a request that is carried out long after its client gave up could bring a deleted topic back, grow a new
-     * one, undo a later change of settings, or delete records that were appended since.
-     */
-    public boolean isHarmfulIfLate() {
-        return switch (this) {
-            case CREATE_TOPICS, CREATE_PARTITIONS, ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS, DELETE_RECORDS -> true;
-            default -> false;
-        };
+    public Target target() {
+        return target;
     }
 
-    boolean speaks(short version) {
+    public Ordering ordering() {
+        return ordering;
+    }
+
+    public Access access() {
+        return access;
+    }
+
+    Throttles.Kind quota() {
+        return quota;
+    }
+
+    Footprint footprint() {
+        return footprint;
+    }
+
+    /** Whether its purpose is to create, edit, trim or delete topics. Metadata creates them only in passing. */
+    public boolean changesTopics() {
+        return ordering.takesClaim() && target != GROUP_OWNER && this != METADATA;
+    }
+
+    /**
+     * Whether a request that is carried out long after its client gave up could bring a deleted topic back, grow a new
+     * one, undo a later change of settings, or delete records that were appended since. The controller has its own check.
+     */
+    public boolean isHarmfulIfLate() {
+        return changesTopics() && target != CONTROLLER;
+    }
+
+    public boolean speaks(short version) {
         return Math.max(oldest, key.messageType.lowestSupportedVersion()) <= version && version <= newest;
     }
 }

@@ -15,7 +15,6 @@ import org.apache.kafka.common.protocol.Errors;
  */
 public final class ApiVersionsApi {
     private static final short FIRST_VERSION_WITH_NAMES = 3;
-    static final String KAFKAS_JAVA_CLIENT = "apache-kafka-java";
 
     /** What a client may ask of any node. A producer won't wait for metadata until it has its id. */
     private static final Set<Api> DISCOVERY = Set.of(Api.METADATA, Api.FIND_COORDINATOR, Api.INIT_PRODUCER_ID);
@@ -43,45 +42,39 @@ public final class ApiVersionsApi {
         return false;
     }
 
-    /** Whether its client has called itself Kafka's Java client. */
-    public static boolean isFromJava(KafkaRequest request) {
-        return request.connection.clientKind().isJava();
-    }
-
-    /** What the client has called itself, here or before it showed its token. */
-    static void noteSoftware(Connection connection, String name) {
-        if (name.equals(KAFKAS_JAVA_CLIENT)) {
-            connection.wrongNode().noteJavaClient();
-            connection.clientKind().noteJava();
-        } else if (name.contains("rdkafka") || name.startsWith("confluent-kafka")) {
-            connection.retirable().noteLibrdkafka();
-        }
-    }
-
     public void answer(KafkaRequest request, String clusterId, int node) {
         if (request.version() < FIRST_VERSION_WITH_NAMES || !Api.API_VERSIONS.speaks(request.version())) {
-            request.answerWithVersions();
+            answerWithVersions(request);
             return;
         }
         ApiVersionsRequestData wanted = request.parse(new ApiVersionsRequestData());
-        request.noteSoftware(wanted.clientSoftwareName());
+        request.connection.noteSoftware(wanted.clientSoftwareName());
         // Before version 5 it names neither.
         boolean otherCluster = wanted.clusterId() != null && !wanted.clusterId().equals(clusterId);
         boolean otherNode = wanted.nodeId() >= 0 && wanted.nodeId() != node;
         if (!otherCluster && !otherNode) {
             if (wanted.nodeId() == node) {
-                request.confirmNode();
+                request.connection.confirmNode();
             }
-            request.answerWithVersions();
-        } else if (!wanted.clientSoftwareName().equals(KAFKAS_JAVA_CLIENT)) {
+            answerWithVersions(request);
+        } else if (!request.client().losesAnswersWhenToldToRebootstrap()) {
             access = Access.NOTHING;
             request.answerAndClose(Api.advertised().setErrorCode(Errors.REBOOTSTRAP_REQUIRED.code()));
         } else if (clusterId.equals(wanted.clusterId())) {
             access = Access.DISCOVERY;
-            request.answerWithVersions();
+            answerWithVersions(request);
         } else {
             access = Access.NOTHING;
             request.hangUp("it meant to reach another cluster, which had this address before");
+        }
+    }
+
+    /** A client that opens with too new a version is told so in the one layout that every client can read. */
+    private static void answerWithVersions(KafkaRequest request) {
+        if (request.api().speaks(request.version())) {
+            request.answer(Api.advertised());
+        } else {
+            request.responder().send(Api.advertised().setErrorCode(Errors.UNSUPPORTED_VERSION.code()), (short) 0);
         }
     }
 }

@@ -16,7 +16,7 @@ public final class AppendGate {
     private long earlierShutNanos;
 
     /** Returns true if it is open. Otherwise it calls {@code opened} later, on any thread. */
-    boolean pass(Runnable opened) {
+    public boolean pass(Runnable opened) {
         if (!shut) {
             return true;
         }

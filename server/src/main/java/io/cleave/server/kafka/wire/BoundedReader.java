@@ -10,7 +10,7 @@ import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.jspecify.annotations.Nullable;
 
 /** Stops a frame of tiny elements from becoming a hundred times its size in objects. */
-final class BoundedReader extends ByteBufferAccessor {
+public final class BoundedReader extends ByteBufferAccessor {
     private static final int MAX_ARRAY_LENGTH = 1 << 17;
     private static final int MAX_FIELDS = 1 << 20;
 
@@ -24,7 +24,7 @@ final class BoundedReader extends ByteBufferAccessor {
     private int fields;
     private int tags;
 
-    BoundedReader(ByteBuffer frame) {
+    public BoundedReader(ByteBuffer frame) {
         this(frame, MAX_ARRAY_LENGTH);
     }
 

@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * kind under way, and the rest wait in order. No token waits for another. Thread-safe.
  */
 public final class CostlyRequests {
-    static final int AT_ONCE = 4;
+    public static final int AT_ONCE = 4;
 
-    private record Kind(String token, Api api) {}
+    private record Kind(String token, ApiKeys api) {}
 
     private static final class Line {
         final Set<Turn> begun = new LinkedHashSet<>();
@@ -23,8 +24,8 @@ public final class CostlyRequests {
 
     private final Map<Kind, Line> lines = new HashMap<>();
 
-    final class Turn {
-        final CompletableFuture<Void> begun = new CompletableFuture<>();
+    public final class Turn {
+        public final CompletableFuture<Void> begun = new CompletableFuture<>();
         private final Kind kind;
 
         private Turn(Kind kind) {
@@ -32,7 +33,7 @@ public final class CostlyRequests {
         }
 
         /** One that ends before it has begun, as when its request has failed, mustn't keep those waiting that follow it. */
-        void end() {
+        public void end() {
             Turn next = leave(this);
             begun.complete(null);
             if (next != null) {
@@ -41,7 +42,7 @@ public final class CostlyRequests {
         }
     }
 
-    synchronized Turn join(String token, Api api) {
+    public synchronized Turn join(String token, ApiKeys api) {
         Turn turn = new Turn(new Kind(token, api));
         Line line = lines.computeIfAbsent(turn.kind, absent -> new Line());
         if (line.begun.size() < AT_ONCE) {

@@ -131,7 +131,11 @@ public final class KafkaPort implements AutoCloseable {
             refuseTenant(channel, principal);
         } else {
             Connection connection = new Connection(channel, limits, budgets, handler, principal);
-            channel.pipeline().addLast(security.isPresent() ? connection.afterAuthentication() : connection);
+            channel.pipeline()
+                    .addLast(
+                            security.isPresent()
+                                    ? connection.afterLogin(SaslAuthenticator.softwareOf(channel))
+                                    : connection);
         }
     }
 

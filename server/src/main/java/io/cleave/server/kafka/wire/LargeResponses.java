@@ -10,7 +10,7 @@ import java.util.Map;
  */
 public final class LargeResponses {
     /** Responses up to this size are never refused. */
-    static final int SMALL_BYTES = 4 << 10;
+    public static final int SMALL_BYTES = 4 << 10;
 
     /** A token that keeps within this fraction of its allowance has a reserve, which tokens that read nothing can't use up. */
     private static final int MODEST_SHARE = 16;
@@ -24,16 +24,16 @@ public final class LargeResponses {
     }
 
     /** What one connection holds. */
-    final class Account {
+    public final class Account {
         private final String token;
         private long held;
         private boolean closed;
 
-        Account(String token) {
+        public Account(String token) {
             this.token = token;
         }
 
-        boolean take(int bytes) {
+        public boolean take(int bytes) {
             synchronized (LargeResponses.this) {
                 long own = heldByToken.getOrDefault(token, 0L);
                 long ceiling = (own + bytes <= bytesPerToken / MODEST_SHARE ? 3 : 2) * bytesPerToken;
@@ -45,14 +45,14 @@ public final class LargeResponses {
             }
         }
 
-        void giveBack(int bytes) {
+        public void giveBack(int bytes) {
             synchronized (LargeResponses.this) {
                 add(-Math.min(bytes, held));
             }
         }
 
         /** Gives everything back, and takes nothing more. */
-        void close() {
+        public void close() {
             synchronized (LargeResponses.this) {
                 closed = true;
                 add(-held);

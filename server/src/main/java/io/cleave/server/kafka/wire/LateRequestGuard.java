@@ -24,6 +24,7 @@ public final class LateRequestGuard {
     }
 
     public boolean mayBeLate(KafkaRequest request) {
-        return pauses.hasJustResumed() && !(request.followsGreeting() && pauses.count() == pausesBeforeConnecting);
+        return pauses.hasJustResumed()
+                && !(request.lateness().followsGreeting() && pauses.count() == pausesBeforeConnecting);
     }
 }

@@ -16,16 +16,16 @@ public record Limits(
     public static final int MAX_REQUEST_BYTES = 8 * MIB;
 
     /** A backstop: no honest response comes near it, except a list of all topics, which has a bound of its own. */
-    static final int MAX_RESPONSE_BYTES = 128 * MIB;
+    public static final int MAX_RESPONSE_BYTES = 128 * MIB;
 
     /** What a topic, a partition or a group that a request names is taken to cost while the request is open. */
-    static final int BYTES_PER_ENTRY = 400;
+    public static final int BYTES_PER_ENTRY = 400;
 
     /** For all of those together, however large the heap. More would keep the collector and the threads busy for seconds. */
-    static final int MAX_ENTRY_BYTES = 512 * MIB;
+    public static final int MAX_ENTRY_BYTES = 512 * MIB;
 
     /** A request that names no more is never refused. */
-    static final int FREE_ENTRIES = 16;
+    public static final int FREE_ENTRIES = 16;
 
     public static final Limits SMALL = new Limits(1, 2048, 16 * MIB, 24 * MIB, MIB, 200_000);
 
@@ -38,12 +38,12 @@ public record Limits(
         return responseBytes / 2;
     }
 
-    int requestBytesPerConnection() {
+    public int requestBytesPerConnection() {
         return requestBytes / 4;
     }
 
     /** On top of {@code connections}. It is generous, since all of a node's clients log in at once after its restart. */
-    int unauthenticatedConnections() {
+    public int unauthenticatedConnections() {
         return connections / 4;
     }
 }

@@ -123,7 +123,7 @@ public final class MemoryPool {
     }
 
     /** For memory that is already in use. */
-    void charge(long bytes) {
+    public void charge(long bytes) {
         synchronized (whole) {
             whole.add(holder, bytes);
         }
@@ -154,18 +154,18 @@ public final class MemoryPool {
     }
 
     /** By everybody. */
-    long used() {
+    public long used() {
         synchronized (whole) {
             return whole.used;
         }
     }
 
-    boolean isUsedTwiceOver() {
+    public boolean isUsedTwiceOver() {
         return used() >= 2 * whole.capacity;
     }
 
     /** Whether somebody waits who has this token, or finds the whole pool used up, or holds less than this token. */
-    boolean isContended() {
+    public boolean isContended() {
         synchronized (whole) {
             return whole.waiting.stream().anyMatch(other -> whole.left <= 0 || other.used <= holder.used);
         }

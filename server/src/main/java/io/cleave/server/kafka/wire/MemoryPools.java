@@ -28,7 +28,7 @@ public record MemoryPools(
     }
 
     /** Returns what gives them back. If there is no room, this throws. */
-    Runnable takeEntries(long count) {
+    public Runnable takeEntries(long count) {
         if (count <= Limits.FREE_ENTRIES) {
             return () -> {};
         }
@@ -38,7 +38,7 @@ public record MemoryPools(
         return () -> entries.giveBack(count * Limits.BYTES_PER_ENTRY);
     }
 
-    MemoryPools shareOf(Principal principal) {
+    public MemoryPools shareOf(Principal principal) {
         return new MemoryPools(
                 arrived.shareOf(principal),
                 arriving.shareOf(principal),

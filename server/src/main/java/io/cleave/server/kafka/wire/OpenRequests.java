@@ -23,7 +23,7 @@ final class OpenRequests {
         /** Whether the connection closes after this response. */
         boolean last;
 
-        /** As {@link ClientKind#note} found. */
+        /** As {@code ClientKind.note} found. */
         boolean revealsJavaProducer;
 
         @Nullable

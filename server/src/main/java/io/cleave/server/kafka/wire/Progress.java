@@ -12,12 +12,12 @@ public final class Progress {
     Progress(Connection connection, Slot slot) {
         this.connection = connection;
         this.slot = slot;
-        stallsBefore = connection.stalls;
+        stallsBefore = connection.inbox().stalls();
     }
 
     /** Whether a request that begins now arrived after this one was answered. One that had to wait may have come before. */
     public boolean wasAnsweredBeforeTheNextCame() {
-        return slot.isAnswered() && connection.stalls == stallsBefore;
+        return slot.isAnswered() && connection.inbox().stalls() == stallsBefore;
     }
 
     /** A hang-up counts as an answer. */

@@ -48,7 +48,7 @@ public final class RepeatedCommits {
      * @return what to run if the commit is answered {@code COORDINATOR_LOAD_IN_PROGRESS}
      */
     public Optional<Runnable> admit(KafkaRequest request, OffsetCommitRequestData commit) {
-        if (!request.isFromLibrdkafka()) {
+        if (!request.client().reordersCommits()) {
             return Optional.of(() -> {});
         }
         int digest = commit.hashCode();
@@ -78,9 +78,7 @@ public final class RepeatedCommits {
 
     /** An admin client can't be told from a consumer that assigns its own partitions, so this goes for it too. */
     private boolean goesBackAfterReconnecting(KafkaRequest request, OffsetCommitRequestData commit) {
-        if (!request.connection
-                .clientKind()
-                .hasReconnectedSince(request.connection.nanos() - AFTER_RECONNECTING.toNanos())) {
+        if (!request.client().hasReconnectedSince(request.connection.nanos() - AFTER_RECONNECTING.toNanos())) {
             highest = null;
             return false;
         }

@@ -10,10 +10,10 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 
 /** Turns a response into the bytes that are sent. */
-final class Responses {
+public final class Responses {
     private Responses() {}
 
-    static ByteBuf encode(IntFunction<ByteBuf> allocate, int correlationId, ApiMessage response, short layout) {
+    public static ByteBuf encode(IntFunction<ByteBuf> allocate, int correlationId, ApiMessage response, short layout) {
         ResponseHeaderData header = new ResponseHeaderData().setCorrelationId(correlationId);
         short headerLayout = ApiKeys.forId(response.apiKey()).responseHeaderVersion(layout);
         ObjectSerializationCache cache = new ObjectSerializationCache();

@@ -1,8 +1,6 @@
 package io.cleave.server.kafka.wire;
 
 import java.time.Duration;
-import java.util.EnumSet;
-import java.util.Set;
 
 /**
  * Closes a connection of librdkafka's, which shows its caller a refused admin call, but connects again by itself if it is closed
@@ -11,12 +9,7 @@ import java.util.Set;
  */
 public final class Retirable {
     private static final Duration QUIET = Duration.ofSeconds(1);
-    private static final Set<Api> NOT_FOR_ADMINS =
-            EnumSet.of(Api.PRODUCE, Api.INIT_PRODUCER_ID, Api.FETCH, Api.JOIN_GROUP, Api.HEARTBEAT, Api.OFFSET_COMMIT);
-
     private final Connection connection;
-    private volatile boolean librdkafka;
-    private boolean onlyAdministers = true;
     private boolean retiring;
 
     Retirable(Connection connection) {
@@ -33,20 +26,8 @@ public final class Retirable {
         connection.post(() -> retireAfter(Duration.ZERO));
     }
 
-    void noteLibrdkafka() {
-        librdkafka = true;
-    }
-
-    boolean isLibrdkafka() {
-        return librdkafka;
-    }
-
-    void note(Api request) {
-        onlyAdministers = onlyAdministers && !NOT_FOR_ADMINS.contains(request);
-    }
-
     boolean applies() {
-        return librdkafka && onlyAdministers;
+        return connection.clientKind().client().isAdminThatReconnectsQuietly();
     }
 
     void tick() {

@@ -1,13 +1,10 @@
 package io.cleave.server.kafka.wire;
 
-import io.cleave.server.kafka.wire.OpenRequests.Slot;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.LongSupplier;
-import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
  * Requests that name thousands of partitions can make garbage faster than a concurrent collector frees it, and then every thread
@@ -15,25 +12,16 @@ import org.apache.kafka.common.protocol.ApiKeys;
  * Thread-safe.
  */
 public final class WideRequests {
-    static final int SMALLEST_BYTES = 16 << 10;
+    public static final int SMALLEST_BYTES = 16 << 10;
 
     /** A partition takes 16 bytes in a fetch, and about a kilobyte in objects until the answer is encoded. */
-    static final int GARBAGE_PER_BYTE = 64;
+    public static final int GARBAGE_PER_BYTE = 64;
 
     /** A token may use up the free heap in this time. A collector that is short of CPU has taken 7 s for one cycle. */
     private static final Duration COLLECTION = Duration.ofSeconds(10);
 
     /** The heap may have been collected by then. */
     private static final Duration LOOK_AGAIN = Duration.ofMillis(50);
-
-    private static final Set<Short> KINDS = Set.of(
-            ApiKeys.FETCH.id,
-            ApiKeys.LIST_OFFSETS.id,
-            ApiKeys.METADATA.id,
-            ApiKeys.OFFSET_COMMIT.id,
-            ApiKeys.OFFSET_FETCH.id,
-            ApiKeys.OFFSET_DELETE.id,
-            ApiKeys.DELETE_RECORDS.id);
 
     private static final class Account {
         /** What its unanswered requests may yet allocate. */
@@ -47,12 +35,12 @@ public final class WideRequests {
     private final LongSupplier usedBytes;
     private final Map<String, Account> accounts = new HashMap<>();
 
-    WideRequests(long heapBytes, LongSupplier usedBytes) {
+    public WideRequests(long heapBytes, LongSupplier usedBytes) {
         this.heapBytes = heapBytes;
         this.usedBytes = usedBytes;
     }
 
-    static WideRequests unpaced() {
+    public static WideRequests unpaced() {
         return new WideRequests(Long.MAX_VALUE, () -> 0);
     }
 
@@ -67,8 +55,8 @@ public final class WideRequests {
     }
 
     /** The nanoseconds after which to ask again, or 0 if the request may begin. */
-    long delay(String token, short apiKey, int bytes, long nowNanos) {
-        if (!isWide(apiKey, bytes)) {
+    public long delay(String token, int bytes, long nowNanos) {
+        if (bytes < SMALLEST_BYTES) {
             return 0;
         }
         long used = usedBytes.getAsLong();
@@ -84,17 +72,19 @@ public final class WideRequests {
         }
     }
 
-    void begin(String token, short apiKey, Slot slot, long nowNanos) {
-        if (isWide(apiKey, slot.requestBytes())) {
-            long garbage = (long) GARBAGE_PER_BYTE * slot.requestBytes();
-            synchronized (this) {
-                Account account = accountOf(token);
-                account.openGarbage += garbage;
-                account.lastGarbage = garbage;
-                account.lastAtNanos = nowNanos;
-            }
-            slot.whenReleased(() -> end(token, garbage));
+    /** Returns what to run once it is answered. */
+    public Runnable begin(String token, int bytes, long nowNanos) {
+        if (bytes < SMALLEST_BYTES) {
+            return () -> {};
         }
+        long garbage = (long) GARBAGE_PER_BYTE * bytes;
+        synchronized (this) {
+            Account account = accountOf(token);
+            account.openGarbage += garbage;
+            account.lastGarbage = garbage;
+            account.lastAtNanos = nowNanos;
+        }
+        return () -> end(token, garbage);
     }
 
     private synchronized void end(String token, long garbage) {
@@ -103,9 +93,5 @@ public final class WideRequests {
 
     private Account accountOf(String token) {
         return accounts.computeIfAbsent(token, absent -> new Account());
-    }
-
-    private static boolean isWide(short apiKey, int bytes) {
-        return bytes >= SMALLEST_BYTES && KINDS.contains(apiKey);
     }
 }

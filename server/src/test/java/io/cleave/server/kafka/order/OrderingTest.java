@@ -3,6 +3,7 @@ package io.cleave.server.kafka.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.server.kafka.wire.Api;
+import io.cleave.server.kafka.wire.Ordering;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,7 +16,7 @@ class OrderingTest {
     @ParameterizedTest
     @EnumSource
     void onlyRequestsThatAskSomethingAreUnordered(Api api) {
-        if (Ordering.of(api) == Ordering.CHANGES_NOTHING) {
+        if (api.ordering() == Ordering.CHANGES_NOTHING) {
             // A producer's id is drawn at random, and stored nowhere.
             assertThat(api.name()).matches("(DESCRIBE|LIST|FIND)_.*|(OFFSET_)?FETCH|API_VERSIONS|INIT_PRODUCER_ID");
         }
@@ -25,8 +26,8 @@ class OrderingTest {
     @EnumSource
     void theDocumentsSayWhatOrdersEachChange(Api api) throws Exception {
         List<String> rows = Files.readAllLines(Path.of("../docs/internals/late-requests.md"));
-        if (Ordering.of(api) != Ordering.CHANGES_NOTHING) {
-            assertThat(rows).anyMatch(row -> row.startsWith("| " + api.key().name + " | `" + Ordering.of(api) + "` |"));
+        if (api.ordering() != Ordering.CHANGES_NOTHING) {
+            assertThat(rows).anyMatch(row -> row.startsWith("| " + api.key().name + " | `" + api.ordering() + "` |"));
         }
     }
 }

@@ -79,7 +79,7 @@ final class Asker implements ConnectionHandler {
     }
 
     boolean mayGoOn() {
-        return mayBegin.isDone() && last().actUnlessLate(() -> {}) == null;
+        return mayBegin.isDone() && last().lateness().actUnlessLate(() -> {}) == null;
     }
 
     KafkaRequest last() {

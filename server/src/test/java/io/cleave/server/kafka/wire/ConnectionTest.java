@@ -36,14 +36,18 @@ class ConnectionTest {
         patient.channel.writeInbound(greeting());
         patient.answerGreeting();
         patient.send(2, 10);
-        assertThat(patient.started).extracting(KafkaRequest::followsGreeting).containsExactly(false, true, true);
+        assertThat(patient.started)
+                .extracting(request -> request.lateness().followsGreeting())
+                .containsExactly(false, true, true);
 
         Client halfWay = new Client();
         ByteBuf straddling = frame(1, 10);
         halfWay.channel.writeInbound(greeting(), straddling.readRetainedSlice(3));
         halfWay.answerGreeting();
         halfWay.channel.writeInbound(straddling);
-        assertThat(halfWay.started).hasSize(2).noneMatch(KafkaRequest::followsGreeting);
+        assertThat(halfWay.started)
+                .hasSize(2)
+                .noneMatch(request -> request.lateness().followsGreeting());
     }
 
     /** More may be waiting in the socket, where the connection can't see it. */
@@ -54,7 +58,9 @@ class ConnectionTest {
         hasty.answerGreeting();
         hasty.send(1, 10);
 
-        assertThat(hasty.started).hasSize(3).noneMatch(KafkaRequest::followsGreeting);
+        assertThat(hasty.started)
+                .hasSize(3)
+                .noneMatch(request -> request.lateness().followsGreeting());
     }
 
     @Test
@@ -124,7 +130,7 @@ class ConnectionTest {
             assertThat(joiner.count())
                     .as("the requests started on connection %d", i)
                     .isOne();
-            joiner.started.get(0).discardBody();
+            joiner.started.get(0).memory().discardBody();
             joiner.channel.runPendingTasks();
         }
 
@@ -221,7 +227,7 @@ class ConnectionTest {
         }
 
         void answerGreeting() {
-            started.get(0).answerWithVersions();
+            started.get(0).answer(Api.advertised());
             channel.runPendingTasks();
         }
 

@@ -70,7 +70,7 @@ class CostlyRequestsTest implements GroupBroker {
     private final List<AuditEvent> audited = new ArrayList<>();
     private GroupError error = GroupError.NOT_COORDINATOR;
     private Optional<GroupList> list = Optional.of(new GroupList(List.of(), List.of(), true));
-    private String software = ApiVersionsApi.KAFKAS_JAVA_CLIENT;
+    private String software = "apache-kafka-java";
     private int bytesWrittenByEach;
     private @Nullable Throttles throttles;
     private @Nullable Precedence precedence;
@@ -112,7 +112,7 @@ class CostlyRequestsTest implements GroupBroker {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {ApiVersionsApi.KAFKAS_JAVA_CLIENT, "librdkafka", "another"})
+    @ValueSource(strings = {"apache-kafka-java", "librdkafka", "another"})
     void aRefusedListOfGroupsGivesUpItsTurn(String client) {
         software = client;
         list = Optional.empty();
@@ -255,7 +255,7 @@ class CostlyRequestsTest implements GroupBroker {
         channels.add(node.channel);
         List<CostlyRequests.Turn> others = new ArrayList<>();
         for (int i = 0; i < CostlyRequests.AT_ONCE; i++) {
-            others.add(node.budgets.costly().join(AuditLog.ANONYMOUS, Api.LIST_OFFSETS));
+            others.add(node.budgets.costly().join(AuditLog.ANONYMOUS, Api.LIST_OFFSETS.key()));
         }
 
         send(node.channel, offsetAt(ListOffsetsRequest.LATEST_TIMESTAMP));
@@ -361,11 +361,11 @@ class CostlyRequestsTest implements GroupBroker {
         ConnectionHandler handler = new ConnectionHandler() {
             @Override
             public void handle(KafkaRequest request) {
-                request.noteSoftware(software);
+                request.connection.noteSoftware(software);
                 if (precedence != null) {
                     var unused = precedence.connected().admit(request, task -> request.on(channel.eventLoop(), task));
                 }
-                groups.handle(request);
+                GroupRequests.servedBy(groups, channel.eventLoop()).accept(request);
             }
 
             @Override

@@ -109,7 +109,7 @@ class IdleAdminsTest {
         @Override
         public void handle(KafkaRequest request) {
             var unused = sender.admit(request, Runnable::run);
-            refusals += request.actUnlessLate(() -> {}) == null ? 0 : 1;
+            refusals += request.lateness().actUnlessLate(() -> {}) == null ? 0 : 1;
             if (request.api() == Api.API_VERSIONS) {
                 new ApiVersionsApi().answer(request, "cluster", 0);
             } else {

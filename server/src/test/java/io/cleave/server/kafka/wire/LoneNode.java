@@ -125,7 +125,7 @@ final class LoneNode implements ConnectionHandler, Clock {
     /** Lists and relayed heartbeats still need a real node. */
     @SuppressWarnings("NullAway")
     void serveOffsets() {
-        groups = new GroupApis(node, null, null, directory, () -> TABLE, thread)::handle;
+        groups = GroupRequests.servedBy(new GroupApis(node, null, null, directory, () -> TABLE, thread), thread);
     }
 
     void create(String topic, int partitions) {
@@ -168,7 +168,7 @@ final class LoneNode implements ConnectionHandler, Clock {
     @Override
     public void handle(KafkaRequest request) {
         started.add(request);
-        request.orderBy(claim);
+        request.lateness().orderBy(claim);
         switch (request.api()) {
             case PRODUCE -> produce.handle(request);
             case API_VERSIONS -> new ApiVersionsApi().answer(request, "lone", 0);
@@ -192,17 +192,20 @@ final class LoneNode implements ConnectionHandler, Clock {
             case DELETE_TOPICS ->
                 new TopicAdminApi(new TopicCreator(directory), controller, new TopicAuthorizer(directory), () -> TABLE)
                         .delete(request, caller, thread);
-            case ALTER_CONFIGS,
-                    INCREMENTAL_ALTER_CONFIGS,
-                    DELETE_RECORDS,
-                    DESCRIBE_CONFIGS,
-                    DESCRIBE_CLUSTER,
-                    DESCRIBE_LOG_DIRS ->
-                new AdminApis(INFO, "data", node, directory, logs, () -> TABLE).handle(request, thread);
+            case ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS ->
+                request.on(thread, () -> admin().alterConfigs(request, thread));
+            case DELETE_RECORDS -> request.on(thread, () -> admin().deleteRecords(request, thread));
+            case DESCRIBE_CONFIGS -> request.on(thread, () -> admin().describeConfigs(request, thread));
+            case DESCRIBE_CLUSTER -> request.on(thread, () -> admin().describeCluster(request));
+            case DESCRIBE_LOG_DIRS -> request.on(thread, () -> admin().describeLogDirs(request, thread));
             case INIT_PRODUCER_ID -> CoordinatorApis.initProducerId(request);
             case FIND_COORDINATOR -> FindCoordinatorApi.handle(request, group -> Optional.empty());
             default -> groups.accept(request);
         }
+    }
+
+    private AdminApis admin() {
+        return new AdminApis(INFO, "data", node, directory, logs, () -> TABLE);
     }
 
     @Override

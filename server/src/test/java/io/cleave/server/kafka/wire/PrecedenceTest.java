@@ -109,7 +109,7 @@ class PrecedenceTest {
         Asker old = new Asker(here, PYTHON, "one");
         Asker repeat = new Asker(elsewhere, PYTHON, "one");
         repeat.isServed(edit("t", 1));
-        repeat.last().foundMissing(List.of("t")).join();
+        repeat.last().lateness().foundMissing(List.of("t")).join();
 
         assertThat(old.isServed(edit("t", 1))).isFalse();
     }

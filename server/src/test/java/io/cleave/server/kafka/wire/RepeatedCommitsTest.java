@@ -75,7 +75,7 @@ class RepeatedCommitsTest implements ConnectionHandler {
 
     @Test
     void aLoginIsNoEarlierConnection() {
-        connection.afterAuthentication();
+        connection.afterLogin("");
         correlationId = 4;
 
         assertThat(List.of(commit(25), commit(17))).containsOnly(NONE);
@@ -112,7 +112,7 @@ class RepeatedCommitsTest implements ConnectionHandler {
     @Test
     void everyOtherClientMayAlwaysRewind() {
         correlationId = AFTER_AN_EARLIER_CONNECTION;
-        software = ApiVersionsApi.KAFKAS_JAVA_CLIENT;
+        software = "apache-kafka-java";
 
         assertThat(List.of(commit(25), commit(17))).containsOnly(NONE);
     }
@@ -183,7 +183,7 @@ class RepeatedCommitsTest implements ConnectionHandler {
 
     @Override
     public void handle(KafkaRequest request) {
-        request.noteSoftware(software);
+        request.connection.noteSoftware(software);
         OffsetCommitRequestData commit = request.parse(new OffsetCommitRequestData());
         repeats.admit(request, commit).ifPresent(expectRepeat -> {
             if (groupsAnswer == NONE) {

@@ -17,10 +17,12 @@ import org.junit.jupiter.api.Test;
 class SecureGreetingTest {
     @Test
     void theConnectionKnowsWhatItsClientCalledItselfBeforeLoggingIn() {
-        assertThat(connectionOf("librdkafka").retirable().isLibrdkafka()).isTrue();
-        assertThat(connectionOf("apache-kafka-java").clientKind().mayBeJavaConsumer())
+        assertThat(connectionOf("librdkafka").clientKind().client().reordersCommits())
                 .isTrue();
-        assertThat(connectionOf("other").retirable().isLibrdkafka()).isFalse();
+        assertThat(connectionOf("apache-kafka-java").clientKind().client().mayBeJavaConsumer())
+                .isTrue();
+        assertThat(connectionOf("other").clientKind().client().reordersCommits())
+                .isFalse();
     }
 
     private static Connection connectionOf(String software) {
@@ -33,6 +35,6 @@ class SecureGreetingTest {
         channel.writeInbound(Unpooled.buffer().writeInt(body.remaining()).writeBytes(body));
         channel.releaseOutbound();
         return new Connection(channel, Limits.SMALL, MemoryPools.of(Limits.SMALL), new LoneNode())
-                .afterAuthentication();
+                .afterLogin(SaslAuthenticator.softwareOf(channel));
     }
 }

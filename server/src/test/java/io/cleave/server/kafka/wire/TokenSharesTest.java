@@ -170,7 +170,7 @@ class TokenSharesTest {
 
         /** As a fetch asks. */
         boolean mayBuildResponse() {
-            return started.get(0).shareOf(budgets.responses()).take(KIB, () -> {});
+            return started.get(0).memory().shareOf(budgets.responses()).take(KIB, () -> {});
         }
     }
 }

@@ -60,13 +60,14 @@ class UnansweredRequestsTest {
     void aRequestThatItsHandlerForgetsIsGivenUpInTheEndEvenIfItsConnectionStaysOpen() {
         List<KafkaRequest> forgotten = new ArrayList<>();
         EmbeddedChannel channel = connect(request -> {
-            var unused = request.awaitTurn();
+            var unused = request.memory().awaitTurn();
             forgotten.add(request);
         });
         for (int i = 0; i < CostlyRequests.AT_ONCE; i++) {
             channel.writeInbound(frame(new ListGroupsRequestData()));
         }
-        CostlyRequests.Turn next = budgets.costly().join(forgotten.get(0).principalName(), Api.LIST_GROUPS);
+        CostlyRequests.Turn next =
+                budgets.costly().join(forgotten.get(0).access().principalName(), Api.LIST_GROUPS.key());
         assertThat(next.begun).isNotDone();
 
         channel.advanceTimeBy(ForgottenRequests.AFTER.toSeconds() + 1, TimeUnit.SECONDS);
@@ -88,7 +89,7 @@ class UnansweredRequestsTest {
         AdminApis admin = new AdminApis(LoneNode.INFO, "data", broker, null, new MemoryLogs(), () -> Table.UNSEEDED);
         Queue<Runnable> queryThread = new ArrayDeque<>();
         for (int i = 0; i < 20; i++) {
-            connect(request -> admin.handle(request, queryThread::add))
+            connect(request -> request.on(queryThread::add, () -> admin.describeLogDirs(request, queryThread::add)))
                     .writeInbound(frame(new DescribeLogDirsRequestData().setTopics(null)));
             run(queryThread);
         }

@@ -2,6 +2,7 @@ package io.cleave.server.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.server.kafka.clients.WrongNodeDetector;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -54,7 +55,7 @@ class WrongNodeDetectorTest {
 
         for (ApiMessage refusal : List.of(produced, fetched)) {
             WrongNodeDetector ofJava = new WrongNodeDetector();
-            ofJava.noteJavaClient();
+            ofJava.countAppendsAndFetches();
             for (int second = 0; second <= 5; second++) {
                 long atNanos = Duration.ofSeconds(second).toNanos();
                 assertThat(ofJava.isLastResponse(refusal, atNanos)).isEqualTo(second == 5);

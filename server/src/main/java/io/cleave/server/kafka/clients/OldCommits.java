@@ -1,4 +1,4 @@
-package io.cleave.server.kafka.wire;
+package io.cleave.server.kafka.clients;
 
 import io.cleave.core.bytes.MalformedException;
 import java.nio.ByteBuffer;
@@ -12,13 +12,13 @@ import org.apache.kafka.common.protocol.Readable;
  * Turns version 1 of OffsetCommit, which Kafka's classes no longer read, into version 2, which has the same header and
  * response. Sarama sends it by default, and hides a refusal.
  */
-final class OldCommits {
-    static final short VERSION = 1;
-    static final short SERVED_AS = 2;
+public final class OldCommits {
+    public static final short VERSION = 1;
+    public static final short SERVED_AS = 2;
 
     private OldCommits() {}
 
-    static ByteBuffer translate(Readable in) {
+    public static ByteBuffer translate(Readable in) {
         OffsetCommitRequestData request = new OffsetCommitRequestData();
         request.setGroupId(string(in))
                 .setGenerationIdOrMemberEpoch(in.readInt())

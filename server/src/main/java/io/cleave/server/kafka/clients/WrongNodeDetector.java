@@ -1,4 +1,4 @@
-package io.cleave.server.kafka.wire;
+package io.cleave.server.kafka.clients;
 
 import java.time.Duration;
 import java.util.stream.Stream;
@@ -20,29 +20,29 @@ import org.jspecify.annotations.Nullable;
  * never says which node it means, and keeps its connection even after it has learnt that node's new address. It would
  * be refused here for ever, unless it is disconnected. So would Java's producer and consumer before 4.4. Thread-safe.
  */
-final class WrongNodeDetector {
+public final class WrongNodeDetector {
     /** Longer than a usual failover, during which a client at the right node is refused too. */
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
     private static final int MIN_REFUSALS = 5;
 
     private volatile boolean isRightNode;
-    private volatile boolean isJavaClient;
+    private volatile boolean countsAppendsAndFetches;
     private int refusals;
     private long firstRefusalNanos;
 
     /** The client has said that it means this node. */
-    void confirm() {
+    public void confirm() {
         isRightNode = true;
     }
 
-    /** Only then do appends and fetches count. Other clients follow a node to its new address, and mind a lost connection more. */
-    void noteJavaClient() {
-        isJavaClient = true;
+    /** For a client that {@link Client#keepsItsConnectionToAnOldAddress}. */
+    public void countAppendsAndFetches() {
+        countsAppendsAndFetches = true;
     }
 
     /** Whether the connection should be closed after this response. */
-    boolean isLastResponse(ApiMessage response, long nowNanos) {
+    public boolean isLastResponse(ApiMessage response, long nowNanos) {
         Stream<Short> errors = isRightNode ? null : errorsOf(response);
         return errors != null
                 && count(
@@ -64,11 +64,11 @@ final class WrongNodeDetector {
 
     /** Null unless it answers a request that only one node can serve. */
     private @Nullable Stream<Short> errorsOf(ApiMessage response) {
-        if (isJavaClient && response instanceof ProduceResponseData data) {
+        if (countsAppendsAndFetches && response instanceof ProduceResponseData data) {
             return data.responses().stream()
                     .flatMap(topic -> topic.partitionResponses().stream())
                     .map(each -> each.errorCode());
-        } else if (isJavaClient && response instanceof FetchResponseData data) {
+        } else if (countsAppendsAndFetches && response instanceof FetchResponseData data) {
             return data.responses().stream()
                     .flatMap(topic -> topic.partitions().stream())
                     .map(each -> each.errorCode());

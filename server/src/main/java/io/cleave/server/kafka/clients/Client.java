@@ -1,0 +1,146 @@
+package io.cleave.server.kafka.clients;
+
+import java.util.function.Supplier;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/**
+ * Recognises the client of a request, by its software's name, the request's version or its {@code client.id}, and says how it
+ * behaves. No other class knows a brand. Every answer is a guess, so it may spare a client an error or a wait, but no right answer
+ * may depend on it. Thread-safe.
+ */
+public final class Client {
+    enum Software {
+        JAVA,
+        LIBRDKAFKA,
+        OTHER;
+
+        static Software named(String name) {
+            if (name.equals("apache-kafka-java")) {
+                return JAVA;
+            }
+            return name.contains("rdkafka") || name.startsWith("confluent-kafka") ? LIBRDKAFKA : OTHER;
+        }
+    }
+
+    private final ClientKind shown;
+    private final ApiKeys request;
+    private final short version;
+    private final Supplier<String> clientId;
+
+    /** @param clientId is asked only if nothing cheaper decides */
+    public Client(ClientKind shown, ApiKeys request, short version, Supplier<String> clientId) {
+        this.shown = shown;
+        this.request = request;
+        this.version = version;
+        this.clientId = clientId;
+    }
+
+    // Connections
+
+    /** Such a client finds a response's request by its id, and if an append of its times out, it stores others twice. */
+    public boolean takesAnswersOutOfOrder() {
+        return isLibrdkafka();
+    }
+
+    /** It shows its caller a refused admin call, but connects again by itself if it is closed between two calls. */
+    public boolean isAdminThatReconnectsQuietly() {
+        return isLibrdkafka() && shown.onlyAdministers;
+    }
+
+    /** Other clients follow a node to its new address, and mind a lost connection more. */
+    public boolean keepsItsConnectionToAnOldAddress() {
+        return isJava();
+    }
+
+    /** After REBOOTSTRAP_REQUIRED it drops the answers that it has just read from other nodes, whose appends then hang. */
+    public boolean losesAnswersWhenToldToRebootstrap() {
+        return isJava();
+    }
+
+    // Appends
+
+    /** When it times a batch out, it renumbers those behind it, and any of them that is stored already is stored again. */
+    public boolean renumbersTimedOutBatches() {
+        return isJava();
+    }
+
+    /** It can number on in a topic that has forgotten it, and would stop for good or renumber its batches if that were refused. */
+    public boolean mustResumeAfterBeingForgotten() {
+        return isLibrdkafka();
+    }
+
+    /** Its retries may be cut into other batches than the first attempt. What looks like that from kafkajs is other records. */
+    public boolean rebatchesRetries(boolean namesRing) {
+        return hasSaramasVersion() || (!namesRing && hasSaramasId());
+    }
+
+    // Metadata
+
+    /** It goes on dialling its group's last coordinator, even a dead one, unless metadata gives that a new address. */
+    public boolean needsEvictedNodesListed() {
+        return hasSaramasVersion() || hasSaramasId();
+    }
+
+    // Groups
+
+    /** Sarama, for one, takes an error for an empty list. */
+    public boolean noticesErrorsInGroupLists() {
+        return mayBeJavaConsumer() || isLibrdkafka();
+    }
+
+    /** Whether it goes on without its group's offsets, or waits for them for ever, when it is told to ask another node. */
+    public boolean mishandlesRefusedOffsetFetch() {
+        return isLibrdkafka() || hasSaramasVersion();
+    }
+
+    /** It never asks for its offsets again after a refusal, but does after a lost connection. */
+    public boolean refetchesOffsetsOnlyAfterHangUp() {
+        return isLibrdkafka();
+    }
+
+    /** It repeats commits by itself, and may send them behind younger ones. */
+    public boolean reordersCommits() {
+        return isLibrdkafka();
+    }
+
+    /** It means something only for a client that {@link #reordersCommits}. */
+    public boolean hasReconnectedSince(long nanos) {
+        return shown.reconnectedAtNanos.stream().anyMatch(at -> at - nanos > 0);
+    }
+
+    // Guesses on which an answer still depends. Add no caller.
+
+    /** Whether it has called itself Kafka's Java client, and has sent no request that only producers send. */
+    public boolean mayBeJavaConsumer() {
+        return isJava() && !shown.producer;
+    }
+
+    /** @param wantsTopicsCreated whether its request does, as librdkafka's producers' do by default and its consumers' don't */
+    public boolean seemsLibrdkafkaConsumer(boolean wantsTopicsCreated) {
+        return isLibrdkafka() && !shown.producer && (shown.consumer || !wantsTopicsCreated);
+    }
+
+    /** Whether it is Kafka's Java client, on a connection that it may have used to find the cluster. */
+    public boolean mayBeJavaBootstrapping() {
+        return isJava() && !shown.namedThisNode;
+    }
+
+    private boolean isJava() {
+        return shown.software == Software.JAVA;
+    }
+
+    private boolean isLibrdkafka() {
+        return shown.software == Software.LIBRDKAFKA;
+    }
+
+    /** Sarama 1.22 names no software, and may have any client id. No other client that is tested uses these versions. */
+    private boolean hasSaramasVersion() {
+        return (request == ApiKeys.PRODUCE && version == 3)
+                || (request == ApiKeys.METADATA && version == 5)
+                || (request == ApiKeys.OFFSET_FETCH && version == 1);
+    }
+
+    private boolean hasSaramasId() {
+        return clientId.get().equals("sarama");
+    }
+}

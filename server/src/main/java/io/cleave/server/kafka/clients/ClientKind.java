@@ -1,0 +1,71 @@
+package io.cleave.server.kafka.clients;
+
+import java.util.EnumSet;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.apache.kafka.common.protocol.ApiKeys;
+
+/** What a connection has shown of its client. The I/O thread takes the notes, and any thread may ask {@link Client}. */
+public final class ClientKind {
+    /** ApiVersions, SaslHandshake and SaslAuthenticate. */
+    private static final int REQUESTS_OF_A_LOGIN = 3;
+
+    private static final Set<ApiKeys> NOT_FOR_ADMINS = EnumSet.of(
+            ApiKeys.PRODUCE,
+            ApiKeys.INIT_PRODUCER_ID,
+            ApiKeys.FETCH,
+            ApiKeys.JOIN_GROUP,
+            ApiKeys.HEARTBEAT,
+            ApiKeys.OFFSET_COMMIT);
+
+    volatile Client.Software software = Client.Software.OTHER;
+    volatile boolean producer;
+    volatile boolean consumer;
+    volatile boolean onlyAdministers = true;
+    volatile OptionalLong reconnectedAtNanos = OptionalLong.empty();
+
+    volatile boolean namedThisNode;
+    private final Client client = new Client(this, ApiKeys.API_VERSIONS, (short) 0, () -> "");
+    private boolean hasAsked;
+    private int firstCorrelationId = 1;
+
+    /** What it has called itself in ApiVersions. */
+    public void noteSoftware(String name) {
+        software = Client.Software.named(name);
+    }
+
+    public void noteLogin() {
+        firstCorrelationId += REQUESTS_OF_A_LOGIN;
+    }
+
+    /** Only a client that has had metadata can do that. */
+    public void noteThatItNamedThisNode() {
+        namedThisNode = true;
+    }
+
+    /** For questions that no particular request bears on. */
+    public Client client() {
+        return client;
+    }
+
+    /** Returns whether this is the first request that only a producer sends. */
+    public boolean note(ApiKeys request, int correlationId, long nowNanos) {
+        // librdkafka numbers its requests to a group's coordinator from 1, and counts on when it reconnects, even to
+        // another node.
+        if (!hasAsked && correlationId > firstCorrelationId) {
+            reconnectedAtNanos = OptionalLong.of(nowNanos);
+        }
+        hasAsked = true;
+        if (onlyAdministers && NOT_FOR_ADMINS.contains(request)) {
+            onlyAdministers = false;
+        }
+        if (request == ApiKeys.FETCH || request == ApiKeys.FIND_COORDINATOR || request == ApiKeys.LIST_OFFSETS) {
+            consumer = true;
+        }
+        if (producer || (request != ApiKeys.PRODUCE && request != ApiKeys.INIT_PRODUCER_ID)) {
+            return false;
+        }
+        producer = true;
+        return true;
+    }
+}

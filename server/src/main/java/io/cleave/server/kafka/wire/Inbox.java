@@ -1,0 +1,226 @@
+package io.cleave.server.kafka.wire;
+
+import io.cleave.core.bytes.MalformedException;
+import io.cleave.server.kafka.wire.OpenRequests.Slot;
+import io.cleave.server.security.Principal;
+import io.cleave.server.security.Throttles;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.nio.AbstractNioChannel;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when a connection's next request begins. It stops reading while the connection, its token or the whole process has too
+ * much in flight. For the I/O thread.
+ */
+final class Inbox {
+    private static final int MAX_READS_TO_CATCH_UP = 16;
+
+    /** A connection with all the open requests that it may have isn't read, but a hang-up may lie behind a few more. */
+    private static final int MAX_BYTES_READ_AHEAD = 16 << 10;
+
+    private final Connection connection;
+    private final Channel channel;
+    private final MemoryPools budgets;
+    private final OpenRequests open;
+    private final Throttler throttler = new Throttler();
+    private final Frames frames = new Frames();
+    private final Runnable gateOpened;
+
+    /** The request that is admitted and still arriving. */
+    private @Nullable Slot arriving;
+
+    private boolean awaitingBudget;
+    private int holds;
+
+    /** While this is set, the client is over its quota, and no request of its is begun. */
+    private @Nullable ScheduledFuture<?> throttled;
+
+    private long stalls;
+    private long reads;
+    private boolean closed;
+
+    Inbox(Connection connection, Channel channel, OpenRequests open) {
+        this.connection = connection;
+        this.channel = channel;
+        this.budgets = connection.budgets;
+        this.open = open;
+        gateOpened = () -> connection.post(this::resume);
+    }
+
+    void received(ByteBuf bytes) {
+        reads++;
+        frames.add(channel.alloc(), bytes);
+        startRequests();
+    }
+
+    void close() {
+        closed = true;
+        if (throttled != null) {
+            throttled.cancel(false);
+        }
+        frames.discard();
+        dropArriving();
+    }
+
+    /** Whether every byte that has come belongs to a request that has begun. */
+    boolean isEmpty() {
+        return frames.isEmpty();
+    }
+
+    boolean isAwaitingBudget() {
+        return awaitingBudget;
+    }
+
+    @Nullable
+    Slot arriving() {
+        return arriving;
+    }
+
+    /** It rises whenever there is no room to begin a request. */
+    long stalls() {
+        return stalls;
+    }
+
+    void throttle(long nanos) {
+        if (!closed && nanos > 0) {
+            throttler.paused(nanos);
+            pause(nanos);
+        }
+    }
+
+    void hold() {
+        holds++;
+    }
+
+    void release() {
+        holds--;
+        startRequests();
+    }
+
+    void readWhatHasArrived() {
+        long before = -1;
+        for (int i = 0; i < MAX_READS_TO_CATCH_UP && reads != before; i++) {
+            before = reads;
+            if (channel.isOpen()
+                    && (channel.config().isAutoRead() || frames.unreadBytes() < MAX_BYTES_READ_AHEAD)
+                    && channel.unsafe() instanceof AbstractNioChannel.NioUnsafe socket) {
+                socket.read();
+            }
+        }
+    }
+
+    void startRequests() {
+        try {
+            while (channel.isOpen() && (arriving != null || admitNext())) {
+                ByteBuffer frame = frames.take();
+                if (frame == null) {
+                    break;
+                }
+                Slot slot = Objects.requireNonNull(arriving);
+                arriving = null;
+                connection.start(slot, frame);
+            }
+        } catch (MalformedException e) {
+            // Closing can take a while, as when TLS says goodbye, and nothing more may start meanwhile.
+            hold();
+            dropArriving();
+            connection.hangUp(String.valueOf(e.getMessage()));
+        }
+        frames.tidy();
+        stalls += hasRoom() ? 0 : 1;
+        channel.config().setAutoRead(arriving != null || hasRoom());
+    }
+
+    private void dropArriving() {
+        if (arriving != null) {
+            arriving.release();
+            arriving = null;
+        }
+    }
+
+    private boolean hasRoom() {
+        return holds == 0
+                && throttled == null
+                && !awaitingBudget
+                && !connection.outbox().isBackedUp()
+                && open.hasRoom();
+    }
+
+    private boolean admitNext() {
+        int length = hasRoom() ? frames.waitingLength() : -1;
+        if (length < 0) {
+            return false;
+        }
+        Principal principal = connection.principal();
+        Throttles throttles = principal.throttles();
+        Api api = Api.withKey(frames.waitingApiKey());
+        Throttles.Kind kind = api.quota();
+        boolean mayBeWide = api.footprint() == Api.Footprint.BY_PARTITIONS;
+        long delay = throttles == null ? 0 : throttler.delay(throttles, kind, length);
+        if (mayBeWide) {
+            delay = Math.max(delay, budgets.wide().delay(principal.name(), length, connection.nanos()));
+        }
+        if (delay > 0) {
+            pause(delay);
+            return false;
+        }
+        if (kind == Throttles.Kind.WRITE && !budgets.appends().pass(gateOpened)) {
+            awaitingBudget = true;
+            return false;
+        }
+        if (throttles != null) {
+            throttle(throttler.begin(throttles, kind, length));
+        }
+        MemoryPool budget = frames.isWhole(length) ? budgets.arrived() : budgets.arriving();
+        Slot slot = new Slot(budget, length);
+        if (mayBeWide) {
+            slot.whenReleased(budgets.wide().begin(principal.name(), length, connection.nanos()));
+        }
+        awaitingBudget = !budget.take(slot.cost, () -> connection.post(() -> admitAfterWait(slot)));
+        if (!awaitingBudget) {
+            admit(slot);
+        }
+        return !awaitingBudget;
+    }
+
+    private void resume() {
+        awaitingBudget = false;
+        if (!closed) {
+            startRequests();
+        }
+    }
+
+    private void admitAfterWait(Slot slot) {
+        awaitingBudget = false;
+        if (closed) {
+            slot.release();
+        } else {
+            admit(slot);
+            startRequests();
+        }
+    }
+
+    private void admit(Slot slot) {
+        open.admit(slot);
+        slot.admittedAtNanos = connection.nanos();
+        arriving = slot;
+        frames.admit();
+    }
+
+    private void pause(long nanos) {
+        ScheduledFuture<?> earlier = throttled;
+        if (earlier == null || (earlier.getDelay(TimeUnit.NANOSECONDS) < nanos && earlier.cancel(false))) {
+            throttled = channel.eventLoop().schedule(this::endThrottle, nanos, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void endThrottle() {
+        throttled = null;
+        startRequests();
+    }
+}

@@ -1,0 +1,73 @@
+package io.cleave.server.kafka.wire;
+
+import io.cleave.core.node.state.Broker;
+import io.cleave.server.kafka.wire.OpenRequests.Slot;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What is known of whether a request's client may have given it up, so that it mustn't change anything any more. */
+public final class Lateness {
+    private final Connection connection;
+    private final Slot slot;
+    private final RingTags tags;
+    private final boolean followsGreeting;
+    private volatile ChangeClaim claim = ChangeClaim.UNCONTESTED;
+
+    Lateness(Connection connection, Slot slot, RingTags tags, boolean followsGreeting) {
+        this.connection = connection;
+        this.slot = slot;
+        this.tags = tags;
+        this.followsGreeting = followsGreeting;
+    }
+
+    /** Whether its client had the connection's first answer before it sent this. */
+    public boolean followsGreeting() {
+        return followsGreeting;
+    }
+
+    /** Called once, as it arrives, if it may change something. */
+    public void orderBy(ChangeClaim newClaim) {
+        claim = newClaim;
+    }
+
+    /** For a change: the ring on which its sender chose this node, as a {@link Broker} takes it. */
+    public long senderRing() {
+        return Math.max(tags.ring(), claim.ring());
+    }
+
+    /** Completes on the I/O thread, once {@link #actUnlessLate} knows of any hang-up that has reached this machine. */
+    public CompletableFuture<Void> catchUpWithClient() {
+        return connection.catchUp();
+    }
+
+    /** Returns null if it ran the task, and otherwise why the client may have given this request up. */
+    public @Nullable String actUnlessLate(Runnable act) {
+        return connection.isOpen() ? claim.actUnlessLate(act) : "its client has hung up";
+    }
+
+    /** As in {@link ChangeClaim#foundMissing}. */
+    public CompletableFuture<Void> foundMissing(List<String> topics) {
+        return claim.foundMissing(topics, () -> connection.hangUp("not every node knows that its topic is missing"));
+    }
+
+    /** For the I/O thread. */
+    public Progress progress() {
+        return new Progress(connection, slot);
+    }
+
+    /** If not, the connection is closed. A client that does still want the change then asks again on a new one. */
+    public CompletableFuture<Boolean> isStillWanted() {
+        return catchUpWithClient().thenApply(done -> actUnlessLate(() -> {})).handle((doubt, failure) -> {
+            if (doubt != null || failure != null) {
+                connection.hangUp(doubt != null ? doubt : "its check failed: " + failure);
+            }
+            return doubt == null && failure == null;
+        });
+    }
+
+    /** Its connection, if closing that in time spares its client an error. I/O thread only. */
+    public @Nullable Retirable retirable() {
+        return connection.retirable().applies() ? connection.retirable() : null;
+    }
+}

@@ -1,0 +1,142 @@
+package io.cleave.server.kafka.wire;
+
+import io.cleave.core.bytes.MalformedException;
+import io.cleave.server.kafka.wire.OpenRequests.Slot;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import java.util.Objects;
+
+/** Sends a connection's responses in the order of their requests, and counts their memory until they have left. */
+final class Outbox {
+    private static final int MAX_UNSENT_BYTES = 2 << 20;
+
+    /** While the process is far over its budget for responses. This is what bounds the sum of small ones. */
+    private static final int MAX_UNSENT_BYTES_WHEN_SHORT = 32 << 10;
+
+    private final Connection connection;
+    private final Channel channel;
+    private final MemoryPools budgets;
+    private final OpenRequests open;
+    private final LargeResponses.Account toQueries;
+    private final LargeResponses.Account toAppends;
+
+    // These belong to the I/O thread.
+    private long unsentBytes;
+    private long progressAtNanos;
+    private boolean flushDue;
+    private boolean closed;
+
+    Outbox(Connection connection, Channel channel, OpenRequests open) {
+        this.connection = connection;
+        this.channel = channel;
+        this.budgets = connection.budgets;
+        this.open = open;
+        toQueries = budgets.toQueries().new Account(connection.principal().name());
+        toAppends = budgets.toAppends().new Account(connection.principal().name());
+        progressAtNanos = connection.nanos();
+    }
+
+    void close() {
+        closed = true;
+        open.discard(budgets.responses());
+        toQueries.close();
+        toAppends.close();
+    }
+
+    boolean isEmpty() {
+        return unsentBytes == 0;
+    }
+
+    /** When a response last left, or the first of those that are unsent came. */
+    long progressAtNanos() {
+        return progressAtNanos;
+    }
+
+    /** A client isn't to blame for a few bytes that wait here behind an earlier request. */
+    void excuseHeldAnswers() {
+        if (open.holdsBackOnlySmallAnswers(unsentBytes) && !budgets.responses().isContended()) {
+            progressAtNanos = connection.nanos();
+        }
+    }
+
+    /** From any thread. Throws {@link MalformedException} if there is no memory for a response so large. */
+    ByteBuf allocate(Slot slot, int bytes) {
+        if (bytes > LargeResponses.SMALL_BYTES) {
+            if (!account(slot).take(bytes)) {
+                throw new MalformedException("too many large responses are waiting for their clients to read them");
+            }
+            slot.largeBytes = bytes;
+        }
+        return allocateInTurn(bytes);
+    }
+
+    /** For a response that has waited for the budget, and may be larger than all of it. */
+    ByteBuf allocateInTurn(int bytes) {
+        return channel.alloc().ioBuffer(bytes, bytes);
+    }
+
+    LargeResponses.Account account(Slot slot) {
+        return slot.isQuery() ? toQueries : toAppends;
+    }
+
+    boolean isBackedUp() {
+        return unsentBytes >= MAX_UNSENT_BYTES
+                || (unsentBytes >= MAX_UNSENT_BYTES_WHEN_SHORT
+                        && budgets.responses().isUsedTwiceOver());
+    }
+
+    void send(Slot slot, ByteBuf response) {
+        if (slot.response != null) {
+            response.release();
+            return;
+        }
+        slot.response = response;
+        slot.release();
+        if (closed) {
+            response.release();
+            return;
+        }
+        if (unsentBytes == 0) {
+            progressAtNanos = connection.nanos();
+        }
+        unsentBytes += response.readableBytes();
+        budgets.responses().charge(response.readableBytes());
+        if (!flushDue) {
+            // Behind the answers that are already queued, so that they share one system call.
+            flushDue = connection.post(this::flush);
+        }
+    }
+
+    private void flush() {
+        flushDue = false;
+        boolean passing = connection.clientKind().client().takesAnswersOutOfOrder();
+        for (Slot next = open.takeAnswered(passing); next != null; next = open.takeAnswered(passing)) {
+            int bytes = Objects.requireNonNull(next.response).readableBytes();
+            connection.greeting().answering(connection.inbox().isEmpty());
+            if (bytes > 0 || next.last) {
+                Slot slot = next;
+                ChannelFuture written = channel.write(next.response).addListener(done -> sent(slot, bytes));
+                if (next.last) {
+                    written.addListener(ChannelFutureListener.CLOSE);
+                }
+            }
+        }
+        channel.flush();
+        connection.inbox().startRequests();
+    }
+
+    private void sent(Slot slot, int bytes) {
+        boolean mayHaveBeenFull = unsentBytes >= MAX_UNSENT_BYTES_WHEN_SHORT;
+        if (slot.largeBytes > 0) {
+            account(slot).giveBack(slot.largeBytes);
+        }
+        unsentBytes -= bytes;
+        progressAtNanos = connection.nanos();
+        budgets.responses().giveBack(bytes);
+        if (mayHaveBeenFull) {
+            connection.post(connection.inbox()::startRequests);
+        }
+    }
+}

@@ -1,0 +1,69 @@
+package io.cleave.server.kafka.wire;
+
+import io.cleave.core.bytes.MalformedException;
+import io.cleave.server.kafka.wire.OpenRequests.Slot;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** Counts what a request keeps in memory against its token's share of the process's. */
+public final class RequestMemory {
+    private final KafkaRequest request;
+    private final Connection connection;
+    private final Slot slot;
+
+    RequestMemory(KafkaRequest request, Slot slot) {
+        this.request = request;
+        this.connection = request.connection;
+        this.slot = slot;
+    }
+
+    public MemoryPool shareOf(MemoryPool pool) {
+        return pool.shareOf(connection.principal());
+    }
+
+    /** For one of the {@link CostlyRequests}. Call it once. Completes on any thread, and the turn lasts until the answer. */
+    public CompletableFuture<Void> awaitTurn() {
+        CostlyRequests.Turn turn = connection
+                .budgets
+                .costly()
+                .join(connection.principal().name(), request.api().key());
+        slot.whenReleased(turn::end);
+        return turn.begun;
+    }
+
+    /** Counts so many topics, partitions or groups against the heap until the answer. If there is no room, this throws. */
+    public void holdEntries(long count) {
+        slot.whenReleased(borrowEntries(count));
+    }
+
+    /** The same, for what may outlast the answer. Run the result once to give them back. */
+    public Runnable borrowEntries(long count) {
+        return connection.budgets.takeEntries(count);
+    }
+
+    /** Counts memory that is kept for the response until it is encoded. If there is none, this throws. */
+    public void keepPartOfResponse(int bytes) {
+        if (bytes > LargeResponses.SMALL_BYTES) {
+            if (!connection.outbox().account(slot).take(bytes)) {
+                throw new MalformedException("too many large responses are being gathered or waiting to be read");
+            }
+            slot.partBytes += bytes;
+        }
+    }
+
+    /**
+     * Frees all that the request holds of the memory for requests, before it is answered. Whoever keeps it waiting must count
+     * it from now on. Nothing can be parsed afterwards.
+     */
+    public void discardBody() {
+        request.forgetFrame();
+        request.onIoThread(slot::release);
+    }
+
+    /** For an answer that may take minutes. Whoever keeps the result doesn't keep a closed connection in memory. */
+    public <T> Consumer<T> whileConnected(Consumer<T> answer) {
+        DroppableAnswer<T> droppable = new DroppableAnswer<>(answer);
+        request.onIoThread(() -> connection.ifClosedBeforeAnswering(slot, droppable::drop));
+        return droppable;
+    }
+}

@@ -1,0 +1,52 @@
+package io.cleave.server.kafka.wire;
+
+import io.cleave.common.Tags;
+import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.node.state.Broker;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.OptionalLong;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
+
+/** What Cleave's own client or a gateway says about itself in a request's tagged fields. Known once the request is parsed. */
+public final class RingTags {
+    private OptionalLong ringVersion = OptionalLong.empty();
+    private boolean forStockProducers;
+
+    RingTags() {}
+
+    public void note(List<RawTaggedField> fields) {
+        for (RawTaggedField field : fields) {
+            forStockProducers |= field.tag() == Tags.FOR_STOCK_PRODUCERS;
+            if (field.tag() == Tags.RING_VERSION) {
+                long named = field.size() == Long.BYTES
+                        ? ByteBuffer.wrap(field.data()).getLong()
+                        : -1;
+                if (named < 0) {
+                    throw new MalformedException("a ring version must be 8 bytes, and not negative");
+                }
+                ringVersion = OptionalLong.of(named);
+            }
+        }
+    }
+
+    /** Stock clients name none. */
+    public OptionalLong ringVersion() {
+        return ringVersion;
+    }
+
+    /** Whether the answer will be read by a stock client, directly or through a gateway. */
+    public boolean isForStockClient() {
+        return ringVersion.isEmpty() || forStockProducers;
+    }
+
+    /** Whether it holds appends that a gateway passes on. */
+    public boolean isFromGateway() {
+        return forStockProducers;
+    }
+
+    /** The client's ring version, as a {@link Broker} takes it. */
+    public long ring() {
+        return ringVersion.orElse(Broker.NO_RING);
+    }
+}
