@@ -1,8 +1,8 @@
 package io.cleave.core.quota;
 
+import io.cleave.core.item.ItemMap;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.topic.Topic;
-import io.cleave.core.topic.TopicMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -16,7 +16,7 @@ import java.util.TreeSet;
 final class TopicCounter {
     private static final int TOPICS_PER_STEP = 2048;
 
-    private final TopicMap topics;
+    private final ItemMap topics;
     private final Map<String, List<String>> tokensByPrefix = new HashMap<>();
     private final int[] prefixLengths;
     private final Deque<HashRange> unscanned;
@@ -24,7 +24,7 @@ final class TopicCounter {
     private int visited;
 
     /** @param ranges in hash order */
-    TopicCounter(TopicMap topics, List<HashRange> ranges, Map<String, List<String>> prefixesByToken) {
+    TopicCounter(ItemMap topics, List<HashRange> ranges, Map<String, List<String>> prefixesByToken) {
         this.topics = topics;
         unscanned = new ArrayDeque<>(ranges);
         prefixesByToken.forEach((token, prefixes) -> prefixes.forEach(prefix -> tokensByPrefix

@@ -3,6 +3,7 @@ package io.cleave.core.quota;
 import io.cleave.core.Clock;
 import io.cleave.core.access.Quota;
 import io.cleave.core.access.Token;
+import io.cleave.core.item.ItemMap;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.Quotas;
 import io.cleave.core.ring.HashRange;
@@ -10,7 +11,6 @@ import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
-import io.cleave.core.topic.TopicMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -66,7 +66,7 @@ public final class TopicQuotas {
     }
 
     private final Incarnation self;
-    private final TopicMap topics;
+    private final ItemMap topics;
     private final Supplier<List<HashRange>> servedRanges;
     private final Network network;
     private final Clock clock;
@@ -93,7 +93,7 @@ public final class TopicQuotas {
 
     /** @param servedRanges in hash order */
     public TopicQuotas(
-            Incarnation self, TopicMap topics, Supplier<List<HashRange>> servedRanges, Network network, Clock clock) {
+            Incarnation self, ItemMap topics, Supplier<List<HashRange>> servedRanges, Network network, Clock clock) {
         this.self = self;
         this.topics = topics;
         this.servedRanges = servedRanges;

@@ -103,8 +103,8 @@ public record Append(
         return bytes;
     }
 
-    /** For {@link TopicMap#prefetch}. The result means nothing. */
-    int touch() {
+    /** For {@code ItemMap.prefetch}. The result means nothing. */
+    public int touch() {
         return partition.topic().length() + (batch.hasRemaining() ? batch.get(batch.position()) : 0);
     }
 

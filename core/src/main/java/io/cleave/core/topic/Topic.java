@@ -103,7 +103,7 @@ public final class Topic implements RingItem {
     }
 
     /** Reads a topic or a group, as {@link RingItem#writeTo} wrote it. */
-    static RingItem read(ByteReader in) {
+    public static RingItem read(ByteReader in) {
         long hash = in.int64();
         String name = in.string();
         int flags = in.int8();
@@ -139,7 +139,7 @@ public final class Topic implements RingItem {
         return topic;
     }
 
-    /** Writes what {@link TopicMap#putAll} reads. The hash is included, since computing it would slow every copy. */
+    /** Writes what {@code ItemMap.putAll} reads. The hash is included, since computing it would slow every copy. */
     @Override
     public void writeTo(ByteWriter out, long stamp) {
         boolean partitioned = partition > 0 || partitioning.target() > 1;
@@ -376,8 +376,8 @@ public final class Topic implements RingItem {
                 / LOAD_MEMORY_SECONDS;
     }
 
-    /** For {@link TopicPage#prefetch}. The result means nothing. */
-    int touch() {
+    /** For {@code ItemPage.prefetch}. The result means nothing. */
+    public int touch() {
         return name.length() + index.touch() + (producers.length == 0 ? 0 : producers[0].touch());
     }
 

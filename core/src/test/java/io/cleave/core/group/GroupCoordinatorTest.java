@@ -15,7 +15,7 @@ import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.group.GroupRequest.Sender;
 import io.cleave.core.group.GroupResponse.Joined;
-import io.cleave.core.topic.TopicMap;
+import io.cleave.core.item.ItemMap;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
@@ -311,7 +311,7 @@ class GroupCoordinatorTest {
     private void move() {
         ByteWriter out = new ByteWriter(0);
         coordinator.group().writeTo(out, 1);
-        TopicMap copy = new TopicMap();
+        ItemMap copy = new ItemMap();
         copy.putAll(new ByteReader(out.toBytes()));
         coordinator =
                 new GroupCoordinator(Objects.requireNonNull(copy.group(GroupIds.hash(ID))), true, random, nowNanos);

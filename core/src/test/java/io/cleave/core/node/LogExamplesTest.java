@@ -13,6 +13,7 @@ import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupMember;
 import io.cleave.core.group.GroupState;
 import io.cleave.core.group.OffsetKey;
+import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.LogReader;
@@ -35,7 +36,6 @@ import io.cleave.core.topic.Partitioning;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicInfo;
-import io.cleave.core.topic.TopicMap;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.io.IOException;
@@ -169,7 +169,7 @@ class LogExamplesTest {
     }
 
     private static void writeDestination(OwnLog log, byte[] chunk) {
-        Stage adopted = new Stage(5, HashRange.ALL, new TopicMap(), log);
+        Stage adopted = new Stage(5, HashRange.ALL, new ItemMap(), log);
         adopted.add(chunk);
         log.begin(RecordKind.ADOPT).varint(5).varint(6).int64(Long.MIN_VALUE).int64(Long.MAX_VALUE);
         log.end();
@@ -194,7 +194,7 @@ class LogExamplesTest {
         new Transfer(new HashRange(-3, 4), 1, 9, 2, null).writeTo(transfers);
         new Transfer(new HashRange(5, 6), 1, 11, 2, new Transfer.Adoption(10, 3, 20)).writeTo(transfers);
         log.end();
-        new Stage(9, HashRange.ALL, new TopicMap(), log).reached(CURSOR);
+        new Stage(9, HashRange.ALL, new ItemMap(), log).reached(CURSOR);
         log.replayMayStartAt(1);
         log.flushEntry();
     }
@@ -220,7 +220,7 @@ class LogExamplesTest {
         log.end();
     }
 
-    private static void checkTopics(TopicMap topics, Map<String, byte[]> examples) {
+    private static void checkTopics(ItemMap topics, Map<String, byte[]> examples) {
         assertThat(topics.groups(HashRange.ALL)).singleElement().satisfies(group -> {
             assertThat(group.hash()).isEqualTo(GroupIds.hash("billing"));
             assertThat(group.members()).containsExactly(MEMBER);
@@ -256,7 +256,7 @@ class LogExamplesTest {
         return new Append(topic, TopicNames.hash(topic), PRODUCER, 3, 2 * number, 2, NOW_MS + number, bytes);
     }
 
-    private static Topic topic(TopicMap topics, String name) {
+    private static Topic topic(ItemMap topics, String name) {
         return Objects.requireNonNull(topics.get(TopicNames.hash(name)), name);
     }
 

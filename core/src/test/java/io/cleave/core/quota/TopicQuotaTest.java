@@ -6,6 +6,7 @@ import io.cleave.core.access.Quota;
 import io.cleave.core.access.Right;
 import io.cleave.core.access.Scope;
 import io.cleave.core.access.Token;
+import io.cleave.core.item.ItemMap;
 import io.cleave.core.protocol.Quotas;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.TopicNames;
@@ -16,7 +17,6 @@ import io.cleave.core.table.Partition;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Partitioning;
 import io.cleave.core.topic.Topic;
-import io.cleave.core.topic.TopicMap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -31,7 +31,7 @@ class TopicQuotaTest {
     private static final int NODES = 4;
     private static final int QUOTA = 50;
 
-    private final List<TopicMap> maps = new ArrayList<>();
+    private final List<ItemMap> maps = new ArrayList<>();
     private final List<List<HashRange>> served = new ArrayList<>();
     private final List<TopicQuotas> owners = new ArrayList<>();
     private final Set<String> created = new HashSet<>();
@@ -169,7 +169,7 @@ class TopicQuotaTest {
         cluster.random.setSeed(seed);
         for (int id = 0; id < NODES; id++) {
             int node = id;
-            maps.add(new TopicMap());
+            maps.add(new ItemMap());
             served.add(List.of(HashRange.evenShare(node, NODES)));
             owners.add(new TopicQuotas(
                     new Incarnation(node, 1),

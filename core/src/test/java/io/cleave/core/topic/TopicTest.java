@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.item.ItemMap;
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.OwnLog;
@@ -335,7 +336,7 @@ class TopicTest {
     private int handOver() {
         ByteWriter out = new ByteWriter(0);
         topic.writeTo(out, 1);
-        TopicMap destination = new TopicMap();
+        ItemMap destination = new ItemMap();
         destination.putAll(new ByteReader(out.toBytes()));
         topic = Objects.requireNonNull(destination.get(topic.hash()));
         return out.size();

@@ -1,5 +1,6 @@
 package io.cleave.core.node.handover;
 
+import io.cleave.core.item.ItemMap;
 import io.cleave.core.node.handover.LineageCheck.Verdict;
 import io.cleave.core.node.recovery.Checkpointer;
 import io.cleave.core.node.recovery.Replay;
@@ -17,7 +18,6 @@ import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Tenure;
-import io.cleave.core.topic.TopicMap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -202,7 +202,7 @@ final class Intake {
         });
     }
 
-    private void restage(TopicMap topics, Replay from) {
+    private void restage(ItemMap topics, Replay from) {
         state.log.stampAfter(from.lastStamp());
         state.stages.put(partition, new Stage(partition, range, topics, state.log));
         unwritten = range;
@@ -242,6 +242,6 @@ final class Intake {
     }
 
     private Stage stage() {
-        return state.stages.computeIfAbsent(partition, id -> new Stage(id, range, new TopicMap(), state.log));
+        return state.stages.computeIfAbsent(partition, id -> new Stage(id, range, new ItemMap(), state.log));
     }
 }

@@ -3,6 +3,7 @@ package io.cleave.core.node.recovery;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.group.Group;
 import io.cleave.core.group.GroupChange;
+import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.RecordPosition;
@@ -13,7 +14,6 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.topic.AppendRecord;
 import io.cleave.core.topic.Topic;
-import io.cleave.core.topic.TopicMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,14 +31,14 @@ import java.util.stream.Stream;
  * that were asked for, so that an heir needs memory for its own share and not for all that the writer had.
  */
 public final class Replay {
-    public record Staged(TopicMap topics, CopyCursor cursor) {}
+    public record Staged(ItemMap topics, CopyCursor cursor) {}
 
     private record Adoption(long partition, long epoch) {}
 
     private final long logId;
     private final HashRanges wanted;
-    private final TopicMap topics = new TopicMap();
-    private final Map<Long, TopicMap> stages = new HashMap<>();
+    private final ItemMap topics = new ItemMap();
+    private final Map<Long, ItemMap> stages = new HashMap<>();
     private final Map<Long, CopyCursor> cursors = new HashMap<>();
     private final Set<Adoption> adoptions = new HashSet<>();
     private final Set<Transfer> transfers = new HashSet<>();
@@ -126,7 +126,7 @@ public final class Replay {
             }
             case STAGE_RESET -> removeStage(record.varint());
             case STAGED ->
-                stages.computeIfAbsent(record.varint(), partition -> new TopicMap())
+                stages.computeIfAbsent(record.varint(), partition -> new ItemMap())
                         .putAll(record, wanted);
             case STAGE_CURSOR -> cursors.put(record.varint(), CopyCursor.read(record));
             case ADOPT -> {
@@ -151,9 +151,9 @@ public final class Replay {
         }
     }
 
-    private TopicMap removeStage(long partition) {
+    private ItemMap removeStage(long partition) {
         cursors.remove(partition);
-        return Objects.requireNonNullElseGet(stages.remove(partition), TopicMap::new);
+        return Objects.requireNonNullElseGet(stages.remove(partition), ItemMap::new);
     }
 
     long topicCount() {
@@ -224,12 +224,12 @@ public final class Replay {
     }
 
     /** Puts other topics in the range, and disregards its transfers from now on. */
-    void replace(HashRange range, TopicMap others) {
+    void replace(HashRange range, ItemMap others) {
         topics.paste(range, others);
         rewound.add(range);
     }
 
-    public TopicMap takeTopics(HashRange range) {
+    public ItemMap takeTopics(HashRange range) {
         return topics.cutOut(range);
     }
 

@@ -1,12 +1,12 @@
 package io.cleave.core.node.serve;
 
+import io.cleave.core.item.ItemMap;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.topic.Topic;
-import io.cleave.core.topic.TopicMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,7 +19,7 @@ public final class LoadSurveyor {
 
     private final Address asker;
     private final Control.Survey survey;
-    private final TopicMap topics;
+    private final ItemMap topics;
     private final long nowNanos;
     private final long topicsPerSlice;
     private final double busyPerSecond;
@@ -33,7 +33,7 @@ public final class LoadSurveyor {
     private double sliceLoad;
     private int visitsLeft;
 
-    public LoadSurveyor(Address asker, Control.Survey survey, TopicMap topics, double appendsPerSecond, long nowNanos) {
+    public LoadSurveyor(Address asker, Control.Survey survey, ItemMap topics, double appendsPerSecond, long nowNanos) {
         this.asker = asker;
         this.survey = survey;
         this.topics = topics;

@@ -1,6 +1,7 @@
 package io.cleave.core.node.serve;
 
 import io.cleave.core.access.Scope;
+import io.cleave.core.item.ItemMap;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
@@ -11,7 +12,6 @@ import io.cleave.core.ring.RingItem;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicInfo;
-import io.cleave.core.topic.TopicMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -85,7 +85,7 @@ public final class NameScanner {
         environment.network().send(asked.from(), answer);
     }
 
-    private final class Matches implements TopicMap.Visitor {
+    private final class Matches implements ItemMap.Visitor {
         final List<TopicInfo> topics = new ArrayList<>();
         private final Directory.ListTopics question;
         private int visited;

@@ -1,11 +1,11 @@
 package io.cleave.core.node.state;
 
+import io.cleave.core.item.ItemMap;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Partition;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Topic;
-import io.cleave.core.topic.TopicMap;
 
 /** One partition's traffic since it was last reported. */
 public final class LoadMeter {
@@ -51,7 +51,7 @@ public final class LoadMeter {
         return lastPerSecond;
     }
 
-    public Control.PartitionLoad report(Partition partition, TopicMap topics, long nowNanos) {
+    public Control.PartitionLoad report(Partition partition, ItemMap topics, long nowNanos) {
         double seconds = Math.max(1e-3, (nowNanos - sinceNanos) / 1e9);
         lastPerSecond = records / seconds;
         busiestPerSecond = Math.max(busiestPerSecond, recordsOfBusiest / seconds);

@@ -1,12 +1,12 @@
 package io.cleave.core.node.state;
 
+import io.cleave.core.item.ItemMap;
 import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
-import io.cleave.core.topic.TopicMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class OwnerState {
     public final Incarnation self;
     public final OwnLog log;
-    public final TopicMap topics = new TopicMap();
+    public final ItemMap topics = new ItemMap();
     public final TransferLog transfers;
 
     /** By partition id: metadata on its way in. */

@@ -2,24 +2,24 @@ package io.cleave.core.node.state;
 
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.ring.HashRange;
-import io.cleave.core.topic.TopicMap;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's metadata on its way in. It is in the log too, but means nothing there until an ADOPT follows. */
 public final class Stage {
     public final long partition;
     public final HashRange range;
-    public final TopicMap topics;
+    public final ItemMap topics;
     private final OwnLog log;
 
     /** Null unless the topics in the log are a copy that could be resumed. */
     private @Nullable CopyCursor cursor;
 
     /** {@code topics} are in memory only, until {@link #writeSome} has been over them. */
-    public Stage(long partition, HashRange range, TopicMap topics, OwnLog log) {
+    public Stage(long partition, HashRange range, ItemMap topics, OwnLog log) {
         this.partition = partition;
         this.range = range;
         this.topics = topics;

@@ -3,6 +3,7 @@ package io.cleave.core.node.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.OwnLog;
@@ -14,7 +15,6 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.topic.Topic;
-import io.cleave.core.topic.TopicMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +63,7 @@ class ReplayStartTest {
         }
 
         private void stage(HashRange range) {
-            TopicMap topics = new TopicMap();
+            ItemMap topics = new ItemMap();
             Stream.generate(() -> Topic.created("topic-" + names++))
                     .filter(topic -> range.contains(topic.hash()))
                     .limit(random.nextInt(20, 100))
@@ -85,7 +85,7 @@ class ReplayStartTest {
             checkpointer.adopted(stage.range);
         }
 
-        private TopicMap replayed() {
+        private ItemMap replayed() {
             List<byte[]> entries = written.entries();
             long start = EntryHeader.read(new ByteReader(entries.get(entries.size() - 1)))
                     .replayFrom();

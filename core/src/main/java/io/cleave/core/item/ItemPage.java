@@ -1,10 +1,11 @@
-package io.cleave.core.topic;
+package io.cleave.core.item;
 
 import io.cleave.core.ring.RingItem;
+import io.cleave.core.topic.Topic;
 import java.util.Arrays;
 
 /** Neighbouring topics in hash order. Stamps sit in an array of their own, so a search for changes touches no topic. */
-final class TopicPage {
+final class ItemPage {
     static final int CAPACITY = 256;
     static final int PREFETCHED = 32;
 
@@ -75,9 +76,9 @@ final class TopicPage {
     }
 
     /** Moves the topics from {@code hash} on to a new page. */
-    TopicPage splitAt(long hash) {
+    ItemPage splitAt(long hash) {
         int slot = firstAtOrAfter(hash);
-        TopicPage upper = new TopicPage();
+        ItemPage upper = new ItemPage();
         upper.copyFrom(this, slot, size);
         upper.size = size - slot;
         upper.heapBytes = sumOfSizes(slot, size);
@@ -91,7 +92,7 @@ final class TopicPage {
         return Arrays.stream(sizes, from, to).asLongStream().sum();
     }
 
-    private void copyFrom(TopicPage source, int from, int to) {
+    private void copyFrom(ItemPage source, int from, int to) {
         sizes = Arrays.copyOfRange(source.sizes, from, to);
         hashes = Arrays.copyOfRange(source.hashes, from, to);
         stamps = Arrays.copyOfRange(source.stamps, from, to);

@@ -1,9 +1,10 @@
-package io.cleave.core.topic;
+package io.cleave.core.item;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.RingItem;
+import io.cleave.core.topic.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,8 +12,8 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-class TopicMapTest {
-    private final TopicMap map = new TopicMap();
+class ItemMapTest {
+    private final ItemMap map = new ItemMap();
     private final TreeMap<Long, Long> stampsByHash = new TreeMap<>();
     private final Random random = new Random(1);
 
@@ -29,7 +30,7 @@ class TopicMapTest {
                 }
             }
             HashRange range = round % 10 == 0 ? HashRange.ALL : randomRange();
-            TopicMap removed = map.cutOut(range);
+            ItemMap removed = map.cutOut(range);
             assertThat(map.count(range)).isZero();
             assertThat(changedSince(removed, HashRange.ALL, 0)).isEqualTo(expected(range, 0));
             assertThat(removed.heapBytes()).isEqualTo(heapBytesByScan(removed, HashRange.ALL));
@@ -44,7 +45,7 @@ class TopicMapTest {
         assertThat(stampsByHash.keySet()).allMatch(hash -> map.get(hash) != null);
     }
 
-    private static long heapBytesByScan(TopicMap map, HashRange range) {
+    private static long heapBytesByScan(ItemMap map, HashRange range) {
         List<RingItem> topics = new ArrayList<>();
         map.scan(range, 0, (topic, stamp) -> topics.add(topic));
         return topics.stream().mapToLong(RingItem::heapBytes).sum();
@@ -63,7 +64,7 @@ class TopicMapTest {
                 .toList();
     }
 
-    private static List<Long> changedSince(TopicMap map, HashRange range, long since) {
+    private static List<Long> changedSince(ItemMap map, HashRange range, long since) {
         List<Long> hashes = new ArrayList<>();
         map.scan(range, since, (topic, stamp) -> hashes.add(topic.hash()));
         return hashes;

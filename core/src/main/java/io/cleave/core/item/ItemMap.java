@@ -1,10 +1,12 @@
-package io.cleave.core.topic;
+package io.cleave.core.item;
 
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.group.Group;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.ring.RingItem;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Topic;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -20,14 +22,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Consumer groups are kept among the topics, so whatever is said of topics here holds for them too.
  */
-public final class TopicMap {
+public final class ItemMap {
     public interface Visitor {
         /** Returns whether to go on. It must not add or remove topics. */
         boolean visit(RingItem item, long stamp);
     }
 
     /** By the lowest hash that each may hold. */
-    private final TreeMap<Long, TopicPage> pages = new TreeMap<>(Map.of(Long.MIN_VALUE, new TopicPage()));
+    private final TreeMap<Long, ItemPage> pages = new TreeMap<>(Map.of(Long.MIN_VALUE, new ItemPage()));
 
     private long heapBytes;
 
@@ -67,12 +69,12 @@ public final class TopicMap {
     }
 
     public @Nullable RingItem item(long hash) {
-        TopicPage page = pageOf(hash);
+        ItemPage page = pageOf(hash);
         int slot = page.find(hash);
         return slot < 0 ? null : page.topics[slot];
     }
 
-    /** Brings the appends and their topics into the CPU's cache together, for the reason in {@link TopicPage#prefetch}. */
+    /** Brings the appends and their topics into the CPU's cache together, for the reason in {@link ItemPage#prefetch}. */
     public void prefetch(List<Append> appends) {
         @Nullable Topic[] found = new Topic[appends.size()];
         for (Append append : appends) {
@@ -99,11 +101,11 @@ public final class TopicMap {
                 changing.remove(each.hash());
             }
         }
-        TopicPage page = pageOf(topic.hash());
+        ItemPage page = pageOf(topic.hash());
         heapBytes -= page.heapBytes;
         page.put(topic, stamp);
         heapBytes += page.heapBytes;
-        if (page.size >= TopicPage.CAPACITY) {
+        if (page.size >= ItemPage.CAPACITY) {
             cutAt(page.hashes[page.size / 2]);
         }
     }
@@ -127,7 +129,7 @@ public final class TopicMap {
     }
 
     public void remove(long hash) {
-        TopicPage page = pageOf(hash);
+        ItemPage page = pageOf(hash);
         heapBytes -= page.heapBytes;
         page.remove(page.find(hash));
         heapBytes += page.heapBytes;
@@ -148,10 +150,10 @@ public final class TopicMap {
     }
 
     private long scan(HashRange range, long since, boolean prefetch, Visitor visitor) {
-        for (TopicPage page : pagesOver(range)) {
+        for (ItemPage page : pagesOver(range)) {
             int first = page.firstAtOrAfter(range.first());
             for (int slot = first; slot < page.size && page.hashes[slot] <= range.last(); slot++) {
-                if (prefetch && (slot - first) % TopicPage.PREFETCHED == 0) {
+                if (prefetch && (slot - first) % ItemPage.PREFETCHED == 0) {
                     page.prefetch(slot, since);
                 }
                 if (page.stamps[slot] >= since && !visitor.visit(page.topics[slot], page.stamps[slot])) {
@@ -170,7 +172,7 @@ public final class TopicMap {
     /** The stamp of the latest change, or 0. It touches no topic. */
     public long newestStamp() {
         long newest = 0;
-        for (TopicPage page : pages.values()) {
+        for (ItemPage page : pages.values()) {
             for (int slot = 0; slot < page.size; slot++) {
                 newest = Math.max(newest, page.stamps[slot]);
             }
@@ -181,7 +183,7 @@ public final class TopicMap {
     /** Tombstones included. */
     public long count(HashRange range) {
         long count = 0;
-        for (TopicPage page : pagesOver(range)) {
+        for (ItemPage page : pagesOver(range)) {
             count += page.firstAfter(range.last()) - page.firstAtOrAfter(range.first());
         }
         return count;
@@ -194,16 +196,16 @@ public final class TopicMap {
 
     public long heapBytes(HashRange range) {
         long bytes = 0;
-        for (TopicPage page : pagesOver(range)) {
+        for (ItemPage page : pagesOver(range)) {
             bytes += page.heapBytes(page.firstAtOrAfter(range.first()), page.firstAfter(range.last()));
         }
         return bytes;
     }
 
     /** Removes the range's topics and returns them. */
-    public TopicMap cutOut(HashRange range) {
-        NavigableMap<Long, TopicPage> inside = pagesExactly(range);
-        TopicMap removed = new TopicMap();
+    public ItemMap cutOut(HashRange range) {
+        NavigableMap<Long, ItemPage> inside = pagesExactly(range);
+        ItemMap removed = new ItemMap();
         removed.pages.putAll(inside);
         removed.mayHaveOwnRetention = mayHaveOwnRetention;
         removed.heapBytes = heapBytes(range);
@@ -213,12 +215,12 @@ public final class TopicMap {
         removed.changing.putAll(within(changing, range));
         within(changing, range).clear();
         inside.clear();
-        pages.put(range.first(), new TopicPage());
+        pages.put(range.first(), new ItemPage());
         return removed;
     }
 
     /** Replaces the range's topics with those of {@code other}, which must not be used afterwards. */
-    public void paste(HashRange range, TopicMap other) {
+    public void paste(HashRange range, ItemMap other) {
         heapBytes += other.heapBytes(range) - heapBytes(range);
         pagesExactly(range).clear();
         pages.putAll(other.pagesExactly(range));
@@ -234,16 +236,16 @@ public final class TopicMap {
         return items.subMap(range.first(), true, range.last(), true);
     }
 
-    private TopicPage pageOf(long hash) {
+    private ItemPage pageOf(long hash) {
         return pages.floorEntry(hash).getValue();
     }
 
-    private Collection<TopicPage> pagesOver(HashRange range) {
+    private Collection<ItemPage> pagesOver(HashRange range) {
         return pages.subMap(pages.floorKey(range.first()), true, range.last(), true)
                 .values();
     }
 
-    private NavigableMap<Long, TopicPage> pagesExactly(HashRange range) {
+    private NavigableMap<Long, ItemPage> pagesExactly(HashRange range) {
         cutAt(range.first());
         // After the last hash this wraps to the first, where a page always starts.
         cutAt(range.last() + 1);
