@@ -21,22 +21,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Topic implements RingItem {
 
-    private static final ProducerState[] NO_PRODUCERS = {};
     private static final int DELETED = 1;
     private static final int HAS_FORGOTTEN = 2;
     private static final int PARTITIONED = 4;
 
     /** It has settings, or a start that has been moved. */
     private static final int HAS_SETTINGS = 0x40;
-
-    /** How far a client's clock may be ahead of a node's. */
-    private static final long SKEW_SECONDS = 60;
-
-    /** Keeps one topic's metadata well inside a log entry. */
-    private static final int MAX_PRODUCERS = 10_000;
-
-    /** From here on silent producers are forgotten sooner, so that there is room before newcomers need it. */
-    private static final int CROWD = MAX_PRODUCERS / 2;
 
     private static final double LOAD_MEMORY_SECONDS = 5;
 
@@ -55,7 +45,7 @@ public final class Topic implements RingItem {
     private Partitioning partitioning = Partitioning.SINGLE;
 
     /** In the order of their ids. */
-    private ProducerState[] producers = NO_PRODUCERS;
+    ProducerState[] producers = TopicProducers.NONE;
 
     /** Whether some producer has had digests of its batches, which take memory. */
     private boolean hasDigests;
@@ -72,7 +62,7 @@ public final class Topic implements RingItem {
     private @Nullable RecordAges ages;
 
     /** When the last write of any forgotten producer was, or -1 if there is none. */
-    private long forgottenThroughSeconds = -1;
+    long forgottenThroughSeconds = -1;
 
     // Measured afresh by each owner, so never written anywhere.
     private double recentRecords;
@@ -201,7 +191,7 @@ public final class Topic implements RingItem {
     public boolean wouldGainProducer(Append append) {
         return append.producer() != Append.NO_PRODUCER
                 && producers.length > 0
-                && indexOfProducer(append.producer()) < 0;
+                && TopicProducers.indexOf(producers, append.producer()) < 0;
     }
 
     public PartitionRef ref() {
@@ -276,31 +266,7 @@ public final class Topic implements RingItem {
 
     /** Null if the batch should be stored; otherwise the answer that it gets instead. */
     public @Nullable Appended answerWithoutStoring(Append append) {
-        if (append.producer() == Append.NO_PRODUCER) {
-            return null;
-        }
-        int known = indexOfProducer(append.producer());
-        if (known < 0 && mayBeFromForgottenProducer(append)) {
-            return Appended.without(Outcome.UNKNOWN_PRODUCER);
-        }
-        if (known < 0 && producers.length >= MAX_PRODUCERS) {
-            // Whoever was pushed out for it might be about to retry.
-            return Appended.without(Outcome.TOO_MANY_PRODUCERS);
-        }
-        if (known < 0 || producers[known].epoch < append.producerEpoch()) {
-            if (ConditionalFirst.isOne(append.sequence())) {
-                boolean holds = known < 0
-                        ? ConditionalFirst.holdsForStranger(append.sequence())
-                        : producers[known].meetsConditionOf(append);
-                return holds ? null : Appended.without(Outcome.OUT_OF_SEQUENCE);
-            }
-            // Otherwise a refused first batch could be overtaken by the one behind it.
-            Outcome refusal = known < 0 ? Outcome.FIRST_BATCH_MISSING : Outcome.OUT_OF_SEQUENCE;
-            return append.isFirst() || (known < 0 && append.resumes()) ? null : Appended.without(refusal);
-        }
-        return producers[known].epoch > append.producerEpoch()
-                ? Appended.without(Outcome.STALE_PRODUCER)
-                : producers[known].answerWithoutStoring(append);
+        return TopicProducers.answerWithoutStoring(this, append);
     }
 
     /** Adds the batch to the log, with any index nodes that it fills, and returns its offset. */
@@ -313,7 +279,7 @@ public final class Topic implements RingItem {
                 append.producerEpoch(),
                 Math.max(maxTimestamp, append.maxTimestamp()),
                 append.digest(),
-                append.resumes() && !append.isFirst() && indexOfProducer(append.producer()) < 0
+                append.resumes() && !append.isFirst() && TopicProducers.indexOf(producers, append.producer()) < 0
                         ? append.sequence()
                         : 0);
         int bytes = append.batch().remaining();
@@ -334,7 +300,7 @@ public final class Topic implements RingItem {
         bytesAppended += batchBytes;
         maxTimestamp = record.maxTimestamp();
         if (record.producer() != Append.NO_PRODUCER) {
-            producerOf(record).wrote(record, wallMillis / 1000);
+            TopicProducers.writerOf(this, record).wrote(record, wallMillis / 1000);
             hasDigests |= record.digest() != Append.NO_DIGEST;
         }
     }
@@ -346,19 +312,7 @@ public final class Topic implements RingItem {
 
     /** Says whether it forgot any. The topic must then be written whole, so that a replay forgets the same ones. */
     public boolean forgetIdleProducers(long wallMillis, long nowNanos) {
-        int before = producers.length;
-        int kept = 0;
-        for (ProducerState producer : producers) {
-            if (producer.hasExpired(wallMillis / 1000, nowNanos, before >= CROWD)) {
-                forgottenThroughSeconds = Math.max(forgottenThroughSeconds, producer.lastWriteSeconds());
-            } else {
-                producers[kept++] = producer;
-            }
-        }
-        if (kept < before) {
-            producers = kept == 0 ? NO_PRODUCERS : Arrays.copyOf(producers, kept);
-        }
-        return kept < before;
+        return TopicProducers.forgetIdle(this, wallMillis, nowNanos);
     }
 
     public void countLoad(int records, long nowNanos) {
@@ -381,57 +335,8 @@ public final class Topic implements RingItem {
         return name.length() + index.touch() + (producers.length == 0 ? 0 : producers[0].touch());
     }
 
-    private boolean hasForgotten() {
+    boolean hasForgotten() {
         return forgottenThroughSeconds >= 0;
     }
 
-    /**
-     * Cleave's client marks a late retry of a first batch, and only its age tells a stock client's from a newcomer's.
-     * A newcomer with old timestamps is refused too, and gets in by raising its epoch, as clients do after this refusal.
-     * A stock client's later batch that is too young to be a retry merely lacks its first, and so may resume.
-     */
-    private boolean mayBeFromForgottenProducer(Append append) {
-        if (!hasForgotten()) {
-            return false;
-        }
-        boolean old = append.maxTimestamp() / 1000 <= forgottenThroughSeconds + SKEW_SECONDS;
-        if (append.sequence() > 0 && append.digest() != Append.NO_DIGEST) {
-            return old;
-        }
-        if (ConditionalFirst.isOne(append.sequence())) {
-            return !ConditionalFirst.holdsForStranger(append.sequence());
-        }
-        return append.sequence() != 0 || (old && append.producerEpoch() == 0);
-    }
-
-    /** As {@link Arrays#binarySearch}. */
-    private int indexOfProducer(long id) {
-        int low = 0;
-        int high = producers.length - 1;
-        while (low <= high) {
-            int middle = (low + high) >>> 1;
-            if (producers[middle].id == id) {
-                return middle;
-            } else if (producers[middle].id < id) {
-                low = middle + 1;
-            } else {
-                high = middle - 1;
-            }
-        }
-        return -low - 1;
-    }
-
-    private ProducerState producerOf(AppendRecord record) {
-        int slot = indexOfProducer(record.producer());
-        if (slot >= 0 && producers[slot].epoch == record.producerEpoch()) {
-            return producers[slot];
-        }
-        if (slot < 0) {
-            slot = -slot - 1;
-            producers = Arrays.copyOf(producers, producers.length + 1);
-            System.arraycopy(producers, slot, producers, slot + 1, producers.length - 1 - slot);
-        }
-        producers[slot] = new ProducerState(record.producer(), record.producerEpoch());
-        return producers[slot];
-    }
 }

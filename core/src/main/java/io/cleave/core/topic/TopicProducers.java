@@ -1,0 +1,124 @@
+package io.cleave.core.topic;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules for a topic's producers: which batch is next, which is a retry, and who may be forgotten. Their state stays in
+ * the {@link Topic}, since an object of its own would cost each topic memory and each append a cache miss.
+ */
+final class TopicProducers {
+    static final ProducerState[] NONE = {};
+
+    /** How far a client's clock may be ahead of a node's. */
+    private static final long SKEW_SECONDS = 60;
+
+    /** Keeps one topic's metadata well inside a log entry. */
+    private static final int MAX_PRODUCERS = 10_000;
+
+    /** From here on silent producers are forgotten sooner, so that there is room before newcomers need it. */
+    private static final int CROWD = MAX_PRODUCERS / 2;
+
+    private TopicProducers() {}
+
+    /** Null if the batch should be stored; otherwise the answer that it gets instead. */
+    static @Nullable Appended answerWithoutStoring(Topic topic, Append append) {
+        if (append.producer() == Append.NO_PRODUCER) {
+            return null;
+        }
+        ProducerState[] producers = topic.producers;
+        int known = indexOf(producers, append.producer());
+        if (known < 0 && mayBeFromForgottenProducer(topic, append)) {
+            return Appended.without(Outcome.UNKNOWN_PRODUCER);
+        }
+        if (known < 0 && producers.length >= MAX_PRODUCERS) {
+            // Whoever was pushed out for it might be about to retry.
+            return Appended.without(Outcome.TOO_MANY_PRODUCERS);
+        }
+        if (known < 0 || producers[known].epoch < append.producerEpoch()) {
+            if (ConditionalFirst.isOne(append.sequence())) {
+                boolean holds = known < 0
+                        ? ConditionalFirst.holdsForStranger(append.sequence())
+                        : producers[known].meetsConditionOf(append);
+                return holds ? null : Appended.without(Outcome.OUT_OF_SEQUENCE);
+            }
+            // Otherwise a refused first batch could be overtaken by the one behind it.
+            Outcome refusal = known < 0 ? Outcome.FIRST_BATCH_MISSING : Outcome.OUT_OF_SEQUENCE;
+            return append.isFirst() || (known < 0 && append.resumes()) ? null : Appended.without(refusal);
+        }
+        return producers[known].epoch > append.producerEpoch()
+                ? Appended.without(Outcome.STALE_PRODUCER)
+                : producers[known].answerWithoutStoring(append);
+    }
+
+    /** Says whether it forgot any. */
+    static boolean forgetIdle(Topic topic, long wallMillis, long nowNanos) {
+        ProducerState[] producers = topic.producers;
+        int before = producers.length;
+        int kept = 0;
+        for (ProducerState producer : producers) {
+            if (producer.hasExpired(wallMillis / 1000, nowNanos, before >= CROWD)) {
+                topic.forgottenThroughSeconds = Math.max(topic.forgottenThroughSeconds, producer.lastWriteSeconds());
+            } else {
+                producers[kept++] = producer;
+            }
+        }
+        if (kept < before) {
+            topic.producers = kept == 0 ? NONE : Arrays.copyOf(producers, kept);
+        }
+        return kept < before;
+    }
+
+    /** As {@link Arrays#binarySearch}. */
+    static int indexOf(ProducerState[] producers, long id) {
+        int low = 0;
+        int high = producers.length - 1;
+        while (low <= high) {
+            int middle = (low + high) >>> 1;
+            if (producers[middle].id == id) {
+                return middle;
+            } else if (producers[middle].id < id) {
+                low = middle + 1;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return -low - 1;
+    }
+
+    /** The state of the record's producer, which is made anew if the producer or its epoch is. */
+    static ProducerState writerOf(Topic topic, AppendRecord record) {
+        ProducerState[] producers = topic.producers;
+        int slot = indexOf(producers, record.producer());
+        if (slot >= 0 && producers[slot].epoch == record.producerEpoch()) {
+            return producers[slot];
+        }
+        if (slot < 0) {
+            slot = -slot - 1;
+            producers = Arrays.copyOf(producers, producers.length + 1);
+            System.arraycopy(producers, slot, producers, slot + 1, producers.length - 1 - slot);
+            topic.producers = producers;
+        }
+        producers[slot] = new ProducerState(record.producer(), record.producerEpoch());
+        return producers[slot];
+    }
+
+    /**
+     * Cleave's client marks a late retry of a first batch, and only its age tells a stock client's from a newcomer's.
+     * A newcomer with old timestamps is refused too, and gets in by raising its epoch, as clients do after this refusal.
+     * A stock client's later batch that is too young to be a retry merely lacks its first, and so may resume.
+     */
+    private static boolean mayBeFromForgottenProducer(Topic topic, Append append) {
+        if (!topic.hasForgotten()) {
+            return false;
+        }
+        boolean old = append.maxTimestamp() / 1000 <= topic.forgottenThroughSeconds + SKEW_SECONDS;
+        if (append.sequence() > 0 && append.digest() != Append.NO_DIGEST) {
+            return old;
+        }
+        if (ConditionalFirst.isOne(append.sequence())) {
+            return !ConditionalFirst.holdsForStranger(append.sequence());
+        }
+        return append.sequence() != 0 || (old && append.producerEpoch() == 0);
+    }
+}
