@@ -65,7 +65,7 @@ class FormatsTest {
     @Test
     void anEntryOfADevelopmentBuildIsRead() {
         byte[] entry = new ByteWriter(32).int8(1).int64(7).int64(8).int64(9).toBytes();
-        assertThat(EntryHeader.read(new ByteReader(entry))).isEqualTo(new EntryHeader(7, 8, 9));
+        assertThat(EntryHeader.read(new ByteReader(entry))).isEqualTo(new EntryHeader(FormatLevel.FIRST, 7, 8, 9));
     }
 
     @Test

@@ -47,6 +47,10 @@ public final class ByteWriter {
         return int32((int) (value >>> 32)).int32((int) value);
     }
 
+    public void setInt8(int position, int value) {
+        bytes[position] = (byte) value;
+    }
+
     public void setInt32(int position, int value) {
         bytes[position] = (byte) (value >>> 24);
         bytes[position + 1] = (byte) (value >>> 16);

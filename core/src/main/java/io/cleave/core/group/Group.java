@@ -6,6 +6,7 @@ import io.cleave.core.group.GroupChange.Age;
 import io.cleave.core.group.GroupChange.Enter;
 import io.cleave.core.group.GroupChange.PutMember;
 import io.cleave.core.group.GroupChange.PutOffset;
+import io.cleave.core.ring.ItemFlags;
 import io.cleave.core.ring.RingItem;
 import java.util.Collection;
 import java.util.Collections;
@@ -23,7 +24,8 @@ public final class Group implements RingItem {
     /** Nothing is added beyond this, which leaves room for the offsets that it has to grow longer. */
     static final int FULL_BYTES = MAX_BYTES - (256 << 10);
 
-    private static final int DELETED = 1;
+    /** A group with any other flag is refused. */
+    public static final int KNOWN_FLAGS = ItemFlags.DELETED;
 
     /** With the 8-byte references that ZGC uses, and with what its coordinator keeps beside it. */
     private static final int BASE_HEAP_BYTES = 1024;
@@ -66,19 +68,23 @@ public final class Group implements RingItem {
         return new Group(id, hash, true);
     }
 
-    /** Reads what follows the flags. */
+    /** Reads what {@link #writeBody} wrote. */
     public static Group read(long hash, String id, int flags, ByteReader in) {
-        Group group = new Group(id, hash, (flags & DELETED) != 0);
+        Group group = new Group(id, hash, (flags & ItemFlags.DELETED) != 0);
         for (int left = in.count(); left > 0; left--) {
             GroupChange.read(in).applyTo(group);
         }
         return group;
     }
 
+    @Override
+    public int flags(int formatLevel) {
+        return deleted ? ItemFlags.DELETED : 0;
+    }
+
     /** A whole group is written as the changes that would build it. */
     @Override
-    public void writeTo(ByteWriter out, long stamp) {
-        out.varint(stamp).int64(hash).string(id).int8(GROUP_FLAG | (deleted ? DELETED : 0));
+    public void writeBody(ByteWriter out, int flags, int formatLevel) {
         out.varint(2L + members.size() + offsets.size());
         phase.writeTo(out);
         age.writeTo(out);

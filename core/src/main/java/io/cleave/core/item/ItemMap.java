@@ -1,15 +1,18 @@
 package io.cleave.core.item;
 
+import io.cleave.core.Invariant;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.group.Group;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.ring.RingItem;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Topic;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -17,10 +20,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Topics in hash order, each with the stamp of its last change. They are kept in pages, so that a whole range can be
+ * Items in hash order, each with the stamp of its last change. They are kept in pages, so that a whole range can be
  * cut out or pasted in without visiting its topics: adopting 250,000 of them mustn't stall the writers who wait for it.
  *
- * <p>Consumer groups are kept among the topics, so whatever is said of topics here holds for them too.
+ * <p>Every {@link ItemKind} is kept among the topics, so whatever is said of topics here holds for the others too.
  */
 public final class ItemMap {
     public interface Visitor {
@@ -34,17 +37,18 @@ public final class ItemMap {
     private long heapBytes;
 
     private boolean mayHaveOwnRetention;
+    private int formatLevel = FormatLevel.FIRST;
 
     /** Written so that the compiler can't leave out the reads in {@link #prefetch}. */
     long prefetched;
 
-    /** The groups again, so that their timers needn't search among the topics. */
-    private final TreeMap<Long, Group> groups = new TreeMap<>();
+    /** The items of the kinds with an {@link ItemKind.Index} again, without tombstones. */
+    private final Map<ItemKind, TreeMap<Long, RingItem>> indexes = new EnumMap<>(ItemKind.class);
 
-    /** The topics whose partitions are being created or deleted, for the same reason. */
+    /** The topics whose partitions are being created or deleted, so that their owner needn't search for them. */
     private final TreeMap<Long, Topic> changing = new TreeMap<>();
 
-    /** Null also if the hash is a group's. */
+    /** Null also if the hash holds another kind of item. */
     public @Nullable Topic get(long hash) {
         return item(hash) instanceof Topic topic ? topic : null;
     }
@@ -56,12 +60,14 @@ public final class ItemMap {
 
     /** Without tombstones. */
     public List<Group> groups(HashRange range) {
-        return List.copyOf(within(groups, range).values());
+        return within(indexOf(ItemKind.GROUP), range).values().stream()
+                .map(Group.class::cast)
+                .toList();
     }
 
-    /** The lowest hash of a group that is at least this one. */
-    public @Nullable Long firstGroupFrom(long hash) {
-        return groups.ceilingKey(hash);
+    /** The lowest hash that is at least this one and holds that kind, which must have an index. */
+    public @Nullable Long firstFrom(ItemKind kind, long hash) {
+        return indexOf(kind).ceilingKey(hash);
     }
 
     public Collection<Topic> changing() {
@@ -90,16 +96,15 @@ public final class ItemMap {
 
     /** Adds, replaces or restamps. A topic that has changed must be put again, for its size to be counted. */
     public void put(RingItem topic, long stamp) {
-        if (topic instanceof Group group) {
-            groups.compute(group.hash(), (hash, earlier) -> group.isDeleted() ? null : group);
-        } else {
-            Topic each = (Topic) topic;
+        if (topic instanceof Topic each) {
             mayHaveOwnRetention |= each.hasOwnRetention();
             if (each.isChanging()) {
                 changing.put(each.hash(), each);
             } else if (!changing.isEmpty()) {
                 changing.remove(each.hash());
             }
+        } else if (ItemKind.of(topic).index == ItemKind.Index.KEPT) {
+            indexOf(ItemKind.of(topic)).compute(topic.hash(), (hash, earlier) -> topic.isDeleted() ? null : topic);
         }
         ItemPage page = pageOf(topic.hash());
         heapBytes -= page.heapBytes;
@@ -110,22 +115,33 @@ public final class ItemMap {
         }
     }
 
-    /** Takes in a run of topics as {@link Topic#writeTo} wrote them, or none if it is malformed. */
+    /** Takes in a run of topics as {@link ItemCodec} wrote them, or none if it is malformed. */
     public void putAll(ByteReader in) {
         putAll(in, HashRanges.ALL);
     }
 
     /** The same, but keeps only the topics in {@code wanted}. */
     public void putAll(ByteReader in, HashRanges wanted) {
-        record Stamped(long stamp, RingItem topic) {}
-        List<Stamped> run = new ArrayList<>();
+        List<ItemCodec.Stored> run = new ArrayList<>();
         while (in.remaining() > 0) {
-            Stamped next = new Stamped(in.varint(), Topic.read(in));
-            if (wanted.contains(next.topic().hash())) {
+            ItemCodec.Stored next = ItemCodec.read(in);
+            if (wanted.contains(next.item().hash())) {
                 run.add(next);
             }
         }
-        run.forEach(each -> put(each.topic(), each.stamp()));
+        for (ItemCodec.Stored each : run) {
+            raiseFormatLevel(each.formatLevel());
+            put(each.item(), each.stamp());
+        }
+    }
+
+    /** The highest {@link FormatLevel} at which any of its items was read. Writing them at a lower one could lose parts. */
+    public int formatLevel() {
+        return formatLevel;
+    }
+
+    public void raiseFormatLevel(int level) {
+        formatLevel = Math.max(formatLevel, level);
     }
 
     public void remove(long hash) {
@@ -210,8 +226,11 @@ public final class ItemMap {
         removed.mayHaveOwnRetention = mayHaveOwnRetention;
         removed.heapBytes = heapBytes(range);
         heapBytes -= removed.heapBytes;
-        removed.groups.putAll(within(groups, range));
-        within(groups, range).clear();
+        removed.formatLevel = formatLevel;
+        indexes.forEach((kind, index) -> {
+            removed.indexOf(kind).putAll(within(index, range));
+            within(index, range).clear();
+        });
         removed.changing.putAll(within(changing, range));
         within(changing, range).clear();
         inside.clear();
@@ -225,11 +244,17 @@ public final class ItemMap {
         pagesExactly(range).clear();
         pages.putAll(other.pagesExactly(range));
         mayHaveOwnRetention |= other.mayHaveOwnRetention;
+        raiseFormatLevel(other.formatLevel);
 
-        within(groups, range).clear();
-        groups.putAll(within(other.groups, range));
+        indexes.values().forEach(index -> within(index, range).clear());
+        other.indexes.forEach((kind, index) -> indexOf(kind).putAll(within(index, range)));
         within(changing, range).clear();
         changing.putAll(within(other.changing, range));
+    }
+
+    private TreeMap<Long, RingItem> indexOf(ItemKind kind) {
+        Invariant.check(kind.index == ItemKind.Index.KEPT, "a kind of item has no index");
+        return indexes.computeIfAbsent(kind, absent -> new TreeMap<>());
     }
 
     private static <T> Map<Long, T> within(TreeMap<Long, T> items, HashRange range) {

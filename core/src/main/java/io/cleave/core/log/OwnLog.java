@@ -1,8 +1,10 @@
 package io.cleave.core.log;
 
 import io.cleave.core.Clock;
+import io.cleave.core.Invariant;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.metrics.LatencyTotal;
+import io.cleave.core.table.FormatLevel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -43,6 +45,7 @@ public final class OwnLog {
     private long replayFrom;
     private long lastCutNanos;
     private long lastDurableNanos;
+    private int formatLevel = FormatLevel.FIRST;
     private int recordStart;
     private boolean wanted = true;
     private boolean outOfSpace;
@@ -69,8 +72,22 @@ public final class OwnLog {
 
     /** Starts a record. The caller writes its body and then calls {@link #end}. */
     public ByteWriter begin(RecordKind kind) {
+        Invariant.check(kind.level <= formatLevel, "a record needs a higher format level");
         recordStart = open.size();
-        return open.int32(0).int8(kind.ordinal());
+        return open.int32(0).int8(kind.code);
+    }
+
+    /** The {@link FormatLevel} at which everything of this incarnation is encoded. It never falls. */
+    public int formatLevel() {
+        return formatLevel;
+    }
+
+    /**
+     * The table says when a level may be written, and so does another owner's use of it. Otherwise an owner whose table
+     * lags, or was restored, would drop the newer parts of the items that it takes in.
+     */
+    public void raiseFormatLevel(int level) {
+        formatLevel = Math.max(formatLevel, level);
     }
 
     public RecordPosition end() {
@@ -194,7 +211,7 @@ public final class OwnLog {
     }
 
     public void flushEntry() {
-        new EntryHeader(stamp++, clock.wallMillis(), replayFrom).fillIn(open);
+        new EntryHeader(formatLevel, stamp++, clock.wallMillis(), replayFrom).fillIn(open);
         lastCutNanos = clock.nanos();
         inFlightSinceNanos.add(lastCutNanos);
         entriesCut++;

@@ -2,39 +2,59 @@ package io.cleave.core.log;
 
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.table.FormatLevel;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What an entry's records say. Each record is a 32-bit length, this kind's ordinal, and a body. Add kinds at the end.
+ * What an entry's records say. Each record is a 32-bit length, this kind's code, and a body. {@code
+ * docs/internals/formats.md} lists the codes that are set aside for later features.
  */
 public enum RecordKind {
     /** A batch of a topic's records. */
-    APPEND,
+    APPEND(0, FormatLevel.FIRST),
     /** A full node of a topic's index. */
-    INDEX,
-    /** Whole metadata of topics that the writer holds: created, deleted or checkpointed. */
-    TOPICS,
+    INDEX(1, FormatLevel.FIRST),
+    /** Whole state of items that the writer holds: created, deleted or checkpointed. */
+    TOPICS(2, FormatLevel.FIRST),
     /** A partition's stage starts again from nothing. */
-    STAGE_RESET,
+    STAGE_RESET(3, FormatLevel.FIRST),
     /** Whole metadata of topics on their way in. */
-    STAGED,
+    STAGED(4, FormatLevel.FIRST),
     /** How far a stage's copy has come. */
-    STAGE_CURSOR,
+    STAGE_CURSOR(5, FormatLevel.FIRST),
     /** A stage replaces whatever the writer held in its range. From here on this log is the range's truth. */
-    ADOPT,
+    ADOPT(6, FormatLevel.FIRST),
     /** A checkpoint's reminder of an ADOPT that the table hasn't recorded yet. */
-    ADOPTED_EARLIER,
+    ADOPTED_EARLIER(7, FormatLevel.FIRST),
     /** Changes to a consumer group, which is written whole among {@link #TOPICS}. */
-    GROUP,
+    GROUP(8, FormatLevel.FIRST),
     /** Ranges that the writer has given away or adopted, and where its log last had what they held before. */
-    TRANSFERS;
+    TRANSFERS(9, FormatLevel.FIRST);
 
-    private static final RecordKind[] ALL = values();
+    private static final @Nullable RecordKind[] BY_CODE = new RecordKind[256];
+
+    static {
+        for (RecordKind kind : values()) {
+            BY_CODE[kind.code] = kind;
+        }
+    }
+
+    final int code;
+
+    /** The first format level that has the kind. */
+    final int level;
+
+    RecordKind(int code, int level) {
+        this.code = code;
+        this.level = level;
+    }
 
     public static RecordKind read(ByteReader in) {
-        int ordinal = in.int8();
-        if (ordinal >= ALL.length) {
-            throw new MalformedException("a log record of unknown kind " + ordinal);
+        int code = in.int8();
+        RecordKind kind = BY_CODE[code];
+        if (kind == null) {
+            throw new MalformedException("a log record of unknown kind " + code);
         }
-        return ALL[ordinal];
+        return kind;
     }
 }

@@ -2,11 +2,11 @@ package io.cleave.core.ring;
 
 import io.cleave.core.bytes.ByteWriter;
 
-/** Whatever lives at one hash of the ring, and is checkpointed, handed over and inherited with it: a topic or a group. */
+/**
+ * Whatever lives at one hash of the ring, and is checkpointed, handed over and inherited with it, such as a topic or a
+ * group. {@code ItemKind} lists the kinds, and {@code ItemCodec} stores them.
+ */
 public interface RingItem {
-    /** In the flags of an encoded item. */
-    int GROUP_FLAG = 0x80;
-
     long hash();
 
     String name();
@@ -17,6 +17,9 @@ public interface RingItem {
     /** An estimate. */
     int heapBytes();
 
-    /** Every item begins with the stamp, its hash, its name and a byte of flags. */
-    void writeTo(ByteWriter out, long stamp);
+    /** The {@link ItemFlags} for the parts that it has and that this format level may hold. */
+    int flags(int formatLevel);
+
+    /** Writes what follows the header, with exactly the parts that the flags name. */
+    void writeBody(ByteWriter out, int flags, int formatLevel);
 }

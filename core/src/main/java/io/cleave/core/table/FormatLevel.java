@@ -8,13 +8,16 @@ package io.cleave.core.table;
  * docs/internals/formats.md} says when a change needs a level.
  */
 public final class FormatLevel {
-    /** The formats of release 0.2.0. */
+    /** The formats of commit 5ad369d. */
     public static final int FIRST = 1;
+
+    /** Log entries name their level, and items of the ring may have the long header, with more kinds and flags. */
+    public static final int SECOND = 2;
 
     private FormatLevel() {}
 
     /** The highest level that this version can read. */
     public static int newest() {
-        return FIRST;
+        return SECOND;
     }
 }

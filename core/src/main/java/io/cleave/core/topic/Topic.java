@@ -1,10 +1,7 @@
 package io.cleave.core.topic;
 
 import io.cleave.core.Invariant;
-import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
-import io.cleave.core.bytes.MalformedException;
-import io.cleave.core.group.Group;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.RecordPosition;
@@ -12,21 +9,14 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.topic.settings.RecordAges;
 import io.cleave.core.topic.settings.TopicSettings;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A topic's metadata: all that moves in a split. The records stay in the logs that they were written to. A topic with
- * several partitions has one of these for each, at hashes of their own.
+ * several partitions has one of these for each, at hashes of their own. {@link TopicCodec} stores it, and {@link
+ * TopicProducers} judges its batches.
  */
 public final class Topic implements RingItem {
-
-    private static final int DELETED = 1;
-    private static final int HAS_FORGOTTEN = 2;
-    private static final int PARTITIONED = 4;
-
-    /** It has settings, or a start that has been moved. */
-    private static final int HAS_SETTINGS = 0x40;
 
     private static final double LOAD_MEMORY_SECONDS = 5;
 
@@ -38,28 +28,29 @@ public final class Topic implements RingItem {
 
     private final String name;
     private final long hash;
-    private final long life;
+    final long life;
     private final short partition;
     private final boolean deleted;
-    private final IndexEdge index;
-    private Partitioning partitioning = Partitioning.SINGLE;
+    final IndexEdge index;
+    Partitioning partitioning = Partitioning.SINGLE;
 
     /** In the order of their ids. */
     ProducerState[] producers = TopicProducers.NONE;
 
     /** Whether some producer has had digests of its batches, which take memory. */
-    private boolean hasDigests;
+    boolean hasDigests;
 
-    private long end;
-    private long maxTimestamp = -1;
-    private long bytesAppended;
-    private TopicSettings settings = TopicSettings.NONE;
+    long end;
+    long maxTimestamp = -1;
+    long bytesAppended;
+    TopicSettings settings = TopicSettings.NONE;
 
     /** Earlier records were deleted on request or by the topic's own retention, though they are still in the logs. */
-    private long deletedBefore;
+    long deletedBefore;
 
     /** Null unless the topic has a retention of its own, and records that it applies to. */
-    private @Nullable RecordAges ages;
+    @Nullable
+    RecordAges ages;
 
     /** When the last write of any forgotten producer was, or -1 if there is none. */
     long forgottenThroughSeconds = -1;
@@ -68,7 +59,7 @@ public final class Topic implements RingItem {
     private double recentRecords;
     private long recentAsOfNanos;
 
-    private Topic(PartitionRef ref, boolean deleted, IndexEdge index) {
+    Topic(PartitionRef ref, boolean deleted, IndexEdge index) {
         name = ref.topic();
         hash = ref.hash();
         life = ref.life();
@@ -92,74 +83,14 @@ public final class Topic implements RingItem {
         return new Topic(ref(), true, new IndexEdge());
     }
 
-    /** Reads a topic or a group, as {@link RingItem#writeTo} wrote it. */
-    public static RingItem read(ByteReader in) {
-        long hash = in.int64();
-        String name = in.string();
-        int flags = in.int8();
-        if ((flags & GROUP_FLAG) != 0) {
-            return Group.read(hash, name, flags, in);
-        }
-        long life = in.int64();
-        int partition = (flags & PARTITIONED) != 0 ? (int) in.varint() : 0;
-        Partitioning partitioning =
-                (flags & PARTITIONED) != 0 && partition == 0 ? Partitioning.read(in) : Partitioning.SINGLE;
-        Topic topic =
-                new Topic(new PartitionRef(name, partition, hash, life), (flags & DELETED) != 0, new IndexEdge(in));
-        topic.partitioning = partitioning;
-        if ((flags & HAS_FORGOTTEN) != 0) {
-            topic.forgottenThroughSeconds = in.varint();
-        }
-        if ((flags & HAS_SETTINGS) != 0) {
-            topic.settings = TopicSettings.read(in);
-            topic.deletedBefore = in.varint();
-            topic.ages = in.int8() == 0 ? null : RecordAges.read(in);
-        }
-        topic.end = in.varint();
-        topic.bytesAppended = in.varint();
-        topic.maxTimestamp = in.signedVarint();
-        topic.producers = new ProducerState[in.count()];
-        for (int i = 0; i < topic.producers.length; i++) {
-            topic.producers[i] = new ProducerState(in);
-            topic.hasDigests |= topic.producers[i].hasDigests();
-            if (i > 0 && topic.producers[i].id <= topic.producers[i - 1].id) {
-                throw new MalformedException("a topic's producers are out of order");
-            }
-        }
-        return topic;
+    @Override
+    public int flags(int formatLevel) {
+        return TopicCodec.flagsOf(this, formatLevel);
     }
 
-    /** Writes what {@code ItemMap.putAll} reads. The hash is included, since computing it would slow every copy. */
     @Override
-    public void writeTo(ByteWriter out, long stamp) {
-        boolean partitioned = partition > 0 || partitioning.target() > 1;
-        boolean hasSettings = settings.version() > 0 || deletedBefore > 0;
-        int flags = (deleted ? DELETED : 0)
-                | (hasSettings ? HAS_SETTINGS : 0)
-                | (partitioned ? PARTITIONED : 0)
-                | (hasForgotten() ? HAS_FORGOTTEN : 0);
-        out.varint(stamp).int64(hash).string(name).int8(flags).int64(life);
-        if (partitioned) {
-            out.varint(partition);
-            if (partition == 0) {
-                partitioning.writeTo(out);
-            }
-        }
-        index.writeTo(out);
-        if (hasForgotten()) {
-            out.varint(forgottenThroughSeconds);
-        }
-        if (hasSettings) {
-            settings.writeTo(out);
-            out.varint(deletedBefore).int8(ages == null ? 0 : 1);
-            if (ages != null) {
-                ages.writeTo(out);
-            }
-        }
-        out.varint(end).varint(bytesAppended).signedVarint(maxTimestamp).varint(producers.length);
-        for (ProducerState producer : producers) {
-            producer.writeTo(out);
-        }
+    public void writeBody(ByteWriter out, int flags, int formatLevel) {
+        TopicCodec.writeBody(this, out, flags);
     }
 
     @Override
@@ -338,5 +269,4 @@ public final class Topic implements RingItem {
     boolean hasForgotten() {
         return forgottenThroughSeconds >= 0;
     }
-
 }

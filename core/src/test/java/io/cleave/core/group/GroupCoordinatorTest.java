@@ -15,7 +15,9 @@ import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.group.GroupRequest.Sender;
 import io.cleave.core.group.GroupResponse.Joined;
+import io.cleave.core.item.ItemCodec;
 import io.cleave.core.item.ItemMap;
+import io.cleave.core.table.FormatLevel;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.ByteBuffer;
@@ -310,7 +312,7 @@ class GroupCoordinatorTest {
     /** To a coordinator that has only what was stored. */
     private void move() {
         ByteWriter out = new ByteWriter(0);
-        coordinator.group().writeTo(out, 1);
+        ItemCodec.write(coordinator.group(), 1, FormatLevel.newest(), out);
         ItemMap copy = new ItemMap();
         copy.putAll(new ByteReader(out.toBytes()));
         coordinator =

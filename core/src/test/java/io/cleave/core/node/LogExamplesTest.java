@@ -13,6 +13,7 @@ import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupMember;
 import io.cleave.core.group.GroupState;
 import io.cleave.core.group.OffsetKey;
+import io.cleave.core.item.ItemCodec;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.ListWriter;
@@ -28,6 +29,7 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicNames;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
@@ -163,8 +165,8 @@ class LogExamplesTest {
         log.flushEntry();
 
         ByteWriter chunk = new ByteWriter(0);
-        orders.writeTo(chunk, 21);
-        idle.writeTo(chunk, 22);
+        ItemCodec.write(orders, 21, FormatLevel.FIRST, chunk);
+        ItemCodec.write(idle, 22, FormatLevel.FIRST, chunk);
         return chunk.toBytes();
     }
 
@@ -180,12 +182,12 @@ class LogExamplesTest {
         log.flushEntry();
 
         ByteWriter checkpoint = log.begin(RecordKind.TOPICS);
-        orders.writeTo(checkpoint, 23);
-        Topic.created("gone").tombstone().writeTo(checkpoint, 24);
+        ItemCodec.write(orders, 23, FormatLevel.FIRST, checkpoint);
+        ItemCodec.write(Topic.created("gone").tombstone(), 24, FormatLevel.FIRST, checkpoint);
         Topic wide = Topic.created(WIDE.partition(0));
         wide.repartition(PARTITIONING);
-        wide.writeTo(checkpoint, 24);
-        Topic.created(WIDE.partition(2)).writeTo(checkpoint, 24);
+        ItemCodec.write(wide, 24, FormatLevel.FIRST, checkpoint);
+        ItemCodec.write(Topic.created(WIDE.partition(2)), 24, FormatLevel.FIRST, checkpoint);
         log.end();
         writeGroup(log);
         log.begin(RecordKind.ADOPTED_EARLIER).varint(7).varint(8);
@@ -202,8 +204,8 @@ class LogExamplesTest {
     private static void writeGroup(OwnLog log) {
         Group group = Group.created("billing");
         ByteWriter whole = log.begin(RecordKind.TOPICS);
-        group.writeTo(whole, 25);
-        Group.created("gone").tombstone().writeTo(whole, 26);
+        ItemCodec.write(group, 25, FormatLevel.FIRST, whole);
+        ItemCodec.write(Group.created("gone").tombstone(), 26, FormatLevel.FIRST, whole);
         log.end();
         ByteWriter out = log.begin(RecordKind.GROUP).int64(group.hash());
         Stream.of(

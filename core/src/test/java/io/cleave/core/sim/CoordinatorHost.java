@@ -13,6 +13,7 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.sim.StoreClient.Trust;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Leader;
 import io.cleave.core.table.Table;
 import java.util.ArrayList;
@@ -200,6 +201,7 @@ public final class CoordinatorHost extends FollowingHost {
         List<Change> changes = new ArrayList<>();
         if (before.version() == 0) {
             changes.add(new Change.Seed("cluster" + fence, cluster.shape.partitions()));
+            changes.add(new Change.RaiseFormatLevel(FormatLevel.newest()));
             changes.addAll(cluster.logs.foundingChanges());
         }
         changes.add(new Change.Lead(new Leader(fence, toString(), address(), address())));

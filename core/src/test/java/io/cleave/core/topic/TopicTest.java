@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.item.ItemCodec;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.WholeEntries;
+import io.cleave.core.table.FormatLevel;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -316,7 +318,7 @@ class TopicTest {
 
     private int size() {
         ByteWriter out = new ByteWriter(0);
-        topic.writeTo(out, 1);
+        ItemCodec.write(topic, 1, FormatLevel.newest(), out);
         return out.size();
     }
 
@@ -335,7 +337,7 @@ class TopicTest {
     /** Goes on with a copy of the metadata, and returns its size. */
     private int handOver() {
         ByteWriter out = new ByteWriter(0);
-        topic.writeTo(out, 1);
+        ItemCodec.write(topic, 1, FormatLevel.newest(), out);
         ItemMap destination = new ItemMap();
         destination.putAll(new ByteReader(out.toBytes()));
         topic = Objects.requireNonNull(destination.get(topic.hash()));

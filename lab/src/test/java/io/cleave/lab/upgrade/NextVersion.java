@@ -2,6 +2,7 @@ package io.cleave.lab.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.table.FormatLevel;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
@@ -21,12 +22,13 @@ import javax.tools.ToolProvider;
  *
  * <ul>
  *   <li>At any level, heartbeats have a new field, and a new kind of message goes with them.
- *   <li>At level 2, log entries have a new header, and every commit has a new kind of change.
+ *   <li>At {@link #LEVEL}, log entries have a new header, and every commit has a new kind of change.
  * </ul>
  *
  * <p>If an edit to the code moves a patch's anchor, the test fails and names it. Choose another that does the same.
  */
 final class NextVersion {
+    static final int LEVEL = FormatLevel.newest() + 1;
     static final String WROTE_NEW_ENTRY = "next version: wrote an entry in format 2";
     static final String READ_NEW_ENTRY = "next version: read an entry in format 2";
 
@@ -69,15 +71,15 @@ final class NextVersion {
     /** Returns the JVM options that make a server process run it. */
     static List<String> buildIn(Path folder) throws IOException {
         NextVersion next = new NextVersion();
-        next.readLevelTwo();
+        next.readTheNextLevel();
         next.changePeerMessages();
         next.changeLogEntries();
         next.changeCommits();
         return next.compile(folder);
     }
 
-    private void readLevelTwo() throws IOException {
-        insertAfter("FormatLevel", "public static int newest() {", "if (true) return 2;");
+    private void readTheNextLevel() throws IOException {
+        insertAfter("FormatLevel", "public static int newest() {", "if (true) return %d;".formatted(LEVEL));
         insertAfter("FolderFormat", "void raiseTo(int newLevel) {", "next.Next.level = newLevel;");
     }
 
@@ -100,7 +102,7 @@ final class NextVersion {
     /** Format 2 has the header's three numbers in reverse order. */
     private void changeLogEntries() throws IOException {
         insertAfter("EntryHeader", "void fillIn(ByteWriter entry) {", """
-                if (next.Next.level >= 2) {
+                if (formatLevel >= %d) {
                     next.Next.sayOnce("%s");
                     entry.setInt32(0, 2 << 24);
                     entry.setInt64(1, replayFrom);
@@ -108,22 +110,22 @@ final class NextVersion {
                     entry.setInt64(17, stamp);
                     return;
                 }
-                """.formatted(WROTE_NEW_ENTRY));
+                """.formatted(LEVEL, WROTE_NEW_ENTRY));
         insertAfter("EntryHeader", "int format = in.int8();", """
                 if (format == 2) {
                     next.Next.sayOnce("%s");
                     long replayFrom = in.int64(), wallMillis = in.int64(), stamp = in.int64();
-                    return new EntryHeader(stamp, wallMillis, replayFrom);
+                    return new EntryHeader(%d, stamp, wallMillis, replayFrom);
                 }
-                """.formatted(READ_NEW_ENTRY));
+                """.formatted(READ_NEW_ENTRY, LEVEL));
     }
 
     private void changeCommits() throws IOException {
         insertAfter("CommitMapper", "CommitProto.Commit.newBuilder()", """
-                .addAllChanges(next.Next.level < 2
+                .addAllChanges(next.Next.level < %d
                         ? java.util.List.of()
                         : java.util.List.of(CommitProto.Change.newBuilder().setUnknownFields(next.Next.NEW_FIELD).build()))
-                """);
+                """.formatted(LEVEL));
         insertAfter(
                 "CommitMapper", "proto.getChangesList()", ".stream().filter(each -> !next.Next.isNew(each)).toList()");
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.cli.Cleave;
 import io.cleave.client.CleaveClient;
 import io.cleave.core.ring.Address;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Phase;
 import io.cleave.lab.client.CheckedWriter;
 import io.cleave.lab.cluster.ClusterSpec;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Follows {@code docs/operating/upgrading.md} under load, between this version and a {@link NextVersion}. */
 class RollingUpgradeIT {
     private static final List<String> THIS_VERSION = List.of();
+    private static final String THIS_LEVEL = Integer.toString(FormatLevel.newest());
+    private static final String NEXT_LEVEL = Integer.toString(NextVersion.LEVEL);
     private static final Duration TIMEOUT = Duration.ofSeconds(90);
 
     private final Path folder;
@@ -76,12 +79,13 @@ class RollingUpgradeIT {
         roll(cluster.nodes().subList(0, 2), nextVersion, load);
         await("the old lease holder meets the new message", () -> logged("an unknown kind of control message"));
         split();
-        assertThat(status()).contains("level 1; versions are mixed, and nodes 2, 3 and coordinator");
+        assertThat(status()).contains("level " + THIS_LEVEL + "; versions are mixed, and nodes 2, 3 and coordinator");
         assertThat(cleave(0, "node", "list"))
                 .containsPattern("RING +FORMAT")
-                .containsPattern("(?m)^1 .* live +\\S+ +\\d+ +2 ")
-                .containsPattern("(?m)^2 .* live +\\S+ +\\d+ +1 ");
-        assertThat(cleave(1, "format", "raise", "2")).contains("nodes 2, 3", "only up to format level 1");
+                .containsPattern("(?m)^1 .* live +\\S+ +\\d+ +" + NEXT_LEVEL + " ")
+                .containsPattern("(?m)^2 .* live +\\S+ +\\d+ +" + THIS_LEVEL + " ");
+        assertThat(cleave(1, "format", "raise", NEXT_LEVEL))
+                .contains("nodes 2, 3", "only up to format level " + THIS_LEVEL);
 
         roll(cluster.nodes().subList(2, 4), nextVersion, load);
         ServerProcess last = leaseHolder();
@@ -91,23 +95,25 @@ class RollingUpgradeIT {
         last.start();
         String standby = "coordinator " + last.config().address(Setting.PEER_PORT) + " can read only";
         await("the old standby is heard", () -> cleave(0, "format", "show").contains(standby));
-        assertThat(cleave(1, "format", "raise", "2")).contains(standby);
+        assertThat(cleave(1, "format", "raise", NEXT_LEVEL)).contains(standby);
         roll(List.of(last), nextVersion, load);
-        await("all can read level 2", () -> cleave(0, "format", "show").contains("'cleave format raise 2'"));
+        await(
+                "all can read the next level",
+                () -> cleave(0, "format", "show").contains("'cleave format raise " + NEXT_LEVEL + "'"));
     }
 
     private void rollBack(CheckedWriter load) {
         roll(cluster.coordinators(), THIS_VERSION, load);
         roll(cluster.nodes(), THIS_VERSION, load);
-        await("nothing is mixed", () -> status().contains("format        level 1\n"));
+        await("nothing is mixed", () -> status().contains("format        level " + THIS_LEVEL + "\n"));
         assertThat(logged(NextVersion.WROTE_NEW_ENTRY)).isFalse();
     }
 
     private void upgradeAndRaise(CheckedWriter load) {
         roll(cluster.coordinators(), nextVersion, load);
         roll(cluster.nodes(), nextVersion, load);
-        await("all can read level 2", () -> cluster.admin().format().readableByAll() == 2);
-        assertThat(cleave(0, "format", "raise", "2")).contains("writes format level 2");
+        await("all can read the next level", () -> cluster.admin().format().readableByAll() == NextVersion.LEVEL);
+        assertThat(cleave(0, "format", "raise", NEXT_LEVEL)).contains("writes format level " + NEXT_LEVEL);
         await(
                 "every node writes the new format",
                 () -> cluster.nodes().stream()
@@ -115,24 +121,24 @@ class RollingUpgradeIT {
                                 .logged(NextVersion.WROTE_NEW_ENTRY)
                                 .isEmpty()));
         split();
-        assertThat(cleave(1, "format", "raise", "1")).contains("can't be lowered");
+        assertThat(cleave(1, "format", "raise", THIS_LEVEL)).contains("can't be lowered");
     }
 
     /** A node is stopped by the mark in its folder, and a process with an empty folder by the table. */
     private void refuseTheOldVersion() {
         ServerProcess node = cluster.node(1);
         node.kill();
-        assertRefusesToStart(node, "data.dir data is at format level 2");
+        assertRefusesToStart(node, "data.dir data is at format level " + NEXT_LEVEL);
         await("an heir replays a log with both formats", () -> logged(NextVersion.READ_NEW_ENTRY));
 
         ServerProcess coordinator = cluster.coordinators().get(0);
         coordinator.stop();
         coordinator.emptyDisk();
-        assertRefusesToStart(coordinator, "the cluster's table is at format level 2");
+        assertRefusesToStart(coordinator, "the cluster's table is at format level " + NEXT_LEVEL);
 
         String config = coordinator.folder().configFile().toString();
         assertThat(run(1, List.of("table", "backup", folder.resolve("backup").toString(), "--config", config)))
-                .contains("the cluster's table is at format level 2");
+                .contains("the cluster's table is at format level " + NEXT_LEVEL);
         cluster.awaitServing();
     }
 
@@ -144,7 +150,7 @@ class RollingUpgradeIT {
                 .singleElement()
                 .asString()
                 .startsWith("cleave: ")
-                .contains("reads only up to level 1");
+                .contains("reads only up to level " + THIS_LEVEL);
         process.setJvmOptions(nextVersion);
         process.start();
     }
@@ -160,7 +166,7 @@ class RollingUpgradeIT {
             }
             process.setJvmOptions(version);
             process.start();
-            int level = version.equals(THIS_VERSION) ? 1 : 2;
+            int level = version.equals(THIS_VERSION) ? FormatLevel.newest() : NextVersion.LEVEL;
             await(process + " is back", () -> {
                 StatusView status = cluster.admin().status();
                 return status.healthy() && (id < 0 || status.nodes().get(id).newestFormatLevel() == level);

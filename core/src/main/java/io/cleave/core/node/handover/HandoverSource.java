@@ -1,6 +1,7 @@
 package io.cleave.core.node.handover;
 
 import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.item.ItemCodec;
 import io.cleave.core.log.KnownStarts;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
@@ -94,7 +95,7 @@ public final class HandoverSource {
         ByteWriter out = new ByteWriter(16 << 10);
         int[] count = {0};
         long through = state.topics.scanWhole(pull.range(), pull.since(), (topic, stamp) -> {
-            topic.writeTo(out, stamp);
+            ItemCodec.write(topic, stamp, state.log.formatLevel(), out);
             return ++count[0] < pull.limit() && out.size() < CHUNK_BYTES;
         });
         boolean isLast = pull.seal() && through == local.partition().range().last();

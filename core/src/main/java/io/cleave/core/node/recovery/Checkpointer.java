@@ -2,6 +2,7 @@ package io.cleave.core.node.recovery;
 
 import io.cleave.core.Clock;
 import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.item.ItemCodec;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.state.LocalPartition;
@@ -219,7 +220,7 @@ public final class Checkpointer {
             if (item instanceof Topic topic && topic.forgetIdleProducers(wallMillis, nowNanos)) {
                 state.topics.put(topic, stamp);
             }
-            item.writeTo(out, stamp);
+            ItemCodec.write(item, stamp, log.formatLevel(), out);
             if (item.isDeleted() && !state.mayBeCopying(item.hash())) {
                 spentTombstones.add(item);
             }

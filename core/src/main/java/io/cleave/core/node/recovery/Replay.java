@@ -92,6 +92,7 @@ public final class Replay {
         ByteReader in = new ByteReader(bytes);
         EntryHeader header = EntryHeader.read(in);
         lastStamp = header.stamp();
+        topics.raiseFormatLevel(header.formatLevel());
         while (in.remaining() > 0) {
             RecordPosition position = new RecordPosition(logId, entry, in.position());
             apply(in.slice(in.int32()), position, header);

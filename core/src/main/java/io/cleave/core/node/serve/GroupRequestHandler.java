@@ -9,6 +9,7 @@ import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse.Summary;
+import io.cleave.core.item.ItemCodec;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
@@ -285,7 +286,7 @@ public final class GroupRequestHandler {
     private void storeWhole(Group group, IntConsumer written) {
         ByteWriter out = state.log.begin(RecordKind.TOPICS);
         int start = out.size();
-        group.writeTo(out, state.log.stamp());
+        ItemCodec.write(group, state.log.stamp(), state.log.formatLevel(), out);
         written.accept(out.size() - start);
         endRecord(group);
     }

@@ -3,6 +3,7 @@ package io.cleave.core.node.serve;
 import io.cleave.core.access.Token;
 import io.cleave.core.group.Group;
 import io.cleave.core.group.GroupCoordinator;
+import io.cleave.core.item.ItemKind;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.topic.TopicMemory;
@@ -109,7 +110,7 @@ final class GroupSweep {
     }
 
     private @Nullable Long firstFrom(long hash) {
-        Long stored = state.topics.firstGroupFrom(hash);
+        Long stored = state.topics.firstFrom(ItemKind.GROUP, hash);
         Long coordinated = coordinators.ceilingKey(hash);
         return stored == null || (coordinated != null && coordinated < stored) ? coordinated : stored;
     }

@@ -1,5 +1,6 @@
 package io.cleave.core.node.serve;
 
+import io.cleave.core.item.ItemCodec;
 import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.state.NodeEnvironment;
@@ -118,7 +119,7 @@ public final class TopicStore {
     }
 
     void writeWhole(Topic topic) {
-        topic.writeTo(state.log.begin(RecordKind.TOPICS), state.log.stamp());
+        ItemCodec.write(topic, state.log.stamp(), state.log.formatLevel(), state.log.begin(RecordKind.TOPICS));
         state.log.end();
     }
 

@@ -73,6 +73,7 @@ public final class OwnerState {
     }
 
     public void follow(Table newer, long nowNanos) {
+        log.raiseFormatLevel(newer.formatLevel());
         firstSettingsVersion = Losses.firstSettingsVersion(newer);
         if (newer.partitions() == table.partitions()) {
             table = newer;

@@ -2,6 +2,7 @@ package io.cleave.core.node.state;
 
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.item.ItemCodec;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
@@ -24,6 +25,7 @@ public final class Stage {
         this.range = range;
         this.topics = topics;
         this.log = log;
+        log.raiseFormatLevel(topics.formatLevel());
         discard();
     }
 
@@ -35,6 +37,7 @@ public final class Stage {
 
     public void add(byte[] encodedTopics) {
         topics.putAll(new ByteReader(encodedTopics));
+        log.raiseFormatLevel(topics.formatLevel());
         log.begin(RecordKind.STAGED).varint(partition).raw(encodedTopics, 0, encodedTopics.length);
         log.end();
     }
@@ -44,7 +47,7 @@ public final class Stage {
         ByteWriter out = log.begin(RecordKind.STAGED).varint(partition);
         long limit = out.size() + bytes;
         long through = topics.scanWhole(new HashRange(from, range.last()), 0, (topic, stamp) -> {
-            topic.writeTo(out, stamp);
+            ItemCodec.write(topic, stamp, log.formatLevel(), out);
             return out.size() < limit;
         });
         log.end();

@@ -22,6 +22,7 @@ import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Child;
 import io.cleave.core.table.Commit;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
@@ -80,7 +81,11 @@ public final class JitWarmup implements Clock, Broker.Watcher {
     }
 
     private void splitThenFailOver() {
-        act(new Change.Seed("warm-up", 1), join(source), join(destination));
+        act(
+                new Change.Seed("warm-up", 1),
+                new Change.RaiseFormatLevel(FormatLevel.newest()),
+                join(source),
+                join(destination));
         Partition parent = table.partitionOf(0).passedTo(source, nextRing());
         act(new Change.PutPartition(parent));
 

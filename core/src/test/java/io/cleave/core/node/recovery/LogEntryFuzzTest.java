@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.FuzzTarget;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.item.ItemCodec;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.LogReader;
@@ -15,6 +16,7 @@ import io.cleave.core.node.state.CopyCursor;
 import io.cleave.core.node.state.Stage;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicView;
@@ -41,7 +43,7 @@ class LogEntryFuzzTest extends FuzzTarget {
             replay.apply(0, entry);
             replay.takeStage(1);
             replay.takeTopics(HashRange.ALL).scan(HashRange.ALL, 0, (item, stamp) -> {
-                item.writeTo(new ByteWriter(0), stamp);
+                ItemCodec.write(item, stamp, FormatLevel.newest(), new ByteWriter(0));
                 if (!(item instanceof Topic topic)) {
                     return true;
                 }
@@ -78,7 +80,7 @@ class LogEntryFuzzTest extends FuzzTarget {
         for (int i = 0; i < batches; i++) {
             topic.store(new Append("t", topic.hash(), 5, 0, i, 1, i, ByteBuffer.allocate(1)), log, 0);
         }
-        topic.writeTo(log.begin(RecordKind.TOPICS), 2);
+        ItemCodec.write(topic, 2, FormatLevel.newest(), log.begin(RecordKind.TOPICS));
         log.end();
         log.flushEntry();
         return entries.get(0);

@@ -3,6 +3,7 @@ package io.cleave.core.node.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.Clock;
+import io.cleave.core.item.ItemCodec;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.OwnLog;
@@ -12,6 +13,7 @@ import io.cleave.core.node.state.Transfer;
 import io.cleave.core.node.state.TransferLog;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Tenure;
 import io.cleave.core.topic.Topic;
@@ -120,7 +122,7 @@ class RangeRewinderTest implements Clock, WholeEntries {
             log.end();
         }
         for (String topic : topics) {
-            Topic.created(topic).writeTo(log.begin(RecordKind.TOPICS), log.stamp());
+            ItemCodec.write(Topic.created(topic), log.stamp(), FormatLevel.newest(), log.begin(RecordKind.TOPICS));
             log.end();
         }
         log.replayMayStartAt(log.entriesCut());

@@ -3,6 +3,7 @@ package io.cleave.core.node.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.Clock;
+import io.cleave.core.item.ItemCodec;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.OwnLog;
@@ -10,6 +11,7 @@ import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.WholeEntries;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.topic.Topic;
 import java.io.IOException;
@@ -33,7 +35,8 @@ class ReplayCacheTest implements Clock, Logs, WholeEntries {
     void aReplayGoesOnFromWhereAReadFailed() {
         OwnLog log = ListWriter.log(WRITER.logId(), entries);
         for (int topic = 0; topic < TOPICS; topic++) {
-            Topic.created("t" + topic).writeTo(log.begin(RecordKind.TOPICS), log.stamp());
+            ItemCodec.write(
+                    Topic.created("t" + topic), log.stamp(), FormatLevel.newest(), log.begin(RecordKind.TOPICS));
             log.end();
             log.flushEntry();
         }

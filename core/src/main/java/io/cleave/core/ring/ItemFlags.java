@@ -1,0 +1,24 @@
+package io.cleave.core.ring;
+
+/**
+ * The sixteen bits that say which optional parts a stored {@link RingItem} has. No bit has two meanings. {@code
+ * docs/internals/formats.md} lists those that are set aside for later features.
+ */
+public final class ItemFlags {
+    /** A tombstone of any kind. */
+    public static final int DELETED = 0x0001;
+
+    /** A topic that has forgotten some producer. */
+    public static final int HAS_FORGOTTEN = 0x0002;
+
+    /** One of a topic's several partitions. */
+    public static final int PARTITIONED = 0x0004;
+
+    /** A topic with settings, or with a start that has been moved. */
+    public static final int HAS_SETTINGS = 0x0040;
+
+    /** All that format level 1 has. Any other needs level 2. */
+    public static final int OF_FIRST_LEVEL = DELETED | HAS_FORGOTTEN | PARTITIONED | HAS_SETTINGS;
+
+    private ItemFlags() {}
+}

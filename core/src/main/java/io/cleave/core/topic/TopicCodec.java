@@ -1,0 +1,86 @@
+package io.cleave.core.topic;
+
+import static io.cleave.core.ring.ItemFlags.DELETED;
+import static io.cleave.core.ring.ItemFlags.HAS_FORGOTTEN;
+import static io.cleave.core.ring.ItemFlags.HAS_SETTINGS;
+import static io.cleave.core.ring.ItemFlags.PARTITIONED;
+
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.settings.RecordAges;
+import io.cleave.core.topic.settings.TopicSettings;
+
+/** The stored form of a {@link Topic}, from the end of the header that all items have. */
+public final class TopicCodec {
+    /** A topic with any other flag is refused. */
+    public static final int KNOWN_FLAGS = DELETED | HAS_FORGOTTEN | PARTITIONED | HAS_SETTINGS;
+
+    private TopicCodec() {}
+
+    public static Topic read(long hash, String name, int flags, ByteReader in) {
+        long life = in.int64();
+        int partition = (flags & PARTITIONED) != 0 ? (int) in.varint() : 0;
+        Partitioning partitioning =
+                (flags & PARTITIONED) != 0 && partition == 0 ? Partitioning.read(in) : Partitioning.SINGLE;
+        Topic topic =
+                new Topic(new PartitionRef(name, partition, hash, life), (flags & DELETED) != 0, new IndexEdge(in));
+        topic.partitioning = partitioning;
+        if ((flags & HAS_FORGOTTEN) != 0) {
+            topic.forgottenThroughSeconds = in.varint();
+        }
+        if ((flags & HAS_SETTINGS) != 0) {
+            topic.settings = TopicSettings.read(in);
+            topic.deletedBefore = in.varint();
+            topic.ages = in.int8() == 0 ? null : RecordAges.read(in);
+        }
+        topic.end = in.varint();
+        topic.bytesAppended = in.varint();
+        topic.maxTimestamp = in.signedVarint();
+        topic.producers = new ProducerState[in.count()];
+        for (int i = 0; i < topic.producers.length; i++) {
+            topic.producers[i] = new ProducerState(in);
+            topic.hasDigests |= topic.producers[i].hasDigests();
+            if (i > 0 && topic.producers[i].id <= topic.producers[i - 1].id) {
+                throw new MalformedException("a topic's producers are out of order");
+            }
+        }
+        return topic;
+    }
+
+    static int flagsOf(Topic topic, int formatLevel) {
+        return (topic.isDeleted() ? DELETED : 0)
+                | (topic.settings.version() > 0 || topic.deletedBefore > 0 ? HAS_SETTINGS : 0)
+                | (topic.partition() > 0 || topic.partitioning.target() > 1 ? PARTITIONED : 0)
+                | (topic.hasForgotten() ? HAS_FORGOTTEN : 0);
+    }
+
+    static void writeBody(Topic topic, ByteWriter out, int flags) {
+        out.int64(topic.life);
+        if ((flags & PARTITIONED) != 0) {
+            out.varint(topic.partition());
+            if (topic.partition() == 0) {
+                topic.partitioning.writeTo(out);
+            }
+        }
+        topic.index.writeTo(out);
+        if ((flags & HAS_FORGOTTEN) != 0) {
+            out.varint(topic.forgottenThroughSeconds);
+        }
+        if ((flags & HAS_SETTINGS) != 0) {
+            topic.settings.writeTo(out);
+            out.varint(topic.deletedBefore).int8(topic.ages == null ? 0 : 1);
+            if (topic.ages != null) {
+                topic.ages.writeTo(out);
+            }
+        }
+        out.varint(topic.end)
+                .varint(topic.bytesAppended)
+                .signedVarint(topic.maxTimestamp)
+                .varint(topic.producers.length);
+        for (ProducerState producer : topic.producers) {
+            producer.writeTo(out);
+        }
+    }
+}
