@@ -1,7 +1,7 @@
 package io.cleave.gateway;
 
 import io.cleave.core.ring.Address;
-import io.cleave.server.kafka.wire.Limits;
+import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.security.Keys;
 import java.util.List;
 import java.util.Optional;

@@ -4,7 +4,7 @@ import io.cleave.cli.terminal.ExitCodes;
 import io.cleave.core.ring.Address;
 import io.cleave.gateway.GatewayMain;
 import io.cleave.gateway.GatewayOptions;
-import io.cleave.server.kafka.wire.Limits;
+import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.security.Keys;
 import io.cleave.server.util.ConfigException;
 import java.nio.file.Path;

@@ -1,7 +1,7 @@
 package io.cleave.gateway.fetch;
 
 import io.cleave.core.ring.PartitionRef;
-import io.cleave.server.kafka.wire.Limits;
+import io.cleave.server.kafka.memory.Limits;
 
 /** What all of a gateway's readers hold, as one token's readers see it. It belongs to the thread that serves fetches. */
 public final class FetchMemory {

@@ -6,7 +6,7 @@ import io.cleave.common.SystemClock;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.gateway.produce.ModelOwners;
 import io.cleave.server.kafka.fetch.FetchMessages;
-import io.cleave.server.kafka.wire.Limits;
+import io.cleave.server.kafka.memory.Limits;
 import java.nio.ByteBuffer;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;

@@ -2,7 +2,7 @@ package io.cleave.server.node;
 
 import io.cleave.core.metrics.NodeStatus;
 import io.cleave.core.node.Node;
-import io.cleave.server.kafka.wire.AppendGate;
+import io.cleave.server.kafka.memory.AppendGate;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Samples;
 import java.time.Duration;

@@ -22,7 +22,7 @@ import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.kafka.KafkaFront;
-import io.cleave.server.kafka.wire.AppendGate;
+import io.cleave.server.kafka.memory.AppendGate;
 import io.cleave.server.log.NodeLogs;
 import io.cleave.server.metrics.Monitored;
 import io.cleave.server.metrics.Samples;

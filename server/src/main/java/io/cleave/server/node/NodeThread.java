@@ -17,7 +17,7 @@ import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.PartitionPage;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicStateResult;
-import io.cleave.server.kafka.wire.AppendGate;
+import io.cleave.server.kafka.memory.AppendGate;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

@@ -2,6 +2,8 @@ package io.cleave.server.kafka.wire;
 
 import io.cleave.core.access.Scope;
 import io.cleave.server.audit.AuditLog;
+import io.cleave.server.kafka.memory.Limits;
+import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.security.Principal;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

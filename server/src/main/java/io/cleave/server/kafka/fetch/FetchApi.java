@@ -3,9 +3,9 @@ package io.cleave.server.kafka.fetch;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.state.Broker;
 import io.cleave.server.kafka.common.RingUpdates;
+import io.cleave.server.kafka.memory.Limits;
+import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.topic.TopicAuthorizer;
-import io.cleave.server.kafka.wire.Limits;
-import io.cleave.server.kafka.wire.MemoryPool;
 
 /** What every connection's fetches share. */
 public record FetchApi(

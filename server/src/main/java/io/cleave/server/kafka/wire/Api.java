@@ -23,6 +23,7 @@ import static io.cleave.server.security.Throttles.Kind.READ;
 import static io.cleave.server.security.Throttles.Kind.WRITE;
 
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.server.kafka.memory.WideRequests;
 import io.cleave.server.security.Throttles;
 import java.util.List;
 import org.apache.kafka.common.message.ApiVersionsResponseData;

@@ -1,6 +1,8 @@
 package io.cleave.server.kafka.wire;
 
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.server.kafka.memory.MemoryPool;
+import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
 import io.cleave.server.security.Principal;
 import io.cleave.server.security.Throttles;

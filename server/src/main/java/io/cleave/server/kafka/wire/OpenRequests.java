@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.wire;
 
+import io.cleave.server.kafka.memory.LargeResponses;
+import io.cleave.server.kafka.memory.MemoryPool;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Iterator;

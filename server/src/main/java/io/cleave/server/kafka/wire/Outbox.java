@@ -1,6 +1,8 @@
 package io.cleave.server.kafka.wire;
 
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.server.kafka.memory.LargeResponses;
+import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;

@@ -1,6 +1,9 @@
 package io.cleave.server.kafka.wire;
 
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.server.kafka.memory.CostlyRequests;
+import io.cleave.server.kafka.memory.LargeResponses;
+import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

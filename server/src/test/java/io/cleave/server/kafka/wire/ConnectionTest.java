@@ -2,6 +2,8 @@ package io.cleave.server.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.server.kafka.memory.Limits;
+import io.cleave.server.kafka.memory.MemoryPools;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;

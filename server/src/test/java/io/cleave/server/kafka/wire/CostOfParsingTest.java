@@ -7,6 +7,8 @@ import io.cleave.common.Tags;
 import io.cleave.core.access.Scope;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.audit.AuditLog;
+import io.cleave.server.kafka.memory.Limits;
+import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.security.Principal;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

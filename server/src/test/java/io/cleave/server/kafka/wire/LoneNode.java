@@ -38,6 +38,8 @@ import io.cleave.server.kafka.fetch.LowWatermarks;
 import io.cleave.server.kafka.fetch.Watches;
 import io.cleave.server.kafka.group.FindCoordinatorApi;
 import io.cleave.server.kafka.group.GroupApis;
+import io.cleave.server.kafka.memory.Limits;
+import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.produce.ProduceApi;
 import io.cleave.server.kafka.topic.Caller;
 import io.cleave.server.kafka.topic.Controller;

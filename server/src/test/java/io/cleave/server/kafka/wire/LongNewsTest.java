@@ -2,6 +2,7 @@ package io.cleave.server.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.order.Precedence;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -6,6 +6,8 @@ import io.cleave.common.ListTags;
 import io.cleave.core.access.Scope;
 import io.cleave.core.listing.ListQuery;
 import io.cleave.server.audit.AuditLog;
+import io.cleave.server.kafka.memory.Limits;
+import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.security.Principal;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;

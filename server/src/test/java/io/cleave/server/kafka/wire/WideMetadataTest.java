@@ -3,6 +3,8 @@ package io.cleave.server.kafka.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.ring.TopicNames;
+import io.cleave.server.kafka.memory.Limits;
+import io.cleave.server.kafka.memory.MemoryPool;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;

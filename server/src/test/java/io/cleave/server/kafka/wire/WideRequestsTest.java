@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.access.Scope;
 import io.cleave.server.audit.AuditLog;
+import io.cleave.server.kafka.memory.AppendGate;
+import io.cleave.server.kafka.memory.Limits;
+import io.cleave.server.kafka.memory.MemoryPools;
+import io.cleave.server.kafka.memory.WideRequests;
 import io.cleave.server.security.Principal;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

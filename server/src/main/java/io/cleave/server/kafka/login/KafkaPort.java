@@ -1,7 +1,12 @@
-package io.cleave.server.kafka.wire;
+package io.cleave.server.kafka.login;
 
 import io.cleave.core.ring.Address;
 import io.cleave.server.audit.AuditLog;
+import io.cleave.server.kafka.memory.Limits;
+import io.cleave.server.kafka.memory.MemoryPools;
+import io.cleave.server.kafka.wire.Connection;
+import io.cleave.server.kafka.wire.ConnectionHandler;
+import io.cleave.server.kafka.wire.RequestMetrics;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Samples;
 import io.cleave.server.net.PendingChannels;

@@ -1,4 +1,4 @@
-package io.cleave.server.kafka.wire;
+package io.cleave.server.kafka.memory;
 
 import java.lang.management.ManagementFactory;
 import java.time.Duration;

@@ -1,4 +1,4 @@
-package io.cleave.server.kafka.wire;
+package io.cleave.server.kafka.login;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.cleave.server.kafka.wire;
+package io.cleave.server.kafka.memory;
 
 import java.util.HashMap;
 import java.util.LinkedHashSet;

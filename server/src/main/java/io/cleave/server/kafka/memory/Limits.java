@@ -1,4 +1,4 @@
-package io.cleave.server.kafka.wire;
+package io.cleave.server.kafka.memory;
 
 /**
  * How much of a node its clients can take up.

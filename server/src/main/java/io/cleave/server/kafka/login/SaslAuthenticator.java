@@ -1,10 +1,14 @@
-package io.cleave.server.kafka.wire;
+package io.cleave.server.kafka.login;
 
 import com.google.common.hash.Hashing;
 import io.cleave.common.Tags;
 import io.cleave.core.access.Scope;
 import io.cleave.server.audit.AuditEvent;
 import io.cleave.server.audit.AuditLog;
+import io.cleave.server.kafka.wire.Api;
+import io.cleave.server.kafka.wire.BoundedReader;
+import io.cleave.server.kafka.wire.Connection;
+import io.cleave.server.kafka.wire.Responses;
 import io.cleave.server.net.PendingChannels;
 import io.cleave.server.security.Authenticator;
 import io.cleave.server.security.Principal;
@@ -46,7 +50,7 @@ import org.slf4j.LoggerFactory;
  * Stands in for a {@link Connection} until the client has shown a token by SASL PLAIN, and then leaves the pipeline. A
  * stranger gets a few small requests, and none of the node's budgets.
  */
-final class SaslAuthenticator extends ByteToMessageDecoder {
+public final class SaslAuthenticator extends ByteToMessageDecoder {
     private static final Logger LOG = LoggerFactory.getLogger(SaslAuthenticator.class);
     private static final IntervalLimiter COMPLAINTS = new IntervalLimiter(Duration.ofSeconds(10));
     private static final AttributeKey<String> SOFTWARE = AttributeKey.valueOf("client software");
@@ -73,7 +77,7 @@ final class SaslAuthenticator extends ByteToMessageDecoder {
     private int requests;
 
     /** @param authenticated is given the client's token */
-    SaslAuthenticator(
+    public SaslAuthenticator(
             Authenticator authenticator,
             AuditLog audit,
             Runnable awaitsItsLogin,
@@ -85,7 +89,7 @@ final class SaslAuthenticator extends ByteToMessageDecoder {
     }
 
     /** What the client called itself before it showed its token, or nothing. It doesn't say so again. */
-    static String softwareOf(Channel channel) {
+    public static String softwareOf(Channel channel) {
         return Objects.requireNonNullElse(channel.attr(SOFTWARE).get(), "");
     }
 

@@ -1,4 +1,4 @@
-package io.cleave.server.kafka.wire;
+package io.cleave.server.kafka.memory;
 
 import io.cleave.server.security.Principal;
 import java.util.ArrayDeque;

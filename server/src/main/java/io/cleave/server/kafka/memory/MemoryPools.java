@@ -1,4 +1,4 @@
-package io.cleave.server.kafka.wire;
+package io.cleave.server.kafka.memory;
 
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.security.Principal;

@@ -1,8 +1,7 @@
-package io.cleave.server.kafka.wire;
+package io.cleave.server.kafka.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.server.kafka.clients.WrongNodeDetector;
 import java.time.Duration;
 import java.util.List;
 import org.apache.kafka.common.message.FetchResponseData;

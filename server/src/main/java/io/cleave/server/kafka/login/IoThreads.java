@@ -1,4 +1,4 @@
-package io.cleave.server.kafka.wire;
+package io.cleave.server.kafka.login;
 
 import io.cleave.common.PollingIoHandler;
 import io.netty.channel.IoEventLoop;
