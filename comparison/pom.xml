@@ -1,11 +1,16 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.cleave</groupId>
+    <artifactId>cleave-checks</artifactId>
+    <version>0.2.0</version>
+    <relativePath>../checks</relativePath>
+  </parent>
   <groupId>io.cleave.comparison</groupId>
   <artifactId>comparison</artifactId>
-  <version>0.2.0</version>
   <packaging>pom</packaging>
-  <description>Runs Cleave's main job against its peers. It is no part of the product or of its build.</description>
+  <description>Runs Cleave's main job against its peers. It is no part of the product.</description>
 
   <!-- A module for each peer, so that each runs with exactly the libraries that it was released with. -->
   <modules>
@@ -16,22 +21,8 @@
     <module>pulsar</module>
   </modules>
 
-  <properties>
-    <maven.compiler.release>17</maven.compiler.release>
-    <maven.compiler.proc>none</maven.compiler.proc>
-    <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-  </properties>
-
   <build>
     <plugins>
-      <plugin>
-        <artifactId>maven-resources-plugin</artifactId>
-        <version>3.5.0</version>
-      </plugin>
-      <plugin>
-        <artifactId>maven-compiler-plugin</artifactId>
-        <version>3.16.0</version>
-      </plugin>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <version>3.5.1</version>
@@ -54,18 +45,6 @@
             </configuration>
           </execution>
         </executions>
-      </plugin>
-      <plugin>
-        <groupId>com.diffplug.spotless</groupId>
-        <artifactId>spotless-maven-plugin</artifactId>
-        <version>3.11.0</version>
-        <configuration>
-          <java>
-            <palantirJavaFormat>
-              <version>2.103.0</version>
-            </palantirJavaFormat>
-          </java>
-        </configuration>
       </plugin>
     </plugins>
   </build>

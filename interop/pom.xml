@@ -1,11 +1,16 @@
 <?xml version="1.0" encoding="UTF-8"?>
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.cleave</groupId>
+    <artifactId>cleave-checks</artifactId>
+    <version>0.2.0</version>
+    <relativePath>../checks</relativePath>
+  </parent>
   <groupId>io.cleave.interop</groupId>
   <artifactId>interop</artifactId>
-  <version>0.2.0</version>
   <packaging>pom</packaging>
-  <description>Other people's Java programs that the tests run. It is no part of the product or of its build.</description>
+  <description>Other people's Java programs that the tests run. It is no part of the product.</description>
 
   <!-- A module for each, so that each runs with exactly the libraries that it was released with. -->
   <modules>
@@ -13,22 +18,8 @@
     <module>spring</module>
   </modules>
 
-  <properties>
-    <maven.compiler.release>17</maven.compiler.release>
-    <maven.compiler.proc>none</maven.compiler.proc>
-    <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-  </properties>
-
   <build>
     <plugins>
-      <plugin>
-        <artifactId>maven-resources-plugin</artifactId>
-        <version>3.5.0</version>
-      </plugin>
-      <plugin>
-        <artifactId>maven-compiler-plugin</artifactId>
-        <version>3.16.0</version>
-      </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.11.0</version>

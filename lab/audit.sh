@@ -19,6 +19,7 @@ for library in /usr/lib/*/faketime/libfaketimeMT.so.1; do
     fi
 done
 for seed; do
+    # shellcheck disable=SC2086 # the variables are meant to be split into words
     env ${clocks:-} java -Xmx3g -cp "lab/target/test-classes:$lab:lab/target/lib/*" io.cleave.lab.audit.Audit \
         "$runs/$seed" "$seed" "$seconds" "${ENGINE:-builtin}" >"$runs/$seed.txt" 2>"$runs/$seed-clients.log" &
 done

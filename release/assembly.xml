@@ -62,6 +62,7 @@
         <include>*/src/**</include>
         <include>.ci/**</include>
         <include>.mvn/**</include>
+        <include>checks/**</include>
         <include>comparison/**</include>
         <include>docs/**</include>
         <include>examples/**</include>

@@ -2,6 +2,7 @@
 """Draws half an hour of faults and splits from a seed: workloads/soak.py 1 > workloads/soak.yaml"""
 import random
 import sys
+from collections.abc import Iterator
 
 SECONDS, TOPICS, PARTITIONS = 1800, 100_000, 32
 SPLIT_EVERY = 5
@@ -16,7 +17,7 @@ seed = int(sys.argv[1])
 draw = random.Random(seed)
 
 
-def splits():
+def splits() -> Iterator[tuple[float, str]]:
     for count, at in enumerate(range(2, SECONDS - 20, SPLIT_EVERY)):
         # Partitions shrink as they are split. This pace makes each copy last about until the next begins.
         pace = TOPICS // (PARTITIONS + count) // 2 // SPLIT_EVERY
@@ -26,7 +27,7 @@ def splits():
             yield at + draw.uniform(0.2, 4), "abort"
 
 
-def passing_fault():
+def passing_fault() -> str:
     length = f"for: {draw.randint(300, 8000)}ms"
     target = draw.choice(SERVERS)
     other = draw.choice(["all", "all", "store", "coordinator", "clients", "node"]) if target in NODES else "all"
@@ -37,8 +38,8 @@ def passing_fault():
     ])
 
 
-def faults():
-    at, bad_disks, restarts = 10, 0, 0
+def faults() -> Iterator[tuple[float, str]]:
+    at, bad_disks, restarts = 10.0, 0, 0
     while at < SECONDS - 30:
         if at > (bad_disks + 0.5) * BAD_DISK_EVERY:
             bad_disks += 1

@@ -1,7 +1,7 @@
 """A copier, as ../README.md describes it, on confluent-kafka."""
 import sys
 
-from confluent_kafka import Consumer, Producer
+from confluent_kafka import Consumer, KafkaError, Message, Producer
 
 servers, group, source, target = sys.argv[1:]
 producer = Producer({"bootstrap.servers": servers})
@@ -9,8 +9,8 @@ consumer = Consumer({"bootstrap.servers": servers, "group.id": group})
 consumer.subscribe([source])
 
 
-def write(record):
-    errors = []
+def write(record: Message) -> bool:
+    errors: list[KafkaError | None] = []
     producer.produce(target, record.value(), record.key(), on_delivery=lambda error, _: errors.append(error))
     producer.flush()
     return errors == [None]

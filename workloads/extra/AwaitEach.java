@@ -15,7 +15,8 @@ class AwaitEach {
             Arrays.setAll(millis, i -> timeAppend(client));
             Arrays.sort(millis);
             System.out.printf(
-                    "awaiting each answer: p50 %.2f ms, p99 %.2f ms%n", millis[APPENDS / 2], millis[APPENDS * 99 / 100]);
+                    "awaiting each answer: p50 %.2f ms, p99 %.2f ms%n",
+                    millis[APPENDS / 2], millis[APPENDS * 99 / 100]);
         }
     }
 

@@ -31,7 +31,8 @@ final class Flood {
 
     public static void main(String[] args) throws Exception {
         BufferedReader orders = new BufferedReader(new InputStreamReader(System.in));
-        List<String> topics = IntStream.range(0, TOPICS).mapToObj(i -> args[0] + i).toList();
+        List<String> topics =
+                IntStream.range(0, TOPICS).mapToObj(i -> args[0] + i).toList();
         Endpoints doors = new Endpoints(
                 List.of(Address.parse(args[1])),
                 List.of(Address.parse(args[2])),
@@ -65,10 +66,12 @@ final class Flood {
 
     private static void read(Map<String, Object> settings, List<String> topics) {
         try (var consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
-            consumer.assign(topics.stream().map(topic -> new TopicPartition(topic, 0)).toList());
+            consumer.assign(
+                    topics.stream().map(topic -> new TopicPartition(topic, 0)).toList());
             consumer.seekToBeginning(consumer.assignment());
             while (true) {
-                READ.add((long) RECORD_BYTES * consumer.poll(Duration.ofSeconds(1)).count());
+                READ.add((long) RECORD_BYTES
+                        * consumer.poll(Duration.ofSeconds(1)).count());
             }
         }
     }

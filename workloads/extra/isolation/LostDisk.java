@@ -27,7 +27,8 @@ final class LostDisk {
     public static void main(String[] args) throws Exception {
         ClusterSpec spec = ClusterSpec.ofNodes(4)
                 .withMachines(4)
-                // For entries of some tens of KB, as in logs that fill 10 TB in a week. Larger ones would flatter repair.
+                // For entries of some tens of KB, as in logs that fill 10 TB in a week. Larger ones would flatter
+                // repair.
                 .with(Setting.LOG_LINGER, "1ms")
                 .with(Setting.REPAIR_DELAY, "6s")
                 .with(Setting.REPAIR_TIME, "1s");
@@ -63,7 +64,8 @@ final class LostDisk {
             all.add(waits);
             p99s.add(SteadyWriter.p99Millis(waits));
             columns.add(progressOf(nodes));
-            pending = second == 0 || columns.get(columns.size() - 1).stream().anyMatch(node -> node.backlogEntries() > 0);
+            pending =
+                    second == 0 || columns.get(columns.size() - 1).stream().anyMatch(node -> node.backlogEntries() > 0);
         }
         for (int node = 0; node < nodes.size(); node++) {
             List<Double> rates = new ArrayList<>();
@@ -95,7 +97,10 @@ final class LostDisk {
     }
 
     private static double valueOf(String metric, String page) {
-        String line = page.lines().filter(each -> each.startsWith(metric + " ")).findFirst().orElseThrow();
+        String line = page.lines()
+                .filter(each -> each.startsWith(metric + " "))
+                .findFirst()
+                .orElseThrow();
         return Double.parseDouble(line.substring(metric.length()));
     }
 

@@ -43,7 +43,11 @@ final class NoisyNeighbour {
         direct = new SteadyWriter(
                 SteadyWriter.through(doors.connect(ClientOptions.DEFAULTS)), "quiet.direct-", 2000, 10_000, 400);
         throughGateway = new SteadyWriter(
-                SteadyWriter.throughStockProducer(doors.stockSettings(doors.gateways())), "quiet.stock-", 50, 2000, 400);
+                SteadyWriter.throughStockProducer(doors.stockSettings(doors.gateways())),
+                "quiet.stock-",
+                50,
+                2000,
+                400);
     }
 
     private void run() throws Exception {
@@ -114,6 +118,7 @@ final class NoisyNeighbour {
         cluster.admin()
                 .addToken(new TokenOrder(
                         name, null, Tokens.digest(secret), ScopeView.of(Scope.under(name + ".")), QuotaView.of(quota)));
-        return new Endpoints(cluster.kafkaAddresses(), cluster.endpoints().gateways(), new Credentials(authority, secret));
+        return new Endpoints(
+                cluster.kafkaAddresses(), cluster.endpoints().gateways(), new Credentials(authority, secret));
     }
 }

@@ -31,8 +31,10 @@ public final class Cleave implements Peer {
     private static final String SPLITS = "http://127.0.0.1:9640/v1/splits";
     private static final int POLL_MILLIS = 20;
 
-    private final HttpClient http =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).followRedirects(HttpClient.Redirect.NORMAL).build();
+    private final HttpClient http = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .followRedirects(HttpClient.Redirect.NORMAL)
+            .build();
     private final ObjectMapper json = new ObjectMapper();
     private final String launcher;
     private final boolean throughGateway;
