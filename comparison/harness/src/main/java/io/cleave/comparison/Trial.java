@@ -130,7 +130,8 @@ public final class Trial {
     }
 
     private static void report(String figure, Object value) {
-        System.out.printf(Locale.ROOT, value instanceof Double ? "\"%s\" : %.2f%n" : "\"%s\" : %s%n", figure, value);
+        String text = value instanceof Double number ? String.format(Locale.ROOT, "%.2f", number) : value.toString();
+        System.out.printf("\"%s\" : %s%n", figure, text);
     }
 
     private static void say(String step) {

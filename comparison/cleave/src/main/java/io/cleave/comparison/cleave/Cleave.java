@@ -3,6 +3,7 @@ package io.cleave.comparison.cleave;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.cleave.comparison.Audit;
+import io.cleave.comparison.Initializer;
 import io.cleave.comparison.Move;
 import io.cleave.comparison.Peer;
 import io.cleave.comparison.Servers;
@@ -50,6 +51,7 @@ public final class Cleave implements Peer {
     }
 
     @Override
+    @Initializer
     public void start(Servers servers, int topics) throws Exception {
         startServers(servers);
         clients = new StockClients(KAFKA_ADDRESS, topics);

@@ -2,6 +2,7 @@ package io.cleave.comparison.kafka;
 
 import io.cleave.comparison.Audit;
 import io.cleave.comparison.Await;
+import io.cleave.comparison.Initializer;
 import io.cleave.comparison.Move;
 import io.cleave.comparison.Peer;
 import io.cleave.comparison.Servers;
@@ -49,6 +50,7 @@ public final class Kafka implements Peer {
     }
 
     @Override
+    @Initializer
     public void start(Servers servers, int topics) throws Exception {
         clients = new StockClients(startServers(servers), topics);
         admin = clients.admin();
@@ -146,9 +148,11 @@ public final class Kafka implements Peer {
 
     private TopicPartitionInfo describe(String topic) throws Exception {
         return admin.describeTopics(List.of(topic))
-                .allTopicNames()
+                .topicNameValues()
+                .values()
+                .iterator()
+                .next()
                 .get()
-                .get(topic)
                 .partitions()
                 .get(0);
     }

@@ -2,6 +2,7 @@ package io.cleave.comparison.pulsar;
 
 import io.cleave.comparison.Audit;
 import io.cleave.comparison.Await;
+import io.cleave.comparison.Initializer;
 import io.cleave.comparison.Move;
 import io.cleave.comparison.Peer;
 import io.cleave.comparison.Servers;
@@ -61,6 +62,7 @@ public final class Pulsar implements Peer {
     }
 
     @Override
+    @Initializer
     public void start(Servers servers, int topics) throws Exception {
         startServers(servers);
         admin.namespaces().createNamespace(NAMESPACE, 1);
