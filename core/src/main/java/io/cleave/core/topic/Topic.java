@@ -1,10 +1,7 @@
 package io.cleave.core.topic;
 
 import io.cleave.core.Invariant;
-import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
-import io.cleave.core.bytes.MalformedException;
-import io.cleave.core.group.Group;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.RecordPosition;
@@ -12,31 +9,14 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.topic.settings.RecordAges;
 import io.cleave.core.topic.settings.TopicSettings;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A topic's metadata: all that moves in a split. The records stay in the logs that they were written to. A topic with
- * several partitions has one of these for each, at hashes of their own.
+ * several partitions has one of these for each, at hashes of their own. {@link TopicCodec} stores it, and {@link
+ * TopicProducers} judges its batches.
  */
 public final class Topic implements RingItem {
-
-    private static final ProducerState[] NO_PRODUCERS = {};
-    private static final int DELETED = 1;
-    private static final int HAS_FORGOTTEN = 2;
-    private static final int PARTITIONED = 4;
-
-    /** It has settings, or a start that has been moved. */
-    private static final int HAS_SETTINGS = 0x40;
-
-    /** How far a client's clock may be ahead of a node's. */
-    private static final long SKEW_SECONDS = 60;
-
-    /** Keeps one topic's metadata well inside a log entry. */
-    private static final int MAX_PRODUCERS = 10_000;
-
-    /** From here on silent producers are forgotten sooner, so that there is room before newcomers need it. */
-    private static final int CROWD = MAX_PRODUCERS / 2;
 
     private static final double LOAD_MEMORY_SECONDS = 5;
 
@@ -48,37 +28,38 @@ public final class Topic implements RingItem {
 
     private final String name;
     private final long hash;
-    private final long life;
+    final long life;
     private final short partition;
     private final boolean deleted;
-    private final IndexEdge index;
-    private Partitioning partitioning = Partitioning.SINGLE;
+    final IndexEdge index;
+    Partitioning partitioning = Partitioning.SINGLE;
 
     /** In the order of their ids. */
-    private ProducerState[] producers = NO_PRODUCERS;
+    ProducerState[] producers = TopicProducers.NONE;
 
     /** Whether some producer has had digests of its batches, which take memory. */
-    private boolean hasDigests;
+    boolean hasDigests;
 
-    private long end;
-    private long maxTimestamp = -1;
-    private long bytesAppended;
-    private TopicSettings settings = TopicSettings.NONE;
+    long end;
+    long maxTimestamp = -1;
+    long bytesAppended;
+    TopicSettings settings = TopicSettings.NONE;
 
     /** Earlier records were deleted on request or by the topic's own retention, though they are still in the logs. */
-    private long deletedBefore;
+    long deletedBefore;
 
     /** Null unless the topic has a retention of its own, and records that it applies to. */
-    private @Nullable RecordAges ages;
+    @Nullable
+    RecordAges ages;
 
     /** When the last write of any forgotten producer was, or -1 if there is none. */
-    private long forgottenThroughSeconds = -1;
+    long forgottenThroughSeconds = -1;
 
     // Measured afresh by each owner, so never written anywhere.
     private double recentRecords;
     private long recentAsOfNanos;
 
-    private Topic(PartitionRef ref, boolean deleted, IndexEdge index) {
+    Topic(PartitionRef ref, boolean deleted, IndexEdge index) {
         name = ref.topic();
         hash = ref.hash();
         life = ref.life();
@@ -102,74 +83,14 @@ public final class Topic implements RingItem {
         return new Topic(ref(), true, new IndexEdge());
     }
 
-    /** Reads a topic or a group, as {@link RingItem#writeTo} wrote it. */
-    static RingItem read(ByteReader in) {
-        long hash = in.int64();
-        String name = in.string();
-        int flags = in.int8();
-        if ((flags & GROUP_FLAG) != 0) {
-            return Group.read(hash, name, flags, in);
-        }
-        long life = in.int64();
-        int partition = (flags & PARTITIONED) != 0 ? (int) in.varint() : 0;
-        Partitioning partitioning =
-                (flags & PARTITIONED) != 0 && partition == 0 ? Partitioning.read(in) : Partitioning.SINGLE;
-        Topic topic =
-                new Topic(new PartitionRef(name, partition, hash, life), (flags & DELETED) != 0, new IndexEdge(in));
-        topic.partitioning = partitioning;
-        if ((flags & HAS_FORGOTTEN) != 0) {
-            topic.forgottenThroughSeconds = in.varint();
-        }
-        if ((flags & HAS_SETTINGS) != 0) {
-            topic.settings = TopicSettings.read(in);
-            topic.deletedBefore = in.varint();
-            topic.ages = in.int8() == 0 ? null : RecordAges.read(in);
-        }
-        topic.end = in.varint();
-        topic.bytesAppended = in.varint();
-        topic.maxTimestamp = in.signedVarint();
-        topic.producers = new ProducerState[in.count()];
-        for (int i = 0; i < topic.producers.length; i++) {
-            topic.producers[i] = new ProducerState(in);
-            topic.hasDigests |= topic.producers[i].hasDigests();
-            if (i > 0 && topic.producers[i].id <= topic.producers[i - 1].id) {
-                throw new MalformedException("a topic's producers are out of order");
-            }
-        }
-        return topic;
+    @Override
+    public int flags(int formatLevel) {
+        return TopicCodec.flagsOf(this, formatLevel);
     }
 
-    /** Writes what {@link TopicMap#putAll} reads. The hash is included, since computing it would slow every copy. */
     @Override
-    public void writeTo(ByteWriter out, long stamp) {
-        boolean partitioned = partition > 0 || partitioning.target() > 1;
-        boolean hasSettings = settings.version() > 0 || deletedBefore > 0;
-        int flags = (deleted ? DELETED : 0)
-                | (hasSettings ? HAS_SETTINGS : 0)
-                | (partitioned ? PARTITIONED : 0)
-                | (hasForgotten() ? HAS_FORGOTTEN : 0);
-        out.varint(stamp).int64(hash).string(name).int8(flags).int64(life);
-        if (partitioned) {
-            out.varint(partition);
-            if (partition == 0) {
-                partitioning.writeTo(out);
-            }
-        }
-        index.writeTo(out);
-        if (hasForgotten()) {
-            out.varint(forgottenThroughSeconds);
-        }
-        if (hasSettings) {
-            settings.writeTo(out);
-            out.varint(deletedBefore).int8(ages == null ? 0 : 1);
-            if (ages != null) {
-                ages.writeTo(out);
-            }
-        }
-        out.varint(end).varint(bytesAppended).signedVarint(maxTimestamp).varint(producers.length);
-        for (ProducerState producer : producers) {
-            producer.writeTo(out);
-        }
+    public void writeBody(ByteWriter out, int flags, int formatLevel) {
+        TopicCodec.writeBody(this, out, flags);
     }
 
     @Override
@@ -201,7 +122,7 @@ public final class Topic implements RingItem {
     public boolean wouldGainProducer(Append append) {
         return append.producer() != Append.NO_PRODUCER
                 && producers.length > 0
-                && indexOfProducer(append.producer()) < 0;
+                && TopicProducers.indexOf(producers, append.producer()) < 0;
     }
 
     public PartitionRef ref() {
@@ -276,31 +197,7 @@ public final class Topic implements RingItem {
 
     /** Null if the batch should be stored; otherwise the answer that it gets instead. */
     public @Nullable Appended answerWithoutStoring(Append append) {
-        if (append.producer() == Append.NO_PRODUCER) {
-            return null;
-        }
-        int known = indexOfProducer(append.producer());
-        if (known < 0 && mayBeFromForgottenProducer(append)) {
-            return Appended.without(Outcome.UNKNOWN_PRODUCER);
-        }
-        if (known < 0 && producers.length >= MAX_PRODUCERS) {
-            // Whoever was pushed out for it might be about to retry.
-            return Appended.without(Outcome.TOO_MANY_PRODUCERS);
-        }
-        if (known < 0 || producers[known].epoch < append.producerEpoch()) {
-            if (ConditionalFirst.isOne(append.sequence())) {
-                boolean holds = known < 0
-                        ? ConditionalFirst.holdsForStranger(append.sequence())
-                        : producers[known].meetsConditionOf(append);
-                return holds ? null : Appended.without(Outcome.OUT_OF_SEQUENCE);
-            }
-            // Otherwise a refused first batch could be overtaken by the one behind it.
-            Outcome refusal = known < 0 ? Outcome.FIRST_BATCH_MISSING : Outcome.OUT_OF_SEQUENCE;
-            return append.isFirst() || (known < 0 && append.resumes()) ? null : Appended.without(refusal);
-        }
-        return producers[known].epoch > append.producerEpoch()
-                ? Appended.without(Outcome.STALE_PRODUCER)
-                : producers[known].answerWithoutStoring(append);
+        return TopicProducers.answerWithoutStoring(this, append);
     }
 
     /** Adds the batch to the log, with any index nodes that it fills, and returns its offset. */
@@ -313,7 +210,7 @@ public final class Topic implements RingItem {
                 append.producerEpoch(),
                 Math.max(maxTimestamp, append.maxTimestamp()),
                 append.digest(),
-                append.resumes() && !append.isFirst() && indexOfProducer(append.producer()) < 0
+                append.resumes() && !append.isFirst() && TopicProducers.indexOf(producers, append.producer()) < 0
                         ? append.sequence()
                         : 0);
         int bytes = append.batch().remaining();
@@ -334,7 +231,7 @@ public final class Topic implements RingItem {
         bytesAppended += batchBytes;
         maxTimestamp = record.maxTimestamp();
         if (record.producer() != Append.NO_PRODUCER) {
-            producerOf(record).wrote(record, wallMillis / 1000);
+            TopicProducers.writerOf(this, record).wrote(record, wallMillis / 1000);
             hasDigests |= record.digest() != Append.NO_DIGEST;
         }
     }
@@ -346,19 +243,7 @@ public final class Topic implements RingItem {
 
     /** Says whether it forgot any. The topic must then be written whole, so that a replay forgets the same ones. */
     public boolean forgetIdleProducers(long wallMillis, long nowNanos) {
-        int before = producers.length;
-        int kept = 0;
-        for (ProducerState producer : producers) {
-            if (producer.hasExpired(wallMillis / 1000, nowNanos, before >= CROWD)) {
-                forgottenThroughSeconds = Math.max(forgottenThroughSeconds, producer.lastWriteSeconds());
-            } else {
-                producers[kept++] = producer;
-            }
-        }
-        if (kept < before) {
-            producers = kept == 0 ? NO_PRODUCERS : Arrays.copyOf(producers, kept);
-        }
-        return kept < before;
+        return TopicProducers.forgetIdle(this, wallMillis, nowNanos);
     }
 
     public void countLoad(int records, long nowNanos) {
@@ -376,62 +261,12 @@ public final class Topic implements RingItem {
                 / LOAD_MEMORY_SECONDS;
     }
 
-    /** For {@link TopicPage#prefetch}. The result means nothing. */
-    int touch() {
+    /** For {@code ItemPage.prefetch}. The result means nothing. */
+    public int touch() {
         return name.length() + index.touch() + (producers.length == 0 ? 0 : producers[0].touch());
     }
 
-    private boolean hasForgotten() {
+    boolean hasForgotten() {
         return forgottenThroughSeconds >= 0;
-    }
-
-    /**
-     * Cleave's client marks a late retry of a first batch, and only its age tells a stock client's from a newcomer's.
-     * A newcomer with old timestamps is refused too, and gets in by raising its epoch, as clients do after this refusal.
-     * A stock client's later batch that is too young to be a retry merely lacks its first, and so may resume.
-     */
-    private boolean mayBeFromForgottenProducer(Append append) {
-        if (!hasForgotten()) {
-            return false;
-        }
-        boolean old = append.maxTimestamp() / 1000 <= forgottenThroughSeconds + SKEW_SECONDS;
-        if (append.sequence() > 0 && append.digest() != Append.NO_DIGEST) {
-            return old;
-        }
-        if (ConditionalFirst.isOne(append.sequence())) {
-            return !ConditionalFirst.holdsForStranger(append.sequence());
-        }
-        return append.sequence() != 0 || (old && append.producerEpoch() == 0);
-    }
-
-    /** As {@link Arrays#binarySearch}. */
-    private int indexOfProducer(long id) {
-        int low = 0;
-        int high = producers.length - 1;
-        while (low <= high) {
-            int middle = (low + high) >>> 1;
-            if (producers[middle].id == id) {
-                return middle;
-            } else if (producers[middle].id < id) {
-                low = middle + 1;
-            } else {
-                high = middle - 1;
-            }
-        }
-        return -low - 1;
-    }
-
-    private ProducerState producerOf(AppendRecord record) {
-        int slot = indexOfProducer(record.producer());
-        if (slot >= 0 && producers[slot].epoch == record.producerEpoch()) {
-            return producers[slot];
-        }
-        if (slot < 0) {
-            slot = -slot - 1;
-            producers = Arrays.copyOf(producers, producers.length + 1);
-            System.arraycopy(producers, slot, producers, slot + 1, producers.length - 1 - slot);
-        }
-        producers[slot] = new ProducerState(record.producer(), record.producerEpoch());
-        return producers[slot];
     }
 }

@@ -2,28 +2,30 @@ package io.cleave.core.node.state;
 
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.item.ItemCodec;
+import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.ring.HashRange;
-import io.cleave.core.topic.TopicMap;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's metadata on its way in. It is in the log too, but means nothing there until an ADOPT follows. */
 public final class Stage {
     public final long partition;
     public final HashRange range;
-    public final TopicMap topics;
+    public final ItemMap topics;
     private final OwnLog log;
 
     /** Null unless the topics in the log are a copy that could be resumed. */
     private @Nullable CopyCursor cursor;
 
     /** {@code topics} are in memory only, until {@link #writeSome} has been over them. */
-    public Stage(long partition, HashRange range, TopicMap topics, OwnLog log) {
+    public Stage(long partition, HashRange range, ItemMap topics, OwnLog log) {
         this.partition = partition;
         this.range = range;
         this.topics = topics;
         this.log = log;
+        log.raiseFormatLevel(topics.formatLevel());
         discard();
     }
 
@@ -35,6 +37,7 @@ public final class Stage {
 
     public void add(byte[] encodedTopics) {
         topics.putAll(new ByteReader(encodedTopics));
+        log.raiseFormatLevel(topics.formatLevel());
         log.begin(RecordKind.STAGED).varint(partition).raw(encodedTopics, 0, encodedTopics.length);
         log.end();
     }
@@ -44,7 +47,7 @@ public final class Stage {
         ByteWriter out = log.begin(RecordKind.STAGED).varint(partition);
         long limit = out.size() + bytes;
         long through = topics.scanWhole(new HashRange(from, range.last()), 0, (topic, stamp) -> {
-            topic.writeTo(out, stamp);
+            ItemCodec.write(topic, stamp, log.formatLevel(), out);
             return out.size() < limit;
         });
         log.end();
