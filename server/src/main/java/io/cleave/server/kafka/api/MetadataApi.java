@@ -13,6 +13,7 @@ import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicInfo;
+import io.cleave.server.kafka.common.InternalTopics;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.common.RingUpdates;
 import io.cleave.server.kafka.common.TopicDirectory;
@@ -108,8 +109,10 @@ public final class MetadataApi {
             } else if (topic.hasName() && !request.may(Permission.DESCRIBE, topic.topic())) {
                 entries.add(ClusterMetadata.Entry.refused(topic, Errors.TOPIC_AUTHORIZATION_FAILED));
             } else {
-                boolean creates =
-                        mayCreate && topic.hasName() && request.scope().permits(Permission.WRITE, topic.topic());
+                boolean creates = mayCreate
+                        && topic.hasName()
+                        && !InternalTopics.include(topic.topic())
+                        && request.scope().permits(Permission.WRITE, topic.topic());
                 orders.add(TopicOrder.of(creates ? TopicAction.CREATE : TopicAction.CHECK, topic));
             }
         }
@@ -120,7 +123,7 @@ public final class MetadataApi {
                         orders, request.arrivedAtNanos() + FAILOVER_WAIT.toNanos(), request::isStillWanted)
                 .thenAccept(results -> request.on(thread, () -> {
                     for (int i = 0; i < orders.size(); i++) {
-                        entries.add(entryOf(request, orders.get(i).partition(), results.get(i)));
+                        entries.add(entryOf(request, orders.get(i).partition(), results.get(i), wantsTopicsCreated));
                     }
                     if (entries.stream().anyMatch(topic -> topic.error() == Errors.LEADER_NOT_AVAILABLE)
                             && !OwnerlessTopics.mayBeShownTo(request, wantsTopicsCreated)) {
@@ -132,7 +135,8 @@ public final class MetadataApi {
                 .exceptionally(request::fail);
     }
 
-    private static ClusterMetadata.Entry entryOf(KafkaRequest request, PartitionRef asked, TopicResult result) {
+    private static ClusterMetadata.Entry entryOf(
+            KafkaRequest request, PartitionRef asked, TopicResult result, boolean wantsItCreated) {
         // A topic that was asked for by its id has had no name until now.
         if (result.topic() != null
                 && !request.may(Permission.DESCRIBE, result.found().name())) {
@@ -143,6 +147,9 @@ public final class MetadataApi {
         }
         if (!result.isDecided()) {
             return ClusterMetadata.Entry.refused(asked, Errors.LEADER_NOT_AVAILABLE);
+        }
+        if (result.outcome() == Outcome.NO_SUCH_TOPIC && wantsItCreated && InternalTopics.include(asked.topic())) {
+            return ClusterMetadata.Entry.refused(asked, InternalTopics.NOT_CREATED.error());
         }
         return switch (result.outcome()) {
             case OK, ALREADY_EXISTS -> ClusterMetadata.Entry.of(result.found());

@@ -15,6 +15,7 @@ import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
 import io.cleave.server.kafka.common.Batches;
+import io.cleave.server.kafka.common.InternalTopics;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.common.RingUpdates;
 import io.cleave.server.kafka.common.TopicIds;
@@ -284,7 +285,10 @@ public final class ProduceApi {
             if (refusal == null) {
                 // A gateway that was paused may pass on a batch long after its topic was deleted. Its clients create
                 // topics as they do on Kafka, by asking for metadata.
-                boolean createsTopic = partition.index() == 0 && partition.hasName() && !request.isFromGateway();
+                boolean createsTopic = partition.index() == 0
+                        && partition.hasName()
+                        && !request.isFromGateway()
+                        && !InternalTopics.include(partition.topic());
                 refusal = checker.check(partition, createsTopic, batchOf(data));
             }
             if (refusal == null) {
@@ -320,6 +324,10 @@ public final class ProduceApi {
         }
 
         private @Nullable Refusal refusalOf(Append append, ProducerKind kind, Appended result) {
+            if (result.outcome() == Outcome.NO_SUCH_TOPIC
+                    && InternalTopics.include(append.partition().topic())) {
+                return InternalTopics.NOT_CREATED;
+            }
             if (kind == ProducerKind.LIBRDKAFKA
                     && resumptions.sendsBack(append, result.outcome(), request.arrivedAtNanos())) {
                 return request.isFromGateway() ? BACK_THROUGH_GATEWAY : Refusal.NOT_OWNER;

@@ -10,6 +10,7 @@ import io.cleave.core.topic.settings.SettingRules;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import io.cleave.server.kafka.common.ConfigMessages;
+import io.cleave.server.kafka.common.InternalTopics;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.common.ReplicaSet;
 import io.cleave.server.kafka.common.TopicIds;
@@ -217,6 +218,9 @@ public final class TopicAdminApi {
     }
 
     private static @Nullable Refusal objectionTo(NewTopic topic) {
+        if (InternalTopics.include(topic.name())) {
+            return InternalTopics.NOT_CREATED;
+        }
         if (topic.copies() != -1 && (topic.copies() < 1 || topic.copies() > COPIES)) {
             return new Refusal(Errors.INVALID_REPLICATION_FACTOR, "every record has " + COPIES + " copies");
         }
