@@ -16,7 +16,7 @@ the rejected designs that they held are gone.
 | operating | [status, alerts and a quiet start](monitoring.md), [the console and the commands](console-and-commands.md) |
 | upgrades | [formats that can change](formats.md) |
 | the code | [names and layout](names-and-layout.md) |
-| clients | [the protocol](client-protocol.md), [the Java client](client.md), [the gateway](gateway.md), [readers](readers.md), [consumer groups](consumer-groups.md), [other people's clients](other-clients.md), [topic partitions and ids](topic-partitions.md), [listing topics](listing-topics.md), [access control](access-control.md), [tenants](tenants.md), [unauthenticated connections](unauthenticated-connections.md) |
+| clients | [the protocol](client-protocol.md), [the Java client](client.md), [the gateway](gateway.md), [ends through a gateway](ends-through-a-gateway.md), [readers](readers.md), [consumer groups](consumer-groups.md), [other people's clients](other-clients.md), [topic partitions and ids](topic-partitions.md), [listing topics](listing-topics.md), [access control](access-control.md), [tenants](tenants.md), [unauthenticated connections](unauthenticated-connections.md) |
 | speed | [the baseline](baseline.md), [the comparison with Kafka and Pulsar](comparison.md), [what made writers wait](tail-latency.md), [untidy traffic and owners short of CPU](untidy-traffic.md), [appends that travel alone](lone-appends.md), [higher rates](higher-rates.md), [half a million a second](half-a-million-a-second.md), [400 nodes on many machines](scale.md) and [on one](crowded-machine.md), [a cutover among them](cutover-at-scale.md), [and one with no core to spare](cold-destination.md) |
 | timed runs | [what the fixes for correctness cost](cost-of-the-fixes.md), [on one machine](runs-on-one-machine.md), [on many](runs-at-scale.md) |
 | checking | [the simulator](simulator.md), [the log in the simulator](log-simulator.md), [the checker](checker.md), [the lab's faults](lab-faults.md), [whether the checks can fail](safeguards.md), [the audit](audit.md), [hostile input](fuzzing.md), [steady tests](steady-tests.md), [the build's time and its failures](build-time.md) |
@@ -57,10 +57,12 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [After the clock was set back, files of expired records weren't deleted](bugs/clock-set-back-keeps-files.md) | fixed |
 | [A malformed DescribeConfigs left its node answering nobody](bugs/bad-describe-configs-wedges-node.md) | fixed |
 | [A malformed OffsetDelete blocked its token's requests about groups](bugs/bad-offset-delete-blocks-groups.md) | fixed |
+| [Through a gateway, quiet partitions had no end while another was busy](bugs/gateway-hides-the-end.md) | fixed |
 | [A very long name with many partitions stalled shared threads](bugs/long-illegal-name-stalls-threads.md) | fixed |
 | [Idle fetch sessions had their node evicted](bugs/idle-sessions-evict-node.md) | fixed |
 | [Producers that hung up together stalled a gateway's appends](bugs/hang-ups-stall-gateway.md) | fixed |
 | [DescribeLogDirs requests of closed connections piled up](bugs/abandoned-log-dirs-pile-up.md) | fixed |
+| [Asking for `__consumer_offsets` made an empty topic of that name](bugs/offsets-topic-is-a-decoy.md) | fixed |
 | [Strangers with wrong tokens locked tenants out of a secure gateway](bugs/wrong-tokens-lock-gateway.md) | fixed |
 | [A stranger's TLS hellos at the peer port had a healthy node evicted](bugs/tls-hellos-evict-nodes.md) | fixed |
 | [The news of huge commits filled the heap, and had nodes evicted](bugs/commit-news-outlives-request.md) | fixed |

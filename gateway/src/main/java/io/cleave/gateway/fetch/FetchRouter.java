@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An answer to an earlier fetch's poll is too old to be served as it is. The next fetch asks that owner to confirm it, in a
  * poll without records, and waits a moment for that, or else the quickest owner would be the only one that is ever read.
  *
+ * <p>A fetch that is due also waits a moment for the owners whose {@link QuietEnds} its reader needs.
+ *
  * <p>While memory is full, late records aren't held, and a fetch that has records waits for nobody. An owner that has been passed
  * over in either way gets a turn: a later fetch asks only that owner at first, and so holds nothing while it waits.
  */
@@ -96,9 +98,13 @@ public final class FetchRouter implements Activity {
         for (startNext(); current != null && !current.isAnswering; startNext()) {
             long now = clock.nanos();
             long next = subscription.wakeRested(now);
-            long awaitedUntil = awaitNews(current, now);
-            boolean awaits = now < awaitedUntil && (subscription.ready().isEmpty() || memory.hasRoomForResults());
+            boolean mayWait = subscription.ready().isEmpty() || memory.hasRoomForResults();
             boolean isDue = isDue(current, now);
+            if (isDue && mayWait && !current.hasAskedForEnds) {
+                awaitEnds(current, now);
+            }
+            long awaitedUntil = awaitNews(current, now);
+            boolean awaits = now < awaitedUntil && mayWait;
             if (awaits || !isDue) {
                 long due = now < current.deadlineNanos ? current.deadlineNanos : current.deadlineNanos + GRACE_NANOS;
                 long limit = awaits ? awaitedUntil : due;
@@ -205,8 +211,18 @@ public final class FetchRouter implements Activity {
         return until;
     }
 
+    private void awaitEnds(OpenFetch fetch, long now) {
+        fetch.hasAskedForEnds = true;
+        for (OwnerSession session : fetch.ownersOwingEnds(subscription)) {
+            if (!transport.isThrottled(session.node)) {
+                await(session, true, now);
+            }
+        }
+    }
+
     private static void await(OwnerSession session, boolean onlyCheck, long now) {
         session.hasNews = false;
+        session.isResponsive = false;
         session.checksNext = onlyCheck;
         long expected = onlyCheck ? session.slownessNanos : session.readNanos;
         session.awaitedUntilNanos = now + Math.min(MAX_PATIENCE_NANOS, SILENCE_TIMEOUT_NANOS + 2 * expected);
@@ -227,7 +243,10 @@ public final class FetchRouter implements Activity {
     }
 
     private static boolean isHeard(OwnerSession session, OpenFetch fetch) {
-        return session.isEmpty() || (session.confirmedAtNanos >= fetch.startedAtNanos && !session.hasChanges());
+        return session.isEmpty()
+                || (session.confirmedAtNanos >= fetch.startedAtNanos
+                        && !session.hasChanges()
+                        && !session.wasOnlyChecked);
     }
 
     /**
@@ -251,6 +270,7 @@ public final class FetchRouter implements Activity {
             }
             if (session.isPolling) {
                 boolean isOutdated = session.hasChanges()
+                        || (isAwaited && session.isLongPoll)
                         || ((isAwaited || waitNanos == 0) && session.sentAtNanos < fetch.startedAtNanos);
                 if (isOutdated && !session.isHurried && transport.isReady(session.node)) {
                     // Any request behind a poll makes the node end it.
@@ -258,13 +278,15 @@ public final class FetchRouter implements Activity {
                     transport.send(
                             session.node, new ApiVersionsRequestData(), SILENCE_TIMEOUT_NANOS, Transport.Reply.IGNORED);
                 }
-            } else if (!subscription.ready().isEmpty()
+            } else if (!session.checksNext
+                    && !subscription.ready().isEmpty()
                     && session.sentAtNanos >= fetch.startedAtNanos
                     && now < session.sentAtNanos + REREAD_NANOS) {
                 next = Math.min(next, session.sentAtNanos + REREAD_NANOS);
             } else if (now < session.notBeforeNanos) {
                 next = Math.min(next, session.notBeforeNanos);
-            } else if ((waitNanos > 0 || !isHeard(session, fetch)) && transport.isReady(session.node)) {
+            } else if ((waitNanos > 0 || session.checksNext || !isHeard(session, fetch))
+                    && transport.isReady(session.node)) {
                 send(session, session.checksNext ? 0 : waitNanos, minBytes, maxBytes, now);
             }
         }
@@ -281,6 +303,7 @@ public final class FetchRouter implements Activity {
         }
         session.checksNext = false;
         session.isPolling = true;
+        session.isLongPoll = waitNanos > 0;
         session.isHurried = false;
         session.sentAtNanos = now;
         transport.send(session.node, request, waitNanos + SILENCE_TIMEOUT_NANOS, new Transport.Reply() {
@@ -292,6 +315,8 @@ public final class FetchRouter implements Activity {
                     return;
                 }
                 session.isPolling = false;
+                session.isResponsive = true;
+                session.wasOnlyChecked = isCheck;
                 session.retries = 0;
                 if (isCheck) {
                     session.slownessNanos = clock.nanos() - now;
@@ -301,6 +326,7 @@ public final class FetchRouter implements Activity {
                 session.accepted(response);
                 boolean isFresh = current != null && !current.isAnswering && now >= current.startedAtNanos;
                 if (isFresh) {
+                    session.checksNext = false;
                     session.passedOverAtNanos = NEVER;
                     session.awaitedUntilNanos = Long.MIN_VALUE;
                 }

@@ -33,11 +33,14 @@ final class OpenFetch {
     /** It has been given its turn at the memory for responses, or is waiting for it. */
     boolean isAnswering;
 
+    boolean hasAskedForEnds;
+
     /** The only owner that is asked, until it has answered or has had its time. */
     @Nullable
     OwnerSession turn;
 
     private final boolean incremental;
+    private final QuietEnds quietEnds;
     private final FetchResponseData response;
     private boolean hasRefusals;
     private boolean isPartial;
@@ -46,6 +49,7 @@ final class OpenFetch {
         this.request = request;
         startedAtNanos = nowNanos;
         incremental = asked.sessionEpoch() > 0;
+        quietEnds = QuietEnds.of(request, asked);
         maxBytes = Math.max(0, Math.min(asked.maxBytes(), maxResponseBytes));
         minBytes = Math.max(1, Math.min(asked.minBytes(), maxBytes));
         int waitMillis = asked.minBytes() <= 0 ? 0 : Math.max(0, Math.min(asked.maxWaitMs(), MAX_WAIT_MILLIS));
@@ -86,10 +90,14 @@ final class OpenFetch {
         FetchMessages.forEachAsked(request.parse(new FetchRequestData()), (name, place) -> {
             if (!subscription.follows(name)) {
                 Refusal refusal = Refusal.of(name);
-                add(
-                        name,
-                        withoutRecords(name, -1)
-                                .setErrorCode((refusal == null ? Errors.NONE : refusal.error()).code()));
+                if (refusal == null) {
+                    addUnconfirmed(name, -1);
+                } else {
+                    add(
+                            name,
+                            withoutRecords(name, -1)
+                                    .setErrorCode(refusal.error().code()));
+                }
             }
         });
     }
@@ -104,6 +112,22 @@ final class OpenFetch {
             }
         }
         return false;
+    }
+
+    /** The owners that have yet to confirm an end which the reader needs, but for those that have stalled. */
+    Set<OwnerSession> ownersOwingEnds(Subscription subscription) {
+        Set<OwnerSession> owing = new HashSet<>();
+        for (ReaderCursor cursor : quietEnds.candidates(subscription)) {
+            OwnerSession session = cursor.session;
+            if (session != null
+                    && session.isResponsive
+                    && cursor.result == null
+                    && !isConfirmed(cursor)
+                    && quietEnds.isOwed(cursor, startedAtNanos)) {
+                owing.add(session);
+            }
+        }
+        return owing;
     }
 
     /** Takes the results that fit, first those of the topics that have waited longest. A response that isn't incremental must name all the other topics too. */
@@ -133,12 +157,13 @@ final class OpenFetch {
         }
         for (ReaderCursor cursor : others) {
             if (isConfirmed(cursor)) {
+                cursor.endOwedFromNanos = startedAtNanos + QuietEnds.REPEAT_NANOS;
                 report(
                         cursor,
                         withoutRecords(cursor.name, cursor.highWatermark).setLogStartOffset(cursor.lowWatermark),
                         subscription);
             } else if (!incremental) {
-                add(cursor.name, withoutRecords(cursor.name, -1));
+                addUnconfirmed(cursor.name, cursor.isToldOfBacklog() ? cursor.reportedHighWatermark : -1);
             }
         }
         return FetchMessages.groupedByTopic(response);
@@ -151,6 +176,12 @@ final class OpenFetch {
                 && session.isCurrent(cursor)
                 && cursor.highWatermark >= 0
                 && Math.max(session.confirmedAtNanos, cursor.confirmedAtNanos) >= startedAtNanos;
+    }
+
+    private void addUnconfirmed(PartitionRef name, long highWatermark) {
+        if (quietEnds != QuietEnds.EVERY_SECOND) {
+            add(name, withoutRecords(name, highWatermark));
+        }
     }
 
     private void report(ReaderCursor cursor, PartitionData data, Subscription subscription) {

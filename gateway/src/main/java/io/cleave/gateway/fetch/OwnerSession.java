@@ -32,6 +32,7 @@ final class OwnerSession {
     private boolean startsOver;
 
     boolean isPolling;
+    boolean isLongPoll;
     boolean isHurried;
     long sentAtNanos;
     int retries;
@@ -46,11 +47,17 @@ final class OwnerSession {
     /** The owner's last answer had something for the reader, but came too late to be served. */
     boolean hasNews;
 
+    /** It has answered since a fetch last began to wait for it. */
+    boolean isResponsive;
+
     /** Until then the open fetch waits for the owner to confirm that news, unless it does so sooner. */
     long awaitedUntilNanos = Long.MIN_VALUE;
 
     /** The next poll asks for no records, only whether the news still holds. */
     boolean checksNext;
+
+    /** The latest answer was to such a check, so the owner may have records that it didn't send. */
+    boolean wasOnlyChecked;
 
     /** How long the latest such check took. */
     long slownessNanos;

@@ -30,6 +30,9 @@ final class ReaderCursor {
     long reportedHighWatermark = -1;
     long lowWatermark = -1;
 
+    /** From when the reader may need to be told again that {@link #offset} is the end. */
+    long endOwedFromNanos = Long.MIN_VALUE;
+
     /** Records from {@link #offset} on, or an error. */
     @Nullable
     PartitionData result;
@@ -43,6 +46,16 @@ final class ReaderCursor {
     ReaderCursor(PartitionRef name) {
         this.name = name;
         hash = name.hash();
+    }
+
+    /** Whether its owner has been sent the present offset. */
+    boolean isKnownToOwner() {
+        return session != null && session.isCurrent(this);
+    }
+
+    /** Then that high watermark can be repeated unconfirmed, since it doesn't say that the reader has reached the end. */
+    boolean isToldOfBacklog() {
+        return reportedHighWatermark > offset;
     }
 
     /** Whether waiting can't make the result any larger, because it is an error or stops short of the end. */

@@ -108,6 +108,7 @@ final class Subscription {
         cursor.offset = offset;
         cursor.maxBytes = maxBytes;
         cursor.isServed = false;
+        cursor.endOwedFromNanos = Long.MIN_VALUE;
         route(cursor);
     }
 

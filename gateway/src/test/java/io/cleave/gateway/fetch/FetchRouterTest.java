@@ -8,7 +8,10 @@ import io.cleave.core.Clock;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.server.kafka.fetch.FetchMessages;
+import io.cleave.server.kafka.wire.Api;
+import io.cleave.server.kafka.wire.ApiVersionsApi;
 import io.cleave.server.kafka.wire.ClientEnd;
+import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.Limits;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,6 +21,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -37,10 +42,12 @@ class FetchRouterTest implements Clock {
     private static final String SLOW = topicsOf(1, "t").findFirst().orElseThrow();
 
     private final HeldPolls polls = new HeldPolls();
-    private final ClientEnd reader = new ClientEnd(request -> this.router.handle(request));
+    private final ClientEnd reader = new ClientEnd(this::handle);
     private final FetchMemory memory = new FetchMemory(Limits.SMALL);
     private final FetchRouter router = new FetchRouter(polls, this, memory, reader.budgets.responses(), Runnable::run);
     private long nanos;
+    private int maxWaitMillis = 500;
+    private int sessionEpoch = -1;
 
     @Test
     void recordsThatCameBeforeAFetchAreNotServedOnceTheyAreDeleted() {
@@ -49,6 +56,7 @@ class FetchRouterTest implements Clock {
         fetch(Map.of(QUICK, 1L, SLOW, 0L));
         assertThat(response()).isEmpty();
         answer(1, Map.of(SLOW, withError(Errors.OFFSET_OUT_OF_RANGE)));
+        answer(0, Map.of(QUICK, atEnd(1)));
 
         assertThat(answerAbout(SLOW).errorCode()).isEqualTo(Errors.OFFSET_OUT_OF_RANGE.code());
     }
@@ -60,6 +68,7 @@ class FetchRouterTest implements Clock {
         fetch(Map.of(QUICK, 1L, SLOW, 0L));
         assertThat(response()).isEmpty();
         answer(1, Map.of(SLOW, withRecord(0)));
+        answer(0, Map.of(QUICK, atEnd(1)));
 
         assertThat(answerAbout(SLOW).records().sizeInBytes()).isPositive();
     }
@@ -150,6 +159,7 @@ class FetchRouterTest implements Clock {
 
         fetch(Map.of(QUICK, 1L, SLOW, 0L));
         answer(1, Map.of(SLOW, inLife(1, withError(Errors.OFFSET_OUT_OF_RANGE))));
+        answer(0, Map.of(QUICK, atEnd(1)));
 
         assertThat(answerAbout(SLOW).records().sizeInBytes()).isZero();
     }
@@ -186,6 +196,8 @@ class FetchRouterTest implements Clock {
 
         fetch(offsets);
         answer(0, Map.of(two.get(0), withRecord(0)), new RawTaggedField(Tags.PARTIAL_FETCH, new byte[0]));
+        assertThat(polls.isCheck(0)).isTrue();
+        answer(0, Map.of(), new RawTaggedField(Tags.PARTIAL_FETCH, new byte[0]));
 
         assertThat(answerAbout(two.get(1)).highWatermark()).isEqualTo(-1);
     }
@@ -206,6 +218,98 @@ class FetchRouterTest implements Clock {
         }
 
         assertThat(named).isEqualTo(50_000);
+    }
+
+    @Test
+    void aQuietPartitionsEndIsGivenInEveryResponseBesideABusyOne() {
+        leaveBehind(atEnd(0));
+
+        for (long offset = 1; offset < 4; offset++) {
+            raceWithQuietOwner(offset);
+            assertThat(answerAbout(SLOW).highWatermark()).isZero();
+        }
+    }
+
+    @Test
+    void librdkafkaIsGivenAQuietPartitionsEndEverySecondAndNothingInBetween() {
+        reader.send(new ApiVersionsRequestData().setClientSoftwareName("librdkafka"), (short) 3);
+        reader.receive(new ApiVersionsResponseData(), (short) 3);
+        leaveBehind(atEnd(0));
+        raceWithQuietOwner(1);
+        assertThat(answerAbout(SLOW).highWatermark()).isZero();
+
+        assertThat(raceWithQuietOwner(2)).as("asked").isFalse();
+        assertThat(response().orElseThrow().responses())
+                .noneMatch(topic -> topic.topic().equals(SLOW));
+
+        pass(Duration.ofSeconds(1));
+        raceWithQuietOwner(3);
+        assertThat(answerAbout(SLOW).highWatermark()).isZero();
+    }
+
+    @Test
+    void aReaderWithASessionIsGivenAQuietPartitionsEndOnce() {
+        sessionEpoch = 0;
+        leaveBehind(atEnd(0));
+
+        raceWithQuietOwner(1);
+
+        assertThat(answerAbout(SLOW).highWatermark()).isZero();
+        assertThat(raceWithQuietOwner(2)).as("asked").isFalse();
+    }
+
+    @Test
+    void aQuietOwnerThatStallsHoldsUpOnlyOneFetchAndItsEndIsNotRepeated() {
+        leaveBehind(atEnd(0));
+        raceWithQuietOwner(1);
+        assertThat(response()).isPresent();
+
+        fetch(Map.of(QUICK, 2L, SLOW, 0L));
+        answer(0, Map.of(QUICK, withRecord(2)));
+        pass(Duration.ofMillis(310));
+        assertThat(answerAbout(SLOW).highWatermark()).isEqualTo(-1);
+
+        fetch(Map.of(QUICK, 3L, SLOW, 0L));
+        answer(0, Map.of(QUICK, withRecord(3)));
+        assertThat(response()).isPresent();
+    }
+
+    @Test
+    void aFetchThatDoesNotWaitGetsTheRecordsThatACheckHasFound() {
+        leaveBehind(withRecord(0));
+        maxWaitMillis = 0;
+
+        fetch(Map.of(QUICK, 1L, SLOW, 0L));
+        answer(0, Map.of(QUICK, atEnd(1)));
+        answer(1, Map.of(SLOW, atEnd(1)));
+        assertThat(response()).isEmpty();
+        answer(1, Map.of(SLOW, withRecord(0)));
+
+        assertThat(answerAbout(SLOW).records().sizeInBytes()).isPositive();
+    }
+
+    /** The quiet owner holds its polls unless it is hurried, and answers checks at once. Returns whether it was asked. */
+    private boolean raceWithQuietOwner(long busyOffset) {
+        fetch(Map.of(QUICK, busyOffset, SLOW, 0L));
+        answer(0, Map.of(QUICK, withRecord(busyOffset)));
+        boolean isAsked = false;
+        while (polls.isOpen(1) && (polls.isHurried(1) || polls.isCheck(1))) {
+            isAsked = true;
+            answer(1, Map.of());
+        }
+        return isAsked;
+    }
+
+    private void handle(KafkaRequest request) {
+        if (request.api() == Api.API_VERSIONS) {
+            new ApiVersionsApi().answer(request, "cluster", 0);
+        } else {
+            router.handle(request);
+        }
+    }
+
+    private static PartitionData atEnd(long end) {
+        return withError(Errors.NONE).setHighWatermark(end);
     }
 
     /** The slow owner answers after the quick one has ended the fetch. */
@@ -241,7 +345,10 @@ class FetchRouterTest implements Clock {
     }
 
     private void fetch(Map<String, Long> offsets) {
-        FetchRequestData request = new FetchRequestData().setMinBytes(1).setMaxWaitMs(500);
+        FetchRequestData request = new FetchRequestData()
+                .setMinBytes(1)
+                .setMaxWaitMs(maxWaitMillis)
+                .setSessionEpoch(sessionEpoch);
         offsets.forEach((topic, offset) -> request.topics()
                 .add(new FetchTopic()
                         .setTopic(topic)

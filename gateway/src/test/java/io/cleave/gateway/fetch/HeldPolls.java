@@ -5,8 +5,10 @@ import io.cleave.common.CheckTags;
 import io.cleave.core.ring.Ring;
 import io.cleave.gateway.produce.ModelOwners;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
 
@@ -16,6 +18,7 @@ final class HeldPolls implements Transport {
 
     private final Ring ring = new ModelOwners().transport(0).ring();
     private final Map<Integer, Poll> open = new HashMap<>();
+    private final Set<Integer> hurried = new HashSet<>();
 
     boolean isOpen(int node) {
         return open.containsKey(node);
@@ -26,7 +29,13 @@ final class HeldPolls implements Transport {
                 Objects.requireNonNull(open.get(node)).request().unknownTaggedFields());
     }
 
+    /** Whether another request waits behind its poll. */
+    boolean isHurried(int node) {
+        return hurried.contains(node);
+    }
+
     Poll take(int node) {
+        hurried.remove(node);
         return Objects.requireNonNull(open.remove(node), "no poll is open");
     }
 
@@ -49,6 +58,8 @@ final class HeldPolls implements Transport {
     public void send(int node, ApiMessage request, long timeoutNanos, Reply reply) {
         if (request instanceof FetchRequestData fetch) {
             open.put(node, new Poll(fetch, reply));
+        } else {
+            hurried.add(node);
         }
     }
 
