@@ -74,6 +74,13 @@ public final class Client {
         return hasSaramasVersion() || (!namesRing && hasSaramasId());
     }
 
+    // Fetches
+
+    /** Even without a session, it lets a response leave out the partitions that have no news. */
+    public boolean toleratesOmittedPartitions() {
+        return isLibrdkafka();
+    }
+
     // Metadata
 
     /** It goes on dialling its group's last coordinator, even a dead one, unless metadata gives that a new address. */

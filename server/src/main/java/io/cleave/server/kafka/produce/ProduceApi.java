@@ -15,6 +15,7 @@ import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
 import io.cleave.server.kafka.common.Batches;
+import io.cleave.server.kafka.common.InternalTopics;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.common.RingUpdates;
 import io.cleave.server.kafka.common.TopicIds;
@@ -290,7 +291,8 @@ public final class ProduceApi {
                 // topics as they do on Kafka, by asking for metadata.
                 boolean createsTopic = partition.index() == 0
                         && partition.hasName()
-                        && !request.tags().isFromGateway();
+                        && !request.tags().isFromGateway()
+                        && !InternalTopics.include(partition.topic());
                 refusal = checker.check(partition, createsTopic, batchOf(data));
             }
             if (refusal == null) {
@@ -326,6 +328,10 @@ public final class ProduceApi {
         }
 
         private @Nullable Refusal refusalOf(Append append, ProducerKind kind, Appended result) {
+            if (result.outcome() == Outcome.NO_SUCH_TOPIC
+                    && InternalTopics.include(append.partition().topic())) {
+                return InternalTopics.NOT_CREATED;
+            }
             if (kind == ProducerKind.LIBRDKAFKA
                     && resumptions.sendsBack(append, result.outcome(), request.arrivedAtNanos())) {
                 return request.tags().isFromGateway() ? BACK_THROUGH_GATEWAY : Refusal.NOT_OWNER;
