@@ -61,6 +61,8 @@ final class MessageMapper {
             proto.setRumour(toProto(rumour));
         } else if (gossip instanceof Gossip.Behind behind) {
             proto.setBehind(toProto(behind));
+        } else if (gossip instanceof Gossip.AskedBy asked) {
+            proto.setAskedBy(toProto(asked));
         } else if (gossip instanceof Gossip.Commits commits) {
             proto.setCommits(toProto(commits));
         } else if (gossip instanceof Gossip.WholeTable wholeTable) {
@@ -75,6 +77,7 @@ final class MessageMapper {
         return switch (proto.getKindCase()) {
             case RUMOUR -> fromProto(proto.getRumour());
             case BEHIND -> fromProto(proto.getBehind());
+            case ASKED_BY -> fromProto(proto.getAskedBy());
             case COMMITS -> fromProto(proto.getCommits());
             case WHOLE_TABLE -> fromProto(proto.getWholeTable());
             case KIND_NOT_SET -> throw new UnknownCaseException("gossip message");
@@ -98,6 +101,18 @@ final class MessageMapper {
 
     private static Gossip.Behind fromProto(MessageProto.Behind proto) {
         return new Gossip.Behind(proto.getVersion());
+    }
+
+    private static MessageProto.AskedBy toProto(Gossip.AskedBy asked) {
+        return MessageProto.AskedBy.newBuilder()
+                .setAsker(RingMapper.toProto(asked.asker()))
+                .setVersion(asked.version())
+                .setPasses(asked.passes())
+                .build();
+    }
+
+    private static Gossip.AskedBy fromProto(MessageProto.AskedBy proto) {
+        return new Gossip.AskedBy(RingMapper.fromProto(proto.getAsker()), proto.getVersion(), proto.getPasses());
     }
 
     private static MessageProto.Commits toProto(Gossip.Commits commits) {
@@ -206,6 +221,10 @@ final class MessageMapper {
             proto.setWanted(toProto(wanted));
         } else if (records instanceof Records.Found found) {
             proto.setFound(toProto(found));
+        } else if (records instanceof Records.ChainWanted wanted) {
+            proto.setChainWanted(toProto(wanted));
+        } else if (records instanceof Records.ChainFound found) {
+            proto.setChainFound(toProto(found));
         } else {
             throw new IllegalArgumentException("no format for " + records.getClass());
         }
@@ -216,6 +235,8 @@ final class MessageMapper {
         return switch (proto.getKindCase()) {
             case WANTED -> fromProto(proto.getWanted());
             case FOUND -> fromProto(proto.getFound());
+            case CHAIN_WANTED -> fromProto(proto.getChainWanted());
+            case CHAIN_FOUND -> fromProto(proto.getChainFound());
             case KIND_NOT_SET -> throw new UnknownCaseException("records message");
         };
     }
@@ -231,6 +252,28 @@ final class MessageMapper {
     private static Records.Wanted fromProto(MessageProto.Wanted proto) {
         return new Records.Wanted(
                 proto.getId(), List.copyOf(proto.getLedgersList()), List.copyOf(proto.getRecordsList()));
+    }
+
+    private static MessageProto.ChainWanted toProto(Records.ChainWanted wanted) {
+        return MessageProto.ChainWanted.newBuilder().setLogId(wanted.logId()).build();
+    }
+
+    private static Records.ChainWanted fromProto(MessageProto.ChainWanted proto) {
+        return new Records.ChainWanted(proto.getLogId());
+    }
+
+    private static MessageProto.ChainFound toProto(Records.ChainFound found) {
+        return MessageProto.ChainFound.newBuilder()
+                .setLogId(found.logId())
+                .setChain(ByteString.copyFrom(found.chain()))
+                .setVersion(found.version())
+                .setCurrentAt(found.currentAt())
+                .build();
+    }
+
+    private static Records.ChainFound fromProto(MessageProto.ChainFound proto) {
+        return new Records.ChainFound(
+                proto.getLogId(), proto.getChain().toByteArray(), proto.getVersion(), proto.getCurrentAt());
     }
 
     private static MessageProto.Found toProto(Records.Found found) {

@@ -8,18 +8,18 @@ import java.util.List;
 /** The consecutive commits that led to a follower's table, as many as are cheaper to send than the table itself. */
 final class RecentCommits {
     private static final int MAX_COMMITS = 256;
-    private static final int MAX_CHANGES = 4096;
+    private static final int CHANGES_IN_ANY_TABLE = 4096;
 
     private final Deque<Commit> commits = new ArrayDeque<>();
     private int changes;
 
-    void add(Commit commit) {
+    void add(Commit commit, int rowsInTable) {
         if (!commits.isEmpty() && commits.getLast().version() + 1 != commit.version()) {
             clear();
         }
         commits.addLast(commit);
         changes += commit.changes().size();
-        while (commits.size() > MAX_COMMITS || changes > MAX_CHANGES) {
+        while (commits.size() > MAX_COMMITS || changes > Math.max(CHANGES_IN_ANY_TABLE, rowsInTable)) {
             changes -= commits.removeFirst().changes().size();
         }
     }

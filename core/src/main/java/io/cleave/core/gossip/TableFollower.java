@@ -9,6 +9,7 @@ import io.cleave.core.table.Commit;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Table;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -43,6 +44,11 @@ public final class TableFollower {
     /** Bigger news is only announced, so that each process fetches it once rather than hears it from every side. */
     private static final int MAX_RUMOUR_CHANGES = 64;
 
+    /** A question that has been passed on so often is going round in circles, and its asker will ask again. */
+    private static final int MAX_PASSES = 8;
+
+    private static final int MAX_EARLY_QUESTIONS = 1024;
+
     private final Address self;
     private final Network network;
     private final Clock clock;
@@ -50,7 +56,11 @@ public final class TableFollower {
     private final Predicate<String> isOurCluster;
     private final RecentCommits recent = new RecentCommits();
     private final LongAnswers longAnswers = new LongAnswers();
+    private final Helpers helpers;
     private final HeldRumours held;
+
+    /** Questions that were passed to this process before it had the news. They are kept until the next reminder. */
+    private final List<Gossip.AskedBy> earlyQuestions = new ArrayList<>();
 
     private Table table = Table.UNSEEDED;
     /** The last rumour that this table couldn't be brought up to. */
@@ -81,6 +91,7 @@ public final class TableFollower {
         this.isOurCluster = isOurCluster;
         held = new HeldRumours(clock, (long)
                 (random.nextDouble() * Math.max(0, delay.minus(TICK).toNanos())));
+        helpers = new Helpers(clock.nanos());
         nextRumourNanos = clock.nanos();
         restedAtNanos = clock.nanos();
         nextPullNanos = clock.nanos();
@@ -94,7 +105,7 @@ public final class TableFollower {
     /** A commit that this process's own coordinator made. */
     public void committed(Table after, Commit commit) {
         if (advanceTo(after)) {
-            recent.add(commit);
+            recent.add(commit, rowsIn(table));
             spread();
         }
     }
@@ -115,7 +126,11 @@ public final class TableFollower {
 
     public void receive(Address from, Gossip message) {
         if (message instanceof Gossip.Behind behind) {
-            answer(from, behind.version());
+            answer(from, behind.version(), 0);
+        } else if (message instanceof Gossip.AskedBy asked) {
+            if (earlyQuestions.size() < MAX_EARLY_QUESTIONS) {
+                earlyQuestions.add(asked);
+            }
         } else if (message instanceof Gossip.Commits commits) {
             learn(commits.commits());
         } else if (message instanceof Gossip.WholeTable whole) {
@@ -126,6 +141,7 @@ public final class TableFollower {
             held.add(from, rumour);
             heedRumours();
         }
+        answerEarlyQuestions();
     }
 
     /** Asks the leader and one neighbour for news, without waiting for a rumour. */
@@ -148,6 +164,7 @@ public final class TableFollower {
         spread();
         if (clock.nanos() - nextReminderNanos >= 0) {
             nextReminderNanos = clock.nanos() + REMINDER_GAP_NANOS;
+            earlyQuestions.clear();
             anyNeighbour().ifPresent(to -> network.send(to, new Gossip.Rumour(table.version(), List.of())));
             if (!Overlay.includes(table, self)) {
                 askAround();
@@ -165,16 +182,41 @@ public final class TableFollower {
         return believed;
     }
 
-    private void answer(Address asker, long theirs) {
+    private void answerEarlyQuestions() {
+        earlyQuestions.forEach(asked -> answer(asked.asker(), asked.version(), asked.passes()));
+        earlyQuestions.removeIf(asked -> asked.version() < table.version());
+    }
+
+    private void answer(Address asker, long theirs, int passes) {
         if (theirs >= table.version()) {
             return;
         }
         List<Commit> missing = recent.after(theirs);
-        boolean isShort = !missing.isEmpty() && changesIn(missing) <= MAX_RUMOUR_CHANGES;
-        if (isShort || longAnswers.maySend(asker, theirs, clock.nanos())) {
-            network.send(
-                    asker, missing.isEmpty() ? new Gossip.WholeTable(table.snapshot()) : new Gossip.Commits(missing));
+        if (!missing.isEmpty() && changesIn(missing) <= MAX_RUMOUR_CHANGES) {
+            network.send(asker, new Gossip.Commits(missing));
+        } else if (longAnswers.maySend(asker, theirs, clock.nanos())) {
+            Address helper =
+                    helpers.insteadOfAnswering(asker, theirs, clock.nanos()).orElse(null);
+            if (helper == null) {
+                answerAtLength(asker, theirs, missing);
+            } else if (passes < MAX_PASSES) {
+                network.send(helper, new Gossip.AskedBy(asker, theirs, passes + 1));
+            }
         }
+    }
+
+    private void answerAtLength(Address asker, long theirs, List<Commit> missing) {
+        if (missing.isEmpty()) {
+            network.send(asker, new Gossip.WholeTable(table.snapshot()));
+            helpers.answered(asker, table.version(), rowsIn(table), clock.nanos());
+        } else {
+            network.send(asker, new Gossip.Commits(missing));
+            helpers.answered(asker, theirs, changesIn(missing), clock.nanos());
+        }
+    }
+
+    private static int rowsIn(Table table) {
+        return table.partitions().size() + table.members().size();
     }
 
     private static int changesIn(List<Commit> commits) {
@@ -203,7 +245,7 @@ public final class TableFollower {
     private void apply(List<Commit> commits) {
         for (Commit commit : commits) {
             if (commit.version() == table.version() + 1 && advanceTo(table.apply(commit))) {
-                recent.add(commit);
+                recent.add(commit, rowsIn(table));
             }
         }
     }

@@ -1,5 +1,6 @@
 package io.cleave.core.protocol;
 
+import io.cleave.core.ring.Address;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Snapshot;
 import java.util.List;
@@ -8,6 +9,13 @@ import java.util.List;
 public sealed interface Gossip extends Message {
     /** Asks for what follows {@code version}, directly. Answered only by somebody who is ahead. */
     record Behind(long version) implements Gossip {}
+
+    /**
+     * Somebody else's {@link Behind}, from a process that is too busy to answer it and has just sent the receiver its news.
+     *
+     * @param passes how many processes have passed it on
+     */
+    record AskedBy(Address asker, long version, int passes) implements Gossip {}
 
     /** Consecutive commits, in answer to {@link Behind}. */
     record Commits(List<Commit> commits) implements Gossip {}

@@ -8,6 +8,16 @@ public sealed interface Records extends Message {
     /** @param records each in the ledger at the same place in {@code ledgers} */
     record Wanted(long id, List<Long> ledgers, List<Long> records) implements Records {}
 
+    /** Asks a node that follows a log's chain where that log's entries are, since the store doesn't say. */
+    record ChainWanted(long logId) implements Records {}
+
+    /**
+     * @param chain as the store keeps it
+     * @param version the store's count of its writes
+     * @param currentAt it was read after every log that is buried in this version of the table had been closed
+     */
+    record ChainFound(long logId, byte[] chain, int version, long currentAt) implements Records {}
+
     /**
      * @param records in the order asked, empty where the bookie has no good copy; they stop early if they grow large
      * @param checksum of the records' bytes

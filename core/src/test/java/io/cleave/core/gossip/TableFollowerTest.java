@@ -22,6 +22,8 @@ import io.cleave.core.table.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class TableFollowerTest {
@@ -119,6 +121,49 @@ class TableFollowerTest {
 
         assertThat(world.runUntil(this::allKnow, 10 * SECOND)).isTrue();
         assertThat(sent).anyMatch(packet -> packet.message() instanceof Gossip.WholeTable);
+    }
+
+    @Test
+    void aThousandStartingNodesGetTheTableFromEachOther() {
+        found(0, 16_384, Duration.ZERO);
+        for (int i = 0; i < 300; i++) {
+            commit(List.of());
+        }
+        for (int id = 0; id < 1000; id++) {
+            nodes.add(new Gossiper("node" + id, Duration.ZERO));
+        }
+
+        nodes.forEach(node -> node.follower.ask(leader.address()));
+        world.runFor(SECOND);
+        assertThat(nodes).filteredOn(node -> node.version() == 0).hasSizeLessThan(50);
+        // As a starting process does, once a second.
+        nodes.forEach(node -> node.follower.ask(leader.address()));
+
+        assertThat(world.runUntil(this::allKnow, SECOND)).isTrue();
+        Map<Address, Long> tablesBySender = sent.stream()
+                .filter(packet -> packet.message() instanceof Gossip.WholeTable)
+                .collect(Collectors.groupingBy(SimulatedNetwork.Packet::from, Collectors.counting()));
+        assertThat(tablesBySender.values()).allMatch(tables -> tables <= 50);
+        assertThat(tablesBySender.values().stream().mapToLong(Long::longValue).sum())
+                .isEqualTo(1000);
+    }
+
+    @Test
+    void aCommitOfHalfALargeTableIsFetchedAsSuchAndFromManyNodes() {
+        found(200, 16_384, Duration.ZERO);
+        commit(leader.follower.table().partitions().stream()
+                .limit(8192)
+                .<Change>map(Change.PutPartition::new)
+                .toList());
+
+        nodes.forEach(node -> node.follower.ask(leader.address()));
+
+        assertThat(world.runUntil(this::allKnow, 5 * SECOND)).isTrue();
+        assertThat(sent).noneMatch(packet -> packet.message() instanceof Gossip.WholeTable);
+        assertThat(sent)
+                .filteredOn(packet -> packet.message() instanceof Gossip.Commits
+                        && packet.from().equals(leader.address()))
+                .hasSizeLessThan(40);
     }
 
     @Test

@@ -8,12 +8,9 @@ import io.cleave.core.ring.Address;
 import io.cleave.server.net.Hello;
 import io.cleave.server.net.HelloReader;
 import io.cleave.server.util.IntervalLimiter;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.time.Duration;
@@ -27,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Either end of a peer connection: hands on the messages that follow the handshake. */
-final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
+final class Connection extends SimpleChannelInboundHandler<byte[]> {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
     private static final IntervalLimiter UNKNOWN_MESSAGES = new IntervalLimiter(Duration.ofMinutes(1));
 
@@ -45,6 +42,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     static void install(
             Channel channel,
             Duration idle,
+            Backlog arriving,
             Supplier<String> clusterId,
             BiConsumer<Address, Message> deliver,
             Consumer<Address> hungUp) {
@@ -55,8 +53,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
                         context.close();
                     }
                 })
-                .addLast(
-                        new LengthFieldBasedFrameDecoder(Transport.MAX_FRAME_BYTES, 0, Integer.BYTES, 0, Integer.BYTES))
+                .addLast(new FrameReader(channel, arriving))
                 .addLast(new Connection(clusterId, deliver, hungUp));
     }
 
@@ -68,7 +65,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    protected void channelRead0(ChannelHandlerContext context, byte[] frame) {
         if (theirs == null || !context.channel().isOpen()) {
             return; // What was read together with a refused frame.
         }
@@ -77,7 +74,7 @@ final class Connection extends SimpleChannelInboundHandler<ByteBuf> {
         if (theirs.isStrangerTo(clusterId.get())) {
             HelloReader.refuse(context, from + " is in another cluster, " + theirs.clusterId());
         } else {
-            decode(from, ByteBufUtil.getBytes(frame)).ifPresent(message -> deliver.accept(from, message));
+            decode(from, frame).ifPresent(message -> deliver.accept(from, message));
         }
     }
 

@@ -59,6 +59,9 @@ public final class Peers implements Network, AutoCloseable {
     private final PendingChannels pending = new PendingChannels(Handshake.MAX_PENDING);
     private final HandshakeTurns handshakes = new HandshakeTurns(thread, System::nanoTime);
     private final Encodings encodings = new Encodings();
+    private final Backlog leaving = new Backlog(System::nanoTime);
+    private final Backlog arriving = new Backlog(System::nanoTime);
+    private final SocketBuffers buffers = new SocketBuffers();
     private volatile Consumer<Address> onHangUp = peer -> {};
 
     public Peers(Address self, ClusterIdentity identity, Optional<Keys> keys) {
@@ -226,7 +229,8 @@ public final class Peers implements Network, AutoCloseable {
     }
 
     private void accept(Channel channel) {
-        Connection.install(channel, RECEIVER_IDLE, identity::clusterId, this::deliver, peer -> onHangUp.accept(peer));
+        Connection.install(
+                channel, RECEIVER_IDLE, arriving, identity::clusterId, this::deliver, peer -> onHangUp.accept(peer));
         Runnable answer = () -> Handshake.answer(channel, keys, helloTo(Hello.ANYBODY), pending);
         if (keys.isPresent()) {
             handshakes.install(channel, PendingChannels.sourceOf(channel), answer);
@@ -250,11 +254,12 @@ public final class Peers implements Network, AutoCloseable {
         }
         ChannelFuture connecting = dialer.clone()
                 .handler(initializer(channel -> {
-                    Connection.install(channel, SENDER_IDLE, identity::clusterId, this::deliver, unused -> {});
+                    Connection.install(
+                            channel, SENDER_IDLE, arriving, identity::clusterId, this::deliver, unused -> {});
                     Handshake.call(channel, keys, hello);
                 }))
                 .connect(peer.host(), peer.port());
-        Link link = new Link(connecting, hello);
+        Link link = new Link(connecting, hello, leaving, buffers);
         if (connecting.cause() == null) {
             links.put(peer, link);
             connecting.channel().closeFuture().addListener(closed -> links.remove(peer, link));

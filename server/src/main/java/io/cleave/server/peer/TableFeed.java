@@ -34,6 +34,9 @@ public final class TableFeed implements AutoCloseable {
     private static final int MAX_QUEUED = 8192;
     private static final Duration REFRESH_GAP = Duration.ofMillis(250);
 
+    /** A starting node gives its peers up to this long, so that few nodes of a large cluster load the table from the store. */
+    private static final int HEAD_START_MILLIS_PER_NODE = 3;
+
     /** The store, as far as a follower needs it. */
     public interface Source {
         /**
@@ -65,10 +68,12 @@ public final class TableFeed implements AutoCloseable {
     private final IntervalLimiter contactAsks = new IntervalLimiter(Duration.ofSeconds(1));
     private final IntervalLimiter storeComplaints = new IntervalLimiter(Duration.ofSeconds(10));
     private final IntervalLimiter refusals = new IntervalLimiter(Duration.ofSeconds(10));
+    private final IntervalLimiter untrustedReads = new IntervalLimiter(Duration.ofSeconds(10));
     private final List<Consumer<Table>> listeners = new ArrayList<>();
     private final Random random = new Random();
     private final Thread following = new Thread(this::follow, "table-feed");
     private final Thread loading = new Thread(this::load, "table-loader");
+    private long peersHeadStartMillis;
     private volatile Table current = Table.UNSEEDED;
     private volatile boolean closed;
 
@@ -76,6 +81,10 @@ public final class TableFeed implements AutoCloseable {
         this.store = store;
         this.identity = identity;
         contacts = config.addresses(Setting.PEERS);
+        if (!contacts.isEmpty() && !contacts.contains(peers.self().onDisk(Address.ANY_DISK))) {
+            peersHeadStartMillis =
+                    (long) (random.nextDouble() * HEAD_START_MILLIS_PER_NODE * config.number(Setting.FOUNDING_NODES));
+        }
         follower = new TableFollower(
                 peers.self(),
                 peers,
@@ -151,9 +160,14 @@ public final class TableFeed implements AutoCloseable {
 
     private void tick() {
         unlessInvalid("a rumour", follower::tick);
-        if (follower.table().version() == 0 && !contacts.isEmpty() && contactAsks.isDue()) {
+        if (follower.table().version() == 0 && !contacts.isEmpty() && contactAsks.isDue() && mayTakeATable()) {
             follower.ask(contacts.get(random.nextInt(contacts.size())));
         }
+    }
+
+    /** It may block briefly. Any table would be refused until then, and a large one costs its sender dearly. */
+    private boolean mayTakeATable() {
+        return identity.clusterId().isEmpty() || store.isTrusted();
     }
 
     private void receive(Address from, Gossip message) {
@@ -208,8 +222,18 @@ public final class TableFeed implements AutoCloseable {
         }
     }
 
+    /** A store that isn't trusted is still read now and then, to say so if it is another cluster's. */
+    private boolean shouldReadFirstTable() throws InterruptedException {
+        if (!mayTakeATable()) {
+            return untrustedReads.isDue();
+        }
+        Thread.sleep(peersHeadStartMillis);
+        peersHeadStartMillis = 0;
+        return current.version() == 0;
+    }
+
     private void readStore() throws InterruptedException {
-        if (current.version() > 0 && !store.isTrusted()) {
+        if (current.version() > 0 ? !store.isTrusted() : !shouldReadFirstTable()) {
             return;
         }
         // A peer may tell it its cluster while the read is failing.

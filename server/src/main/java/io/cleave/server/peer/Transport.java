@@ -39,8 +39,11 @@ final class Transport {
                 : dialer.channel(NioSocketChannel.class);
     }
 
-    static ByteBuf frame(byte[] bytes) {
-        return Unpooled.wrappedBuffer(
-                ByteBuffer.allocate(Integer.BYTES).putInt(bytes.length).array(), bytes);
+    /** Copies nothing. The first part begins with the frame's length. */
+    static ByteBuf partOfFrame(byte[] message, int from, int bytes) {
+        ByteBuffer part = ByteBuffer.wrap(message, from, bytes);
+        return from > 0
+                ? Unpooled.wrappedBuffer(part)
+                : Unpooled.wrappedBuffer(ByteBuffer.allocate(Integer.BYTES).putInt(0, message.length), part);
     }
 }

@@ -20,7 +20,7 @@ class HelloExamplesTest {
     @Test
     void theBytesAreThoseCheckedInAndEveryVersionIsRead() throws IOException {
         new Examples(FILE)
-                .add("frame", ByteBufUtil.getBytes(Transport.frame(HELLO.toBytes())))
+                .add("frame", ByteBufUtil.getBytes(Transport.partOfFrame(HELLO.toBytes(), 0, HELLO.toBytes().length)))
                 .check();
 
         for (Path version : Examples.everyVersionOf(FILE)) {

@@ -11,11 +11,15 @@ import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.ring.Address;
+import io.cleave.core.table.Commit;
 import io.cleave.server.log.Ports;
 import io.cleave.server.net.Hello;
 import io.cleave.server.net.HostNames;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -60,6 +64,43 @@ class PeersTest {
         assertThat(received.get(0)).isEqualTo(new Gossip.Behind(1));
         assertThat(((Handover.Chunk) received.get(1)).topics()).hasSize(12 << 20);
         assertThat(senders).containsExactly(sender.self());
+    }
+
+    @Test
+    void newsForManyPeersThatDoNotReadIsKeptOnce() throws IOException {
+        Peers sender = start("ours");
+        Peers reader = start("ours");
+        Gossip news = new Gossip.Commits(List.of(new Commit(1, 1, 1, 1, 0, "", "x".repeat(8 << 20), List.of())));
+        var offHeap = ((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT).metric();
+        long before = offHeap.usedDirectMemory();
+
+        try (ServerSocket deaf = new ServerSocket(0, 64, InetAddress.getLoopbackAddress())) {
+            for (int disk = 1; disk <= 64; disk++) {
+                sender.send(new Address("127.0.0.1", deaf.getLocalPort(), disk), news);
+            }
+            sender.send(reader.self(), news);
+
+            await().until(() -> received.size() == 1);
+            assertThat(offHeap.usedDirectMemory() - before).isLessThan(64 << 20);
+        }
+    }
+
+    @Test
+    void peersThatDoNotReadKeepNoLargeMessageFromOneThatDoes() throws IOException {
+        Peers sender = start("ours");
+        Peers reader = start("ours");
+        Message large = new Handover.Chunk(1, 2, 3, 4, new byte[12 << 20]);
+
+        try (ServerSocket deaf = new ServerSocket(0, 64, InetAddress.getLoopbackAddress())) {
+            for (int disk = 1; disk <= 16; disk++) {
+                sender.send(new Address("127.0.0.1", deaf.getLocalPort(), disk), large);
+            }
+
+            await().until(() -> {
+                sender.send(reader.self(), large);
+                return !received.isEmpty();
+            });
+        }
     }
 
     @Test
