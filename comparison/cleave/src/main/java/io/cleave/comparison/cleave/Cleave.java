@@ -3,6 +3,7 @@ package io.cleave.comparison.cleave;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.cleave.comparison.Audit;
+import io.cleave.comparison.Initializer;
 import io.cleave.comparison.Move;
 import io.cleave.comparison.Peer;
 import io.cleave.comparison.Servers;
@@ -31,8 +32,10 @@ public final class Cleave implements Peer {
     private static final String SPLITS = "http://127.0.0.1:9640/v1/splits";
     private static final int POLL_MILLIS = 20;
 
-    private final HttpClient http =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).followRedirects(HttpClient.Redirect.NORMAL).build();
+    private final HttpClient http = HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .followRedirects(HttpClient.Redirect.NORMAL)
+            .build();
     private final ObjectMapper json = new ObjectMapper();
     private final String launcher;
     private final boolean throughGateway;
@@ -48,6 +51,7 @@ public final class Cleave implements Peer {
     }
 
     @Override
+    @Initializer
     public void start(Servers servers, int topics) throws Exception {
         startServers(servers);
         clients = new StockClients(KAFKA_ADDRESS, topics);
