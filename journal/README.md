@@ -90,7 +90,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [After a group's move, librdkafka's admin client crashed when it listed the offsets, and can't change them](bugs/rdkafka-admin-crashes-after-move.md) | partly fixed |
 | [After a move, Sarama's admin client can't describe or list groups](bugs/sarama-admin-fails-after-move.md) | partly fixed |
 | [librdkafka's idempotent producer stores records twice once any of its records has timed out](bugs/rdkafka-timeout-stores-twice.md) | partly fixed |
-| [A reader couldn't tell that its topic had been deleted and had grown past its offset](bugs/reader-misses-new-topic.md) | partly fixed |
+| [A reader couldn't tell that its topic had been deleted and had grown past its offset](bugs/reader-misses-new-topic.md) | fixed |
 | [A gateway repeats a request that no node can answer for 20 s](bugs/gateway-repeats-unanswerable.md) | partly fixed |
 | [A request behind a slow join can cost the connection](bugs/request-behind-join-closes.md) | partly fixed |
 | [A rebuilt disk can hold twice the size limit](bugs/rebuilt-disk-exceeds-limit.md) | open |

@@ -1,20 +1,29 @@
 # A reader couldn't tell that its topic had been deleted and had grown past its offset
 
-Status: partly fixed.
-
-Known issue: An offset doesn't say which topic of a name it belongs to. If a topic is deleted, created again and written past a reader's offset, the reader skips the new topic's first records without an error.
-This affects Kafka's consumers, including Java's, and an offset that you pass to a new `read` or `follow` of Cleave's client. A tail or `readAll` that is already running is told. Don't keep offsets across a deletion.
+Status: fixed.
 
 **Who found it.** An independent reader of the documents, which admitted it.
 
-**The cause.** Cleave's reader learnt of a deletion only by finding its offset beyond the end, which a pause or a cut could make it miss.
+**How it showed.** A topic was deleted, created again and written past a reader's offset. The reader skipped the new topic's first records without an error.
 
-**The fix.** Nodes tell a tail the topic's life, as they already told other readers that name a ring. A reader that is past offset 0 and is told another life fails.
+**The cause.** Cleave's reader learnt of a deletion only by finding its offset beyond the end, which a pause or a cut could make it miss. And a name and an offset are the same request
+whichever topic the offset came from.
 
-**What it costs.** 11 bytes for each partition in an answer to a tail.
+**The first fix** had nodes tell a tail the topic's life, as they already told other readers that name a ring. A reader that is past offset 0 and is told another life fails. That left every new call.
 
-**Why the rest is open.** A name and an offset are the same request whichever topic the offset came from, so no server can tell. Kafka's Java consumer fetches by id, but an independent tester showed that it takes the new id and keeps its position.
+**The second fix** gives the caller the life. Each record has it, `TopicRecord.next()` and `endPosition` give a `Position`, and `read` and `follow` take one. Nodes didn't change.
+
+| option | verdict |
+| --- | --- |
+| The client remembers each topic's last life, and judges bare offsets by it | It can't tell whether the caller's offset is older than its own memory, and would fail a caller who knows of the new topic. |
+| Put part of the life into the offset's high bits | Offsets would no longer be Kafka's, and existing programs count with them. |
+| Fetch by id | A tail's session would need a second kind of key, and a position at offset 0 could not wait for the next topic. |
+| A position beside the offset | Chosen. A call with a bare offset reads whichever topic has the name, as before. |
+
+**What it costs.** 11 bytes for each partition in an answer to a tail, 8 bytes in each record object, and a look-up in `endPosition`.
+
+**Kafka's consumers** name no life that a server could hold them to. Java's fetches by id, but an independent tester showed that it takes the new id and keeps its position, and against Kafka 4.4 it skipped the same records.
 A node could refuse that position if it had seen the same connection read the old topic. But the consumer would then start where `auto.offset.reset` says, which by default skips more, so that wasn't built.
 
-**The tests.** `ReadersTest.aTailFailsIfItsTopicWasDeletedAndHasGrownPastItsOffset` and `GatewayPollTest.aLiveReaderIsToldTheLifeOfItsTopic` show the fix.
-`ReadersTest.aReadInANewCallCannotTellThatItsOffsetIsFromADeletedTopic` is expected to fail.
+**The tests.** `ReadersTest.aTailFailsIfItsTopicWasDeletedAndHasGrownPastItsOffset` and `GatewayPollTest.aLiveReaderIsToldTheLifeOfItsTopic` show the first fix.
+`ReadersTest.aNewTailFailsIfItsPositionIsFromADeletedTopic` and `JavaClientIT.aPositionIsGoodOnlyForTheTopicThatItCameFrom` show the second.

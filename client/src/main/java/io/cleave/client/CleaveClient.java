@@ -15,9 +15,9 @@ import io.cleave.client.internal.read.GroupTurns;
 import io.cleave.client.internal.read.Listings;
 import io.cleave.client.internal.read.Names;
 import io.cleave.client.internal.read.Page;
-import io.cleave.client.internal.read.PartitionCounts;
 import io.cleave.client.internal.read.ReadCursor;
 import io.cleave.client.internal.read.Tailer;
+import io.cleave.client.internal.read.TopicLookups;
 import io.cleave.client.internal.read.TopicQuery;
 import io.cleave.client.internal.read.TopicRequests;
 import io.cleave.common.SystemClock;
@@ -27,6 +27,8 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.Ring;
+import io.cleave.core.ring.TopicId;
+import io.cleave.core.topic.TopicInfo;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
@@ -69,7 +71,7 @@ public final class CleaveClient implements AutoCloseable {
     private final Supplier<TopicRequests<TopicQuery<Long>>> ends;
     private final Supplier<TopicRequests<Creations.Creation>> creations;
     private final Supplier<TopicRequests<Creations.Creation>> wideCreations;
-    private final Supplier<TopicRequests<TopicQuery<Integer>>> partitionCounts;
+    private final Supplier<TopicRequests<TopicQuery<TopicInfo>>> lookups;
     private final Supplier<TopicRequests<TopicQuery<Boolean>>> deletions;
     private final Supplier<TopicRequests<Listings.PageRequest>> listings;
     private final Supplier<GroupTurns> groupOffsets;
@@ -97,8 +99,8 @@ public final class CleaveClient implements AutoCloseable {
                 transport -> new TopicRequests<>(transport, SystemClock.INSTANCE, new Creations(false), timeout));
         wideCreations = engine.startOnFirstUse(
                 transport -> new TopicRequests<>(transport, SystemClock.INSTANCE, new Creations(true), timeout));
-        partitionCounts = engine.startOnFirstUse(
-                transport -> new TopicRequests<>(transport, SystemClock.INSTANCE, new PartitionCounts(), timeout));
+        lookups = engine.startOnFirstUse(
+                transport -> new TopicRequests<>(transport, SystemClock.INSTANCE, new TopicLookups(), timeout));
         deletions = engine.startOnFirstUse(transport ->
                 new TopicRequests<>(transport, SystemClock.INSTANCE, new Deletions(appender::deleted), timeout));
         listings = engine.startOnFirstUse(
@@ -185,7 +187,23 @@ public final class CleaveClient implements AutoCloseable {
 
     /** 0 if there is no such topic. */
     public CompletableFuture<Integer> partitionCount(String topic) {
-        return ask(partitionCounts, new TopicQuery<>(checked(topic, 0)));
+        return ask(lookups, new TopicQuery<>(checked(topic, 0))).thenApply(TopicInfo::partitions);
+    }
+
+    /** Like {@link #endOffset}, as a position that names the topic's life. */
+    public CompletableFuture<Position> endPosition(String topic) {
+        return endPosition(topic, 0);
+    }
+
+    public CompletableFuture<Position> endPosition(String topic, int partition) {
+        checked(topic, partition);
+        // The life comes first, so that a topic which is replaced in between gives a stale position and not a wrong
+        // one.
+        return ask(lookups, new TopicQuery<>(checked(topic, 0)))
+                .thenCompose(found -> found.partitions() == 0
+                        ? CompletableFuture.completedFuture(new Position(topic, partition, TopicId.ANY_LIFE, 0))
+                        : endOffset(topic, partition)
+                                .thenApply(end -> new Position(topic, partition, found.life(), end)));
     }
 
     public CompletableFuture<Map<String, Long>> endOffsets(Collection<String> topics) {
@@ -206,7 +224,12 @@ public final class CleaveClient implements AutoCloseable {
     }
 
     public CompletableFuture<List<TopicRecord>> read(String topic, int partition, long offset) {
-        Page page = new Page(checkedPlace(topic, partition, offset), offset);
+        return read(new Position(topic, partition, TopicId.ANY_LIFE, offset));
+    }
+
+    /** The same, but it fails with {@link StalePositionException} if the position is from a deleted topic. */
+    public CompletableFuture<List<TopicRecord>> read(Position from) {
+        Page page = new Page(checkedPlace(from), from.offset());
         engine.submit(() -> reads.get().add(page), () -> page.fail(new CleaveException(CLOSED)));
         return page.result();
     }
@@ -375,7 +398,11 @@ public final class CleaveClient implements AutoCloseable {
         return value.length + fields.size();
     }
 
-    static PartitionRef checkedPlace(String topic, int partition, long offset) {
+    static PartitionRef checkedPlace(Position place) {
+        return checkedPlace(place.topic(), place.partition(), place.offset()).inLife(place.life());
+    }
+
+    private static PartitionRef checkedPlace(String topic, int partition, long offset) {
         if (offset < 0 && offset != EARLIEST) {
             throw new IllegalArgumentException("offsets start at 0, not " + offset);
         }

@@ -9,7 +9,7 @@ public interface RecordHandler {
 
     /**
      * A topic can't be read any further, for example because the next record has {@link ExpiredException expired}, or
-     * because the topic was deleted and now ends before the reader's offset. Other topics carry on. A tail drops the
+     * because the topic was {@link StalePositionException deleted}. Other topics carry on. A tail drops the
      * topic, and a bulk read fails once the others are done.
      */
     default void onFailure(String topic, CleaveException failure) {

@@ -9,6 +9,9 @@ public interface Tail extends AutoCloseable {
 
     void follow(String topic, int partition, long offset);
 
+    /** The same, but the handler is given a {@link StalePositionException} if the position is from a deleted topic. */
+    void follow(Position from);
+
     default void unfollow(String topic) {
         unfollow(topic, 0);
     }

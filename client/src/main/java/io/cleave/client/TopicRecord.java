@@ -1,5 +1,6 @@
 package io.cleave.client;
 
+import io.cleave.core.ring.TopicId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timestamp the one that its writer gave it, or else when the writer sent it, in milliseconds since 1970
  * @param value empty also if a Kafka client wrote null
+ * @param life as in {@link Position}
  */
 public record TopicRecord(
         String topic,
@@ -16,9 +18,27 @@ public record TopicRecord(
         long timestamp,
         byte @Nullable [] key,
         byte[] value,
-        List<Header> headers) {
+        List<Header> headers,
+        long life) {
+    /** Of whichever topic has the name. */
+    public TopicRecord(
+            String topic,
+            int partition,
+            long offset,
+            long timestamp,
+            byte @Nullable [] key,
+            byte[] value,
+            List<Header> headers) {
+        this(topic, partition, offset, timestamp, key, value, headers, TopicId.ANY_LIFE);
+    }
+
     /** In partition 0, without a key or headers. */
     public TopicRecord(String topic, long offset, long timestamp, byte[] value) {
         this(topic, 0, offset, timestamp, null, value, List.of());
+    }
+
+    /** Where to go on reading after this record. */
+    public Position next() {
+        return new Position(topic, partition, life, offset + 1);
     }
 }

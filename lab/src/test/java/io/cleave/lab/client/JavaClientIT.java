@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.client.CleaveClient;
 import io.cleave.client.CleaveException;
+import io.cleave.client.Position;
+import io.cleave.client.RecordHandler;
+import io.cleave.client.StalePositionException;
+import io.cleave.client.Tail;
 import io.cleave.client.TopicRecord;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.TopicNames;
@@ -19,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterAll;
@@ -112,6 +117,38 @@ class JavaClientIT {
         assertThat(client.delete("life").get()).isTrue();
         assertThat(client.delete("life").get()).isFalse();
         assertThat(client.append("life", new byte[1]).get()).isZero();
+    }
+
+    @Test
+    void aPositionIsGoodOnlyForTheTopicThatItCameFrom() throws Exception {
+        assertThat(client.endPosition("again").get()).isEqualTo(new Position("again", 0, 0, 0));
+        client.append("again", new byte[1]).get();
+        Position next = client.read("again", 0).get().get(0).next();
+        assertThat(client.endPosition("again").get()).isEqualTo(next);
+        client.append("again", new byte[2]).get();
+        assertThat(client.read(next).get()).extracting(TopicRecord::offset).containsExactly(1L);
+
+        client.delete("again").get();
+        for (int i = 0; i < 3; i++) {
+            client.append("again", new byte[3]).get();
+        }
+
+        assertThatThrownBy(() -> client.read(next).get()).hasCauseInstanceOf(StalePositionException.class);
+        CompletableFuture<Object> first = new CompletableFuture<>();
+        try (Tail tail = client.tail(new RecordHandler() {
+            @Override
+            public void onRecord(TopicRecord record) {
+                first.complete(record);
+            }
+
+            @Override
+            public void onFailure(String topic, CleaveException failure) {
+                first.complete(failure);
+            }
+        })) {
+            tail.follow(next);
+            assertThat(first).succeedsWithin(Duration.ofSeconds(60)).isInstanceOf(StalePositionException.class);
+        }
     }
 
     @Test

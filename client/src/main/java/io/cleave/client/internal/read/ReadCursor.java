@@ -4,10 +4,12 @@ import io.cleave.client.CleaveException;
 import io.cleave.client.ClientListener;
 import io.cleave.client.ExpiredException;
 import io.cleave.client.Header;
+import io.cleave.client.StalePositionException;
 import io.cleave.client.TopicRecord;
 import io.cleave.common.CheckTags;
 import io.cleave.core.Invariant;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.ring.TopicId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
@@ -34,12 +36,13 @@ public abstract class ReadCursor extends TopicRequest {
     /** True until the first record, for a reader that asked for whatever is left. After it, a jump would be a gap. */
     private boolean maySkip;
 
-    /** Of the topic that the offset belongs to, once a node has said. */
-    private OptionalLong life = OptionalLong.empty();
+    /** Of the topic that the offset belongs to, once the caller or a node has said. */
+    private long life;
 
     ReadCursor(PartitionRef partition, long offset) {
-        super(partition);
+        super(partition.inLife(TopicId.ANY_LIFE));
         maySkip = offset == EARLIEST;
+        life = maySkip ? TopicId.ANY_LIFE : partition.life();
         this.offset = maySkip ? 0 : offset;
     }
 
@@ -62,20 +65,23 @@ public abstract class ReadCursor extends TopicRequest {
         if (error == Errors.OFFSET_OUT_OF_RANGE && answer.logStartOffset() > offset) {
             return behind(answer.logStartOffset());
         }
+        if (error == Errors.OFFSET_OUT_OF_RANGE) {
+            return beyondTheEnd();
+        }
         boolean missing = error == Errors.UNKNOWN_TOPIC_OR_PARTITION;
         if (error != Errors.NONE && !missing) {
             return retryOrFail(error);
         }
         if (isAnotherTopic(CheckTags.lifeIn(answer.unknownTaggedFields()))) {
-            fail(new CleaveException(
-                    subject() + " was deleted and created again while it was read at offset " + offset));
+            fail(new StalePositionException(
+                    subject() + " has been deleted and created again, and offset " + offset + " is the old one's"));
             return Next.DONE;
         }
         long end = missing ? 0 : answer.highWatermark();
         if (end != UNTOLD) {
             listener.endReported(partition.label(), end, node, askedAtNanos);
             if (end < offset) {
-                return retryOrFail(Errors.OFFSET_OUT_OF_RANGE);
+                return beyondTheEnd();
             }
         }
         try {
@@ -93,10 +99,15 @@ public abstract class ReadCursor extends TopicRequest {
 
     /** A reader at offset 0 skips nothing in a new topic. */
     private boolean isAnotherTopic(OptionalLong told) {
-        if (told.isPresent() && (life.isEmpty() || offset == 0)) {
-            life = told;
+        if (told.isPresent() && (life == TopicId.ANY_LIFE || offset == 0)) {
+            life = told.getAsLong();
         }
-        return told.isPresent() && !told.equals(life);
+        return told.isPresent() && told.getAsLong() != life;
+    }
+
+    private Next beyondTheEnd() {
+        fail(new StalePositionException(subject() + " ends before offset " + offset + ", so it may have been deleted"));
+        return Next.DONE;
     }
 
     private Next behind(long start) {
@@ -130,7 +141,8 @@ public abstract class ReadCursor extends TopicRequest {
                         record.timestamp(),
                         key,
                         value,
-                        headersOf(record)));
+                        headersOf(record),
+                        life));
                 offset++;
                 maySkip = false;
             }

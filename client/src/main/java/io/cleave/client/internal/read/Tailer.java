@@ -46,10 +46,11 @@ public final class Tailer implements Activity {
         this.handler = handler;
     }
 
+    /** @param partition it may name the life that the offset belongs to */
     public void follow(PartitionRef partition, long offset) {
-        unfollow(partition);
         TailCursor follower = new TailCursor(partition, offset, handler);
-        followers.put(partition, follower);
+        unfollow(follower.partition);
+        followers.put(follower.partition, follower);
         route(follower);
     }
 

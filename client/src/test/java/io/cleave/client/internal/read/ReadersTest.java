@@ -4,11 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.client.CleaveException;
 import io.cleave.client.ClientListener;
+import io.cleave.client.Position;
 import io.cleave.client.RecordHandler;
+import io.cleave.client.StalePositionException;
 import io.cleave.client.TopicRecord;
 import io.cleave.client.model.ModelCluster;
 import io.cleave.client.model.ModelNetwork;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.PartitionRef;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -167,15 +168,50 @@ class ReadersTest implements RecordHandler {
     }
 
     @Test
-    void aReadInANewCallCannotTellThatItsOffsetIsFromADeletedTopic() {
+    void aNewTailFailsIfItsPositionIsFromADeletedTopic() {
         write("a", 2);
+        Position next = read(PartitionRef.named("a"), 0).join().get(1).next();
         cluster.delete("a");
         write("a", 5);
         ModelNetwork network = tail();
-        network.activity(Tailer.class).follow(PartitionRef.named("a"), 2);
+        network.activity(Tailer.class).follow(PartitionRef.named("a").inLife(next.life()), next.offset());
         network.heal();
 
-        KnownBug.stillShows("reader-misses-new-topic", () -> assertThat(failed).containsExactly("a"));
+        assertThat(failed).containsExactly("a");
+        assertThat(seen).isEmpty();
+    }
+
+    @Test
+    void aPositionServesUntilItsTopicIsDeleted_whateverLengthTheNextOneHas() {
+        write("a", 2);
+        Position next = read(PartitionRef.named("a"), 0).join().get(1).next();
+        PartitionRef place = PartitionRef.named("a").inLife(next.life());
+        write("a", 1);
+        assertThat(read(place, next.offset()).join())
+                .extracting(TopicRecord::offset)
+                .containsExactly(2L);
+
+        for (int length : List.of(0, 1, 5)) {
+            cluster.delete("a");
+            write("a", length);
+
+            assertThat(read(place, next.offset()))
+                    .failsWithin(Duration.ZERO)
+                    .withThrowableThat()
+                    .withCauseInstanceOf(StalePositionException.class);
+        }
+        assertThat(read(place, 0).join())
+                .as("nothing is skipped from the start")
+                .isNotEmpty()
+                .allSatisfy(record -> assertThat(record.life()).isPositive().isNotEqualTo(next.life()));
+    }
+
+    private CompletableFuture<List<TopicRecord>> read(PartitionRef partition, long offset) {
+        ModelNetwork network = bulk();
+        Page page = new Page(partition, offset);
+        network.activity(BulkReads.class).add(page);
+        network.heal();
+        return page.result();
     }
 
     @Test
