@@ -13,6 +13,8 @@ import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupMember;
 import io.cleave.core.group.GroupState;
 import io.cleave.core.group.OffsetKey;
+import io.cleave.core.item.ItemCodec;
+import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.LogReader;
@@ -27,6 +29,7 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicNames;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
@@ -35,7 +38,6 @@ import io.cleave.core.topic.Partitioning;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicInfo;
-import io.cleave.core.topic.TopicMap;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.io.IOException;
@@ -163,13 +165,13 @@ class LogExamplesTest {
         log.flushEntry();
 
         ByteWriter chunk = new ByteWriter(0);
-        orders.writeTo(chunk, 21);
-        idle.writeTo(chunk, 22);
+        ItemCodec.write(orders, 21, FormatLevel.FIRST, chunk);
+        ItemCodec.write(idle, 22, FormatLevel.FIRST, chunk);
         return chunk.toBytes();
     }
 
     private static void writeDestination(OwnLog log, byte[] chunk) {
-        Stage adopted = new Stage(5, HashRange.ALL, new TopicMap(), log);
+        Stage adopted = new Stage(5, HashRange.ALL, new ItemMap(), log);
         adopted.add(chunk);
         log.begin(RecordKind.ADOPT).varint(5).varint(6).int64(Long.MIN_VALUE).int64(Long.MAX_VALUE);
         log.end();
@@ -180,12 +182,12 @@ class LogExamplesTest {
         log.flushEntry();
 
         ByteWriter checkpoint = log.begin(RecordKind.TOPICS);
-        orders.writeTo(checkpoint, 23);
-        Topic.created("gone").tombstone().writeTo(checkpoint, 24);
+        ItemCodec.write(orders, 23, FormatLevel.FIRST, checkpoint);
+        ItemCodec.write(Topic.created("gone").tombstone(), 24, FormatLevel.FIRST, checkpoint);
         Topic wide = Topic.created(WIDE.partition(0));
         wide.repartition(PARTITIONING);
-        wide.writeTo(checkpoint, 24);
-        Topic.created(WIDE.partition(2)).writeTo(checkpoint, 24);
+        ItemCodec.write(wide, 24, FormatLevel.FIRST, checkpoint);
+        ItemCodec.write(Topic.created(WIDE.partition(2)), 24, FormatLevel.FIRST, checkpoint);
         log.end();
         writeGroup(log);
         log.begin(RecordKind.ADOPTED_EARLIER).varint(7).varint(8);
@@ -194,7 +196,7 @@ class LogExamplesTest {
         new Transfer(new HashRange(-3, 4), 1, 9, 2, null).writeTo(transfers);
         new Transfer(new HashRange(5, 6), 1, 11, 2, new Transfer.Adoption(10, 3, 20)).writeTo(transfers);
         log.end();
-        new Stage(9, HashRange.ALL, new TopicMap(), log).reached(CURSOR);
+        new Stage(9, HashRange.ALL, new ItemMap(), log).reached(CURSOR);
         log.replayMayStartAt(1);
         log.flushEntry();
     }
@@ -202,8 +204,8 @@ class LogExamplesTest {
     private static void writeGroup(OwnLog log) {
         Group group = Group.created("billing");
         ByteWriter whole = log.begin(RecordKind.TOPICS);
-        group.writeTo(whole, 25);
-        Group.created("gone").tombstone().writeTo(whole, 26);
+        ItemCodec.write(group, 25, FormatLevel.FIRST, whole);
+        ItemCodec.write(Group.created("gone").tombstone(), 26, FormatLevel.FIRST, whole);
         log.end();
         ByteWriter out = log.begin(RecordKind.GROUP).int64(group.hash());
         Stream.of(
@@ -220,7 +222,7 @@ class LogExamplesTest {
         log.end();
     }
 
-    private static void checkTopics(TopicMap topics, Map<String, byte[]> examples) {
+    private static void checkTopics(ItemMap topics, Map<String, byte[]> examples) {
         assertThat(topics.groups(HashRange.ALL)).singleElement().satisfies(group -> {
             assertThat(group.hash()).isEqualTo(GroupIds.hash("billing"));
             assertThat(group.members()).containsExactly(MEMBER);
@@ -256,7 +258,7 @@ class LogExamplesTest {
         return new Append(topic, TopicNames.hash(topic), PRODUCER, 3, 2 * number, 2, NOW_MS + number, bytes);
     }
 
-    private static Topic topic(TopicMap topics, String name) {
+    private static Topic topic(ItemMap topics, String name) {
         return Objects.requireNonNull(topics.get(TopicNames.hash(name)), name);
     }
 

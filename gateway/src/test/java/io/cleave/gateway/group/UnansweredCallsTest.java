@@ -10,8 +10,8 @@ import io.cleave.core.ring.Address;
 import io.cleave.gateway.forward.Forwarder;
 import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.produce.ModelOwners;
+import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.ClientEnd;
-import io.cleave.server.kafka.wire.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.Random;
@@ -47,8 +47,8 @@ class UnansweredCallsTest {
             },
             new Random(0),
             Runnable::run);
-    private final ClientEnd client =
-            new ClientEnd(new GroupRouter(forwarder, new MemoryPool(20_000), new Address("here", 1))::handle);
+    private final ClientEnd client = new ClientEnd(
+            GroupRequests.routedBy(new GroupRouter(forwarder, new MemoryPool(20_000), new Address("here", 1))));
 
     @Test
     void aRequestBehindASlowJoinDoesNotCostTheConnection() {

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.FuzzTarget;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.item.ItemCodec;
+import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.OwnLog;
@@ -14,9 +16,9 @@ import io.cleave.core.node.state.CopyCursor;
 import io.cleave.core.node.state.Stage;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Topic;
-import io.cleave.core.topic.TopicMap;
 import io.cleave.core.topic.TopicView;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -41,7 +43,7 @@ class LogEntryFuzzTest extends FuzzTarget {
             replay.apply(0, entry);
             replay.takeStage(1);
             replay.takeTopics(HashRange.ALL).scan(HashRange.ALL, 0, (item, stamp) -> {
-                item.writeTo(new ByteWriter(0), stamp);
+                ItemCodec.write(item, stamp, FormatLevel.newest(), new ByteWriter(0));
                 if (!(item instanceof Topic topic)) {
                     return true;
                 }
@@ -68,7 +70,7 @@ class LogEntryFuzzTest extends FuzzTarget {
         List<byte[]> entries = new ArrayList<>();
         OwnLog log = ListWriter.log(LOG, entries);
         Topic topic = Topic.created("t");
-        TopicMap staged = new TopicMap();
+        ItemMap staged = new ItemMap();
         staged.put(topic, 1);
         Stage stage = new Stage(1, HashRange.ALL, staged, log);
         stage.writeSome(Long.MIN_VALUE, 1000);
@@ -78,7 +80,7 @@ class LogEntryFuzzTest extends FuzzTarget {
         for (int i = 0; i < batches; i++) {
             topic.store(new Append("t", topic.hash(), 5, 0, i, 1, i, ByteBuffer.allocate(1)), log, 0);
         }
-        topic.writeTo(log.begin(RecordKind.TOPICS), 2);
+        ItemCodec.write(topic, 2, FormatLevel.newest(), log.begin(RecordKind.TOPICS));
         log.end();
         log.flushEntry();
         return entries.get(0);

@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.wire;
 
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.server.kafka.memory.Limits;
 import io.netty.buffer.ByteBuf;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.message.ResponseHeaderData;
@@ -10,10 +11,10 @@ import org.apache.kafka.common.protocol.ByteBufferAccessor;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
 
 /** Turns a response into the bytes that are sent. */
-final class Responses {
+public final class Responses {
     private Responses() {}
 
-    static ByteBuf encode(IntFunction<ByteBuf> allocate, int correlationId, ApiMessage response, short layout) {
+    public static ByteBuf encode(IntFunction<ByteBuf> allocate, int correlationId, ApiMessage response, short layout) {
         ResponseHeaderData header = new ResponseHeaderData().setCorrelationId(correlationId);
         short headerLayout = ApiKeys.forId(response.apiKey()).responseHeaderVersion(layout);
         ObjectSerializationCache cache = new ObjectSerializationCache();

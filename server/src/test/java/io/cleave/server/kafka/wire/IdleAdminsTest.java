@@ -3,6 +3,8 @@ package io.cleave.server.kafka.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.knownbugs.KnownBug;
+import io.cleave.server.kafka.memory.Limits;
+import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.order.OtherNodes;
 import io.cleave.server.kafka.order.Precedence;
 import io.netty.buffer.Unpooled;
@@ -109,7 +111,7 @@ class IdleAdminsTest {
         @Override
         public void handle(KafkaRequest request) {
             var unused = sender.admit(request, Runnable::run);
-            refusals += request.actUnlessLate(() -> {}) == null ? 0 : 1;
+            refusals += request.lateness().actUnlessLate(() -> {}) == null ? 0 : 1;
             if (request.api() == Api.API_VERSIONS) {
                 new ApiVersionsApi().answer(request, "cluster", 0);
             } else {

@@ -6,6 +6,8 @@ import static org.apache.kafka.common.protocol.Errors.REBALANCE_IN_PROGRESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.knownbugs.KnownBug;
+import io.cleave.server.kafka.memory.Limits;
+import io.cleave.server.kafka.memory.MemoryPools;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -75,7 +77,7 @@ class RepeatedCommitsTest implements ConnectionHandler {
 
     @Test
     void aLoginIsNoEarlierConnection() {
-        connection.afterAuthentication();
+        connection.afterLogin("");
         correlationId = 4;
 
         assertThat(List.of(commit(25), commit(17))).containsOnly(NONE);
@@ -112,7 +114,7 @@ class RepeatedCommitsTest implements ConnectionHandler {
     @Test
     void everyOtherClientMayAlwaysRewind() {
         correlationId = AFTER_AN_EARLIER_CONNECTION;
-        software = ApiVersionsApi.KAFKAS_JAVA_CLIENT;
+        software = "apache-kafka-java";
 
         assertThat(List.of(commit(25), commit(17))).containsOnly(NONE);
     }
@@ -183,7 +185,7 @@ class RepeatedCommitsTest implements ConnectionHandler {
 
     @Override
     public void handle(KafkaRequest request) {
-        request.noteSoftware(software);
+        request.connection.noteSoftware(software);
         OffsetCommitRequestData commit = request.parse(new OffsetCommitRequestData());
         repeats.admit(request, commit).ifPresent(expectRepeat -> {
             if (groupsAnswer == NONE) {

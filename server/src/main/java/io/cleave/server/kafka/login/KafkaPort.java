@@ -1,0 +1,163 @@
+package io.cleave.server.kafka.login;
+
+import io.cleave.core.ring.Address;
+import io.cleave.server.audit.AuditLog;
+import io.cleave.server.kafka.memory.Limits;
+import io.cleave.server.kafka.memory.MemoryPools;
+import io.cleave.server.kafka.wire.Connection;
+import io.cleave.server.kafka.wire.ConnectionHandler;
+import io.cleave.server.kafka.wire.RequestMetrics;
+import io.cleave.server.metrics.Metric;
+import io.cleave.server.metrics.Samples;
+import io.cleave.server.net.PendingChannels;
+import io.cleave.server.security.Authenticator;
+import io.cleave.server.security.Keys;
+import io.cleave.server.security.Principal;
+import io.cleave.server.util.IntervalLimiter;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The listening socket and its I/O threads. */
+public final class KafkaPort implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(KafkaPort.class);
+
+    private final Limits limits;
+    private final MemoryPools budgets;
+    private final Optional<Security> security;
+    private final AuditLog audit;
+    private final Supplier<ConnectionHandler> conversations;
+    private final EventLoopGroup threads;
+    private final AtomicInteger connections = new AtomicInteger();
+    private final PendingChannels unauthenticated;
+    private final IntervalLimiter refusalWarnings = new IntervalLimiter(Duration.ofSeconds(1));
+
+    public record Security(Keys keys, Authenticator authenticator) {}
+
+    public KafkaPort(
+            Limits limits,
+            MemoryPools budgets,
+            Optional<Security> security,
+            Supplier<ConnectionHandler> conversations) {
+        this(limits, budgets, security, AuditLog.NONE, conversations);
+    }
+
+    public KafkaPort(
+            Limits limits,
+            MemoryPools budgets,
+            Optional<Security> security,
+            AuditLog audit,
+            Supplier<ConnectionHandler> conversations) {
+        this.security = security;
+        this.audit = audit;
+        security.ifPresent(own -> own.keys().prepare(Keys.Side.SERVING_CLIENTS));
+        this.limits = limits;
+        this.budgets = budgets;
+        this.conversations = conversations;
+        unauthenticated = new PendingChannels(limits.unauthenticatedConnections());
+        threads = new IoThreads(limits.threads(), connections::get);
+    }
+
+    public void listen(Address address) {
+        ChannelFuture bound = new ServerBootstrap()
+                .group(threads)
+                .channel(NioServerSocketChannel.class)
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childHandler(new ChannelInitializer<Channel>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        accept(channel);
+                    }
+                })
+                .bind(address.host(), address.port())
+                .awaitUninterruptibly();
+        if (!bound.isSuccess()) {
+            throw new IllegalStateException(
+                    "can't listen for clients on " + address + ": " + bound.cause(), bound.cause());
+        }
+    }
+
+    public void collect(Samples samples) {
+        samples.add(Metric.CLIENT_CONNECTIONS, connections.get());
+        samples.add(
+                Metric.REQUEST_BACKLOG_BYTES,
+                budgets.arrived().used() + budgets.arriving().used());
+        samples.add(Metric.RESPONSE_BACKLOG_BYTES, budgets.responses().used());
+        samples.add(Metric.THROTTLED_REQUESTS_TOTAL, RequestMetrics.THROTTLED.sum());
+        RequestMetrics.PRODUCE_ERRORS.collect(samples);
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    }
+
+    private void accept(Channel channel) {
+        if (connections.get() >= limits.connections()) {
+            refuse(channel);
+            return;
+        }
+        // A conversation must begin before the client gets any answer, even the authenticator's.
+        ConnectionHandler handler = conversations.get();
+        if (security.isEmpty()) {
+            admit(channel, handler, Principal.anonymous(audit));
+        } else {
+            channel.pipeline()
+                    .addLast(security.get().keys().handler(Keys.Side.SERVING_CLIENTS, channel.alloc()))
+                    .addLast(new SaslAuthenticator(
+                            security.get().authenticator(), audit, handler::awaitsItsLogin, (token, principal) -> {
+                                handler.authenticated(token);
+                                admit(channel, handler, principal);
+                            }));
+            unauthenticated.accepted(channel);
+        }
+    }
+
+    /** Only now does the connection count against the clients' limit, so callers without a token can't use that up. */
+    private void admit(Channel channel, ConnectionHandler handler, Principal principal) {
+        unauthenticated.remove(channel);
+        channel.closeFuture().addListener(closed -> connections.decrementAndGet());
+        int free = limits.connections() - connections.incrementAndGet();
+        if (free < 0) {
+            refuse(channel);
+        } else if (!principal.mayConnect(free)) {
+            refuseTenant(channel, principal);
+        } else {
+            Connection connection = new Connection(channel, limits, budgets, handler, principal);
+            channel.pipeline()
+                    .addLast(
+                            security.isPresent()
+                                    ? connection.afterLogin(SaslAuthenticator.softwareOf(channel))
+                                    : connection);
+        }
+    }
+
+    private void refuseTenant(Channel channel, Principal principal) {
+        if (refusalWarnings.isDue()) {
+            LOG.warn(
+                    "Refusing {}: the token '{}' has more connections than are left for others",
+                    channel.remoteAddress(),
+                    principal.name());
+        }
+        PendingChannels.drop(channel);
+    }
+
+    private void refuse(Channel channel) {
+        if (refusalWarnings.isDue()) {
+            LOG.warn("Refusing {}: {} clients are connected already", channel.remoteAddress(), limits.connections());
+        }
+        PendingChannels.drop(channel);
+    }
+}

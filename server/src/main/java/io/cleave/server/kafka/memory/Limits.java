@@ -1,0 +1,49 @@
+package io.cleave.server.kafka.memory;
+
+/**
+ * How much of a node its clients can take up.
+ *
+ * @param requestBytes requests read and not yet answered, on all connections together
+ * @param responseBytes responses being built or not yet sent, on all connections together
+ * @param fetchBytes the records in one fetch's response
+ * @param sessionTopics the topics of all fetch sessions together
+ */
+public record Limits(
+        int threads, int connections, int requestBytes, int responseBytes, int fetchBytes, int sessionTopics) {
+    private static final int MIB = 1 << 20;
+
+    /** Well above the largest batch, so that an oversized one gets an error rather than a closed connection. */
+    public static final int MAX_REQUEST_BYTES = 8 * MIB;
+
+    /** A backstop: no honest response comes near it, except a list of all topics, which has a bound of its own. */
+    public static final int MAX_RESPONSE_BYTES = 128 * MIB;
+
+    /** What a topic, a partition or a group that a request names is taken to cost while the request is open. */
+    public static final int BYTES_PER_ENTRY = 400;
+
+    /** For all of those together, however large the heap. More would keep the collector and the threads busy for seconds. */
+    public static final int MAX_ENTRY_BYTES = 512 * MIB;
+
+    /** A request that names no more is never refused. */
+    public static final int FREE_ENTRIES = 16;
+
+    public static final Limits SMALL = new Limits(1, 2048, 16 * MIB, 24 * MIB, MIB, 200_000);
+
+    public static Limits forCores(int cores) {
+        return new Limits(Math.max(1, Math.min(4, cores / 4)), 8192, 64 * MIB, 128 * MIB, 2 * MIB, 1_000_000);
+    }
+
+    /** For the names in a list of all topics. */
+    public int listedNameBytes() {
+        return responseBytes / 2;
+    }
+
+    public int requestBytesPerConnection() {
+        return requestBytes / 4;
+    }
+
+    /** On top of {@code connections}. It is generous, since all of a node's clients log in at once after its restart. */
+    public int unauthenticatedConnections() {
+        return connections / 4;
+    }
+}
