@@ -11,7 +11,7 @@ the rejected designs that they held are gone.
 | the split | [the hand-over](hand-over.md), [the same under overload](overloaded-hand-over.md), [relays](relays.md), [choosing the cut](choosing-the-cut.md), [the hash of a name](name-hash.md), [fencing and intent records](fencing-and-intent-records.md), [spreading the table](gossip.md), [splitting unasked](automatic-splits.md) |
 | the log | [its engine](engine.md), [stock BookKeeper as a second one](stock-bookkeeper.md), [a bookie's files](bookie-files.md), [the page cache](page-cache.md), [write amplification](write-amplification.md), [one log a node](one-log-a-node.md), [its layout](log-layout.md), [batching](batching.md) |
 | failures | [noticing them](failure-detection.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [a full restart](full-restart.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
-| bad disks | [bookies](distrusting-bookies.md), [store members](store-disks.md), [a store that goes back](store-rollback.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |
+| bad disks | [bookies](distrusting-bookies.md), [store members](store-disks.md), [a store that goes back](store-rollback.md), [refusing a stock ZooKeeper](own-members-only.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |
 | forgetting | [retention](retention.md), [who may change it](changing-retention.md), [full disks](full-disks.md), [long chains](long-chains.md), [deleting topics](deleting-topics.md), [requests after a pause](requests-after-a-pause.md), [topic settings](topic-settings.md), [producers](producers.md) |
 | operating | [status, alerts and a quiet start](monitoring.md), [the console and the commands](console-and-commands.md) |
 | upgrades | [formats that can change](formats.md) |
@@ -34,7 +34,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A commit for a deleted topic made its group skip a new topic's records](bugs/commit-reaches-new-topic.md) | partly fixed |
 | [Nodes that are cut off together go on acknowledging after an accepted loss](bugs/cut-off-nodes-outlive-their-epoch.md) | open |
 | [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | open |
-| [A fork that was refused took over the original's ensemble after its next election](bugs/fork-takes-ensemble.md) | partly fixed |
+| [A fork that was refused took over the original's ensemble after its next election](bugs/fork-takes-ensemble.md) | fixed |
 | [A topic's own retention stops while the disks are full](bugs/full-disks-stop-topic-retention.md) | open |
 | [A healthy admin client that sets a value back can have its connection closed](bugs/healthy-edit-refused.md) | partly fixed |
 | [After a topic is created again, kafkajs's first commit for it is refused and not repeated](bugs/kafkajs-commit-dropped.md) | partly fixed |
@@ -104,7 +104,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A slow failover made librdkafka's group rebalance and skip records](bugs/slow-failover-skips-rdkafka.md) | partly fixed |
 | [On links of 50 Mbit/s or less, heirs are evicted as they take over](bugs/slow-link-evicts-heirs.md) | open |
 | [Two store members that are rolled back together can outvote the one that is right](bugs/two-members-rolled-back.md) | open |
-| [A store member kept a write that was never committed, and acknowledged records were lost](bugs/uncommitted-write-returns.md) | partly fixed |
+| [A store member kept a write that was never committed, and acknowledged records were lost](bugs/uncommitted-write-returns.md) | fixed |
 | [Groups that commit faster than the write rate lose their members](bugs/write-rate-expels-members.md) | open |
 | [A commit that waited for its topic's owner landed after the next one](bugs/abandoned-commit-lands-late.md) | fixed |
 | [Abandoned joins stopped a node from reading any request](bugs/abandoned-joins-wedge-node.md) | fixed |

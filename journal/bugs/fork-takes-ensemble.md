@@ -1,6 +1,6 @@
 # A fork that was refused took over the original's ensemble after its next election
 
-Status: partly fixed.
+Status: fixed.
 
 Found by an independent tester of the store. A forked coordinator named the original's three stock ZooKeeper members by another address, and was refused. The original was stopped and ZooKeeper's
 leader restarted. The fork then gave the store to the new cluster, and the original didn't serve again.
@@ -23,5 +23,5 @@ in another network may have the same.
 
 **What was run.** The tester's script passes, and so do the two forks in `RollbackIT`. On separate processes, a fork took a stopped original's embedded store under other names before the members were asked, and is refused now.
 
-Known issue: if a fork's `store.members` names the original's store by an address that the original never used, and none of the original's nodes is running and using that store, the fork can take a ZooKeeper of your own for its copy.
-The original then no longer serves. Give a fork a real copy of the store.
+**How it ended.** [Every store is now Cleave's own](../own-members-only.md), and a fork goes on only if the member that it has reached says, in that very session, that it was forked for the new cluster.
+Silence no longer counts as consent, so the wait of 5 s and the file `fork-refused` are gone. `ForkGuardTest.anOriginalThatIsDown…` now passes, behind a forwarded port at which nothing else answers.

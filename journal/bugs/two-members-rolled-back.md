@@ -23,5 +23,5 @@ of five has to restart without one member. A ZooKeeper of one's own has no such 
 
 **What was run.** Those tests, and the tester's late mounts under cuts, which showed it in one run of five.
 
-Known issue: if two store members' disks go back to older copies or come up empty at once, or one disk of a ZooKeeper of your own does, the store can lack its newest
+Known issue: if two store members' disks go back to older copies or come up empty at once, the store can lack its newest
 commits. The nodes then stop all changes until the data is back or you accept the loss. Start every member together after putting older disks in, and mount its volume first.

@@ -1,11 +1,6 @@
 # A store member kept a write that was never committed, and acknowledged records were lost
 
-Status: partly fixed.
-
-Known issue: With a ZooKeeper of your own, a member that wins an election and is killed at once can keep a write that was never committed. Cleave notices such a commit of the table
-while that member follows, and a node doesn't trust such a write of its own to a log's chain. The commit can still be read if that member leads, and another process's
-write to a chain can be read there at any time. Acting on either may lose acknowledged records. It takes only cuts and kills. The embedded store is safe from it, so use
-that if you can.
+Status: fixed.
 
 Found by an independent tester of the core. The store's leader logged a node's move to a new ledger that no other member got, was elected again, and was
 killed before anybody followed it. It rejoined with that write in its tree. The node read it there and wrote to a ledger that the true chain lacked, and 50 of 75 acknowledged records were lost.
@@ -52,3 +47,6 @@ A write of a chain that landed but whose answer was lost costs two more writes a
 The four cases of the client's defence fail without it. They run real ZooKeeper members in one process with staged files, and weren't repeated on separate processes.
 The two cases of the check of commits fail without it. It was also run with three stock members and three nodes as separate processes, from staged files. Before, a node read the false commit and then barred
 the store. Now the node that met that member left it, and the cluster was healthy, with all 288 records.
+
+**How it ended.** What stays open above can't be closed by a client, so [a stock ZooKeeper is now refused](../own-members-only.md), and the client's defences are gone.
+`StockZooKeeperTest` took the place of `OwnZooKeeperTest`. It stages the same false commit and false chain on stock servers, and requires that neither is read or backed up.

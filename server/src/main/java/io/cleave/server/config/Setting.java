@@ -128,7 +128,7 @@ public enum Setting {
             "store.members",
             Kind.TEXT,
             null,
-            "HOST:PORT of every store member, with commas; an embedded member also uses the three ports after its own"),
+            "HOST:PORT of every store member, with commas; a member also uses the three ports after its own"),
     STORE_ID("store.id", Kind.NUMBER, null, "this member's place in store.members, from 1"),
     STORE_AUTHORITY(
             "store.authority",
