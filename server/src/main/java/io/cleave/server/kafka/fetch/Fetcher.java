@@ -138,12 +138,13 @@ public final class Fetcher {
             Session session,
             Function<PartitionRef, @Nullable Refusal> refusals) {
         FetchResponseData response = new FetchResponseData().setSessionId(session.id());
+        FetchMode mode = FetchMode.of(request, asked, session);
         FetchMessages.forEachForgotten(asked, session::forget);
         FetchMessages.forEachAsked(asked, (partition, place) -> {
             Refusal refusal = refusals.apply(partition);
             if (refusal == null) {
                 session.follow(partition, place.fetchOffset(), place.partitionMaxBytes());
-                if (Poll.isForGateway(request, session)) {
+                if (mode.isForGateway()) {
                     // It may have thrown away the last answer about a topic that it names again.
                     session.reportAgain(partition);
                 }
@@ -151,7 +152,8 @@ public final class Fetcher {
                 FetchMessages.add(response, partition, PollResult.refusal(partition.index(), refusal.error()));
             }
         });
-        Poll poll = new Poll(api, request, asked, session, response, thread, timer, () -> finished(session));
+        Poll poll = new Poll(
+                new PollReport(api, request, session, mode, response), asked, thread, timer, () -> finished(session));
         current = poll;
         if (!waiting.isEmpty() || hurriedWhileAuthorizing) {
             poll.hurry();

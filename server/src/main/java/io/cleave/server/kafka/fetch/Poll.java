@@ -1,8 +1,6 @@
 package io.cleave.server.kafka.fetch;
 
-import io.cleave.common.CheckTags;
 import io.cleave.common.SystemClock;
-import io.cleave.common.Tags;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
@@ -17,10 +15,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.jspecify.annotations.Nullable;
 
 /** One fetch: it looks at the topics that are due, sleeps until there is something to tell, reads, and answers. */
@@ -33,12 +28,12 @@ final class Poll {
     private final FetchApi api;
     private final KafkaRequest request;
     private final Session session;
-    private final FetchResponseData response;
+    private final PollReport report;
     private final EventExecutor timer;
     private final Executor thread;
     private final Runnable finished;
     private final boolean incremental;
-    private final boolean checkOnly;
+    private final FetchMode mode;
     private final int maxBytes;
     private final int minBytes;
     private final long waitNanos;
@@ -54,34 +49,20 @@ final class Poll {
     private boolean tookAllDue;
     private boolean provedOwner;
 
-    /** @param response already holds the topics that were refused for their names */
-    Poll(
-            FetchApi api,
-            KafkaRequest request,
-            FetchRequestData asked,
-            Session session,
-            FetchResponseData response,
-            Executor thread,
-            EventExecutor timer,
-            Runnable finished) {
-        this.api = api;
-        this.request = request;
-        this.session = session;
-        this.response = response;
+    Poll(PollReport report, FetchRequestData asked, Executor thread, EventExecutor timer, Runnable finished) {
+        this.report = report;
+        api = report.api();
+        request = report.request();
+        session = report.session();
+        mode = report.mode();
         this.timer = timer;
         this.thread = task -> request.on(thread, () -> orFinish(task));
         this.finished = finished;
         incremental = asked.sessionEpoch() > 0;
-        checkOnly = CheckTags.isCheckOnly(asked.unknownTaggedFields());
         maxBytes = Math.max(0, Math.min(asked.maxBytes(), api.limits().fetchBytes()));
         minBytes = Math.max(1, Math.min(asked.minBytes(), maxBytes));
         waitNanos = asked.minBytes() <= 0 ? 0 : TimeUnit.MILLISECONDS.toNanos(Math.min(asked.maxWaitMs(), MAX_WAIT_MS));
-        worthAnswering = !response.responses().isEmpty();
-    }
-
-    /** A gateway tells its readers where the topics end that an answer leaves out. */
-    static boolean isForGateway(KafkaRequest request, Session session) {
-        return request.tags().ringVersion().isPresent() && !session.isLive();
+        worthAnswering = report.holdsRefusals();
     }
 
     void start() {
@@ -97,21 +78,27 @@ final class Poll {
     private void advance() {
         long nanosLeft = request.arrivedAtNanos() + waitNanos - System.nanoTime();
         worthAnswering |= backlogBytes >= (outOfTime || nanosLeft <= 0 ? 1 : minBytes);
-        boolean coversEnough = checkOnly
-                ? tookAllDue || taken >= session.size()
-                : incremental || session.isLive() || findings.size() >= session.size();
-        List<SessionCursor> due = worthAnswering && coversEnough ? List.of() : takeDue();
+        List<SessionCursor> due = worthAnswering && coversEnough() ? List.of() : takeDue();
         if (!due.isEmpty()) {
             attend(due);
         } else if (!worthAnswering && !outOfTime && nanosLeft > 0) {
             sleep(nanosLeft);
-        } else if (!worthAnswering && !looked && session.size() > 0 && (nanosLeft <= 0 || !session.isLive())) {
+        } else if (!worthAnswering && !looked && session.size() > 0 && (nanosLeft <= 0 || mode != FetchMode.LIVE)) {
             // Silence tells a reader that nothing has changed, which a deposed owner mustn't go on saying.
             // A live reader that cut the wait short has topics to add, and learns nothing from this answer.
             look(session.anyTopic());
         } else {
             read();
         }
+    }
+
+    /** Whether it may answer without looking at the other topics that are due. */
+    private boolean coversEnough() {
+        return switch (mode) {
+            case LIVE -> true;
+            case CHECK -> tookAllDue || taken >= session.size();
+            case STOCK, GATEWAY -> incremental || findings.size() >= session.size();
+        };
     }
 
     private List<SessionCursor> takeDue() {
@@ -180,7 +167,7 @@ final class Poll {
         List<PollResult> backlogs = new ArrayList<>();
         for (PollResult finding : findings.values()) {
             // The read of a reader that is behind the start gives it its error.
-            if (finding.hasBacklog() && (!checkOnly || finding.isBehindStart(api.lowWatermarks()))) {
+            if (finding.hasBacklog() && (mode != FetchMode.CHECK || finding.isBehindStart(api.lowWatermarks()))) {
                 backlogs.add(finding);
             }
         }
@@ -200,60 +187,8 @@ final class Poll {
     }
 
     private void answer() {
-        boolean redirected = anyIsElsewhere() && api.ringUpdates().attach(request, response);
-        for (PollResult finding : findings.values()) {
-            finding.cursor().reported(finding);
-            if (!session.isLive()) {
-                finding.findStart(api.lowWatermarks());
-            }
-            RequestMetrics.FETCH_ERRORS.count(finding.error().code());
-            // A live reader moves its topics by the new ring, and hundreds of refusals would only delay that.
-            if (!(redirected && session.isLive() && finding.isElsewhere())) {
-                FetchMessages.add(response, finding.cursor().partition(), describe(finding));
-            }
-        }
-        requeue(false);
-        requeue(true);
-        if (session.isLive()) {
-            api.destinations().attach(response);
-        }
-        if (session.id() != 0 && isForGateway(request, session) && !(tookAllDue && provedOwner)) {
-            response.unknownTaggedFields().add(new RawTaggedField(Tags.PARTIAL_FETCH, new byte[0]));
-        }
-        request.answer(FetchMessages.groupedByTopic(response));
+        report.send(findings.values(), tookAllDue && provedOwner);
         finish();
-    }
-
-    private PartitionData describe(PollResult finding) {
-        PartitionData data = finding.describe(request.version());
-        TopicView view = finding.view();
-        // The life confirms the records that a gateway holds, so it isn't given for deleted ones that there was no time
-        // to read.
-        boolean confirms = finding.hasBacklog()
-                && isForGateway(request, session)
-                && (finding.hasRecords() || !finding.isBehindStart(api.lowWatermarks()));
-        if (view != null && (confirms || session.isLive())) {
-            data.unknownTaggedFields().add(CheckTags.ofLife(view.life()));
-        }
-        return data;
-    }
-
-    private boolean anyIsElsewhere() {
-        for (PollResult finding : findings.values()) {
-            if (finding.isElsewhere()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** Topics that didn't fit into this response go ahead of those that did. */
-    private void requeue(boolean served) {
-        for (PollResult finding : findings.values()) {
-            if (finding.hasRecords() == served) {
-                session.enqueue(finding.cursor());
-            }
-        }
     }
 
     private void orFinish(Runnable step) {

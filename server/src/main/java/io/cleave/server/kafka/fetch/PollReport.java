@@ -1,0 +1,71 @@
+package io.cleave.server.kafka.fetch;
+
+import io.cleave.common.CheckTags;
+import io.cleave.common.Tags;
+import io.cleave.core.topic.TopicView;
+import io.cleave.server.kafka.wire.KafkaRequest;
+import io.cleave.server.kafka.wire.RequestMetrics;
+import java.util.Collection;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
+
+/**
+ * Puts what a {@link Poll} has found into its answer, and tells the session what the reader now knows.
+ *
+ * @param response already holds the topics that were refused for their names
+ */
+record PollReport(FetchApi api, KafkaRequest request, Session session, FetchMode mode, FetchResponseData response) {
+    boolean holdsRefusals() {
+        return !response.responses().isEmpty();
+    }
+
+    /** @param whole whether every topic that it leaves out is known to be unchanged */
+    void send(Collection<PollResult> findings, boolean whole) {
+        boolean redirected = findings.stream().anyMatch(PollResult::isElsewhere)
+                && api.ringUpdates().attach(request, response);
+        for (PollResult finding : findings) {
+            finding.cursor().reported(finding);
+            if (mode != FetchMode.LIVE) {
+                finding.findStart(api.lowWatermarks());
+            }
+            RequestMetrics.FETCH_ERRORS.count(finding.error().code());
+            // A live reader moves its topics by the new ring, and hundreds of refusals would only delay that.
+            if (!(redirected && mode == FetchMode.LIVE && finding.isElsewhere())) {
+                FetchMessages.add(response, finding.cursor().partition(), describe(finding));
+            }
+        }
+        requeue(findings, false);
+        requeue(findings, true);
+        if (mode == FetchMode.LIVE) {
+            api.destinations().attach(response);
+        }
+        if (session.id() != 0 && mode.isForGateway() && !whole) {
+            response.unknownTaggedFields().add(new RawTaggedField(Tags.PARTIAL_FETCH, new byte[0]));
+        }
+        request.answer(FetchMessages.groupedByTopic(response));
+    }
+
+    private PartitionData describe(PollResult finding) {
+        PartitionData data = finding.describe(request.version());
+        TopicView view = finding.view();
+        // The life confirms the records that a gateway holds, so it isn't given for deleted ones that there was no time
+        // to read.
+        boolean confirms = finding.hasBacklog()
+                && mode.isForGateway()
+                && (finding.hasRecords() || !finding.isBehindStart(api.lowWatermarks()));
+        if (view != null && (confirms || mode == FetchMode.LIVE)) {
+            data.unknownTaggedFields().add(CheckTags.ofLife(view.life()));
+        }
+        return data;
+    }
+
+    /** Topics that didn't fit into this response go ahead of those that did. */
+    private void requeue(Collection<PollResult> findings, boolean served) {
+        for (PollResult finding : findings) {
+            if (finding.hasRecords() == served) {
+                session.enqueue(finding.cursor());
+            }
+        }
+    }
+}
