@@ -9,18 +9,15 @@ import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicStateResult;
+import io.cleave.server.peer.OwnerCalls;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Asks topics' owners where the topics end, and answers the other nodes' questions. */
 final class EndOffsets {
@@ -32,15 +29,13 @@ final class EndOffsets {
     private final Broker broker;
     private final Network network;
     private final Supplier<Table> tables;
-    private final Map<Long, CompletableFuture<List<Long>>> unanswered = new ConcurrentHashMap<>();
-
-    /** Starts anywhere, so that an answer meant for this process's previous run matches nothing. */
-    private final AtomicLong nextId = new AtomicLong(ThreadLocalRandom.current().nextLong(1L << 48));
+    private final OwnerCalls<List<Long>> calls;
 
     EndOffsets(Broker broker, Network network, Supplier<Table> tables) {
         this.broker = broker;
         this.network = network;
         this.tables = tables;
+        calls = new OwnerCalls<>(network);
     }
 
     void receive(Address from, Directory message) {
@@ -55,10 +50,7 @@ final class EndOffsets {
                                     question.id(),
                                     topics.stream().map(EndOffsets::endOf).toList())));
         } else if (message instanceof Directory.Ends answer) {
-            CompletableFuture<List<Long>> asker = unanswered.get(answer.id());
-            if (asker != null) {
-                asker.complete(answer.offsets());
-            }
+            calls.answered(answer.id(), answer.offsets());
         }
     }
 
@@ -69,19 +61,16 @@ final class EndOffsets {
         partitions.stream()
                 .collect(Collectors.groupingBy(
                         partition -> table.routeOf(partition.hash()).node()))
-                .forEach((node, owned) -> {
-                    Member owner = table.member(node);
-                    if (owner != null && owner.live()) {
-                        readFrom(owner.info().peer(), owned, ends);
-                    }
-                });
+                .forEach((node, owned) -> readFrom(table.member(node), owned, ends));
         return ends;
     }
 
-    private void readFrom(Address owner, List<PartitionRef> owned, Map<PartitionRef, Long> ends) {
+    private void readFrom(@Nullable Member owner, List<PartitionRef> owned, Map<PartitionRef, Long> ends) {
         for (int from = 0; from < owned.size(); from += TOPICS_PER_QUESTION) {
             List<PartitionRef> asked = owned.subList(from, Math.min(owned.size(), from + TOPICS_PER_QUESTION));
-            List<Long> offsets = ask(owner, asked);
+            List<Long> offsets = calls.ask(owner, id -> new Directory.ReadEnds(id, asked), TIMEOUT)
+                    .join()
+                    .orElse(List.of());
             if (offsets.size() != asked.size()) {
                 return;
             }
@@ -91,17 +80,6 @@ final class EndOffsets {
                 }
             }
         }
-    }
-
-    private List<Long> ask(Address owner, List<PartitionRef> partitions) {
-        long id = nextId.getAndIncrement();
-        CompletableFuture<List<Long>> answer = new CompletableFuture<>();
-        unanswered.put(id, answer);
-        network.send(owner, new Directory.ReadEnds(id, partitions));
-        List<Long> offsets = answer.completeOnTimeout(List.of(), TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
-        unanswered.remove(id);
-        return offsets;
     }
 
     private static long endOf(TopicStateResult topic) {

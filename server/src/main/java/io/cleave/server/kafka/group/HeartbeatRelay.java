@@ -7,15 +7,11 @@ import io.cleave.core.group.GroupResponse;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
-import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
+import io.cleave.server.peer.OwnerCalls;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.Errors;
@@ -34,12 +30,13 @@ public final class HeartbeatRelay {
     private final GroupBroker broker;
     private final Network network;
     private final Supplier<Table> tables;
-    private final Map<Long, CompletableFuture<Short>> unanswered = new ConcurrentHashMap<>();
+    private final OwnerCalls<Short> calls;
 
     public HeartbeatRelay(GroupBroker broker, Network network, Supplier<Table> tables) {
         this.broker = broker;
         this.network = network;
         this.tables = tables;
+        calls = new OwnerCalls<>(network);
         offsets = new OffsetsRelay(broker, network, tables);
     }
 
@@ -55,10 +52,7 @@ public final class HeartbeatRelay {
                     new GroupRequest.Leave(passed.group(), List.of(GroupCalls.sender(passed.member(), null, -1))),
                     left -> network.send(from, new Directory.HeartbeatAnswer(passed.id(), codeOfOne(left))));
         } else if (message instanceof Directory.HeartbeatAnswer answer) {
-            CompletableFuture<Short> asker = unanswered.get(answer.id());
-            if (asker != null) {
-                asker.complete((short) answer.kafkaError());
-            }
+            calls.answered(answer.id(), (short) answer.kafkaError());
         }
     }
 
@@ -80,16 +74,7 @@ public final class HeartbeatRelay {
 
     /** The owner's answer, or else a refusal. The future always succeeds, in time. */
     private CompletableFuture<Short> ask(String group, LongFunction<Directory> question) {
-        Table table = tables.get();
-        Member owner = table.member(table.routeOf(GroupIds.hash(group)).node());
-        if (owner == null || !owner.live()) {
-            return CompletableFuture.completedFuture(NOT_COORDINATOR);
-        }
-        long id = ThreadLocalRandom.current().nextLong();
-        CompletableFuture<Short> answer = new CompletableFuture<>();
-        unanswered.put(id, answer);
-        network.send(owner.info().peer(), question.apply(id));
-        return answer.completeOnTimeout(NOT_COORDINATOR, TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
-                .whenComplete((error, failure) -> unanswered.remove(id));
+        return calls.ask(OwnerCalls.liveOwner(tables.get(), GroupIds.hash(group)), question, TIMEOUT)
+                .thenApply(error -> error.orElse(NOT_COORDINATOR));
     }
 }

@@ -13,6 +13,7 @@ import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
+import io.cleave.server.peer.OwnerCalls;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,9 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,12 +41,13 @@ final class OffsetsRelay {
     private final GroupBroker broker;
     private final Network network;
     private final Supplier<Table> tables;
-    private final Map<Long, CompletableFuture<Fetched>> unanswered = new ConcurrentHashMap<>();
+    private final OwnerCalls<FetchAnswer> calls;
 
     OffsetsRelay(GroupBroker broker, Network network, Supplier<Table> tables) {
         this.broker = broker;
         this.network = network;
         this.tables = tables;
+        calls = new OwnerCalls<>(network);
     }
 
     void receive(Address from, Directory message) {
@@ -57,31 +56,27 @@ final class OffsetsRelay {
                     new GroupRequest.FetchOffsets(passed.group(), passed.all() ? null : passed.keys()),
                     fetched -> network.send(from, answerOf(passed.id(), fetched)));
         } else if (message instanceof FetchAnswer answer) {
-            CompletableFuture<Fetched> asker = unanswered.get(answer.id());
-            if (asker != null) {
-                Map<OffsetKey, CommittedOffset> offsets = new HashMap<>();
-                answer.offsets().forEach(each -> offsets.put(each.key(), each.committed()));
-                asker.complete(answer.served() ? new Fetched(GroupError.NONE, offsets) : REFUSED);
-            }
+            calls.answered(answer.id(), answer);
         }
     }
 
     /** The owner's answer, or else a refusal. The future always succeeds, in time. */
     CompletableFuture<Fetched> pass(String group, @Nullable List<OffsetKey> keys) {
-        Table table = tables.get();
-        Member owner = table.member(table.routeOf(GroupIds.hash(group)).node());
         List<OffsetKey> named = Objects.requireNonNullElse(keys, List.of());
-        if (owner == null
-                || !owner.live()
-                || named.stream().mapToLong(OffsetsRelay::bytesOf).sum() > MAX_BYTES) {
+        if (named.stream().mapToLong(OffsetsRelay::bytesOf).sum() > MAX_BYTES) {
             return CompletableFuture.completedFuture(REFUSED);
         }
-        long id = ThreadLocalRandom.current().nextLong();
-        CompletableFuture<Fetched> answer = new CompletableFuture<>();
-        unanswered.put(id, answer);
-        network.send(owner.info().peer(), new Directory.PassedFetch(id, group, keys == null, named));
-        return answer.completeOnTimeout(REFUSED, TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)
-                .whenComplete((fetched, failure) -> unanswered.remove(id));
+        Member owner = OwnerCalls.liveOwner(tables.get(), GroupIds.hash(group));
+        return calls.ask(owner, id -> new Directory.PassedFetch(id, group, keys == null, named), TIMEOUT)
+                .thenApply(answer -> answer.filter(FetchAnswer::served)
+                        .map(OffsetsRelay::fetched)
+                        .orElse(REFUSED));
+    }
+
+    private static Fetched fetched(FetchAnswer answer) {
+        Map<OffsetKey, CommittedOffset> offsets = new HashMap<>();
+        answer.offsets().forEach(each -> offsets.put(each.key(), each.committed()));
+        return new Fetched(GroupError.NONE, offsets);
     }
 
     private static FetchAnswer answerOf(long id, Fetched fetched) {
