@@ -1,15 +1,18 @@
 # A very large group that is connected directly stalls after a split
 
-Status: open.
+Status: fixed.
 
 The authors saw it [once](../consumer-groups.md#on-an-idle-machine): 100 members on 40,000 topics got some records 50 s late. Every record came, and the group didn't rebalance.
 
 **Cause.** After a change of owner every member asks for the metadata of all the group's topics, and each topic is looked up at its owner for each member. That is four million lookups.
 
-**Why it stays.** It is slowness under overload, with no wrong answer. An answer must be newer than its question, so lookups can't be cached, and sharing them among
-requests that wait together is work on speed. The run needs over 13 cores and wasn't repeated, so `large-group.yaml` has still never passed.
+**Fix.** An answer must be newer than its request, so lookups can't be cached. But requests with the same lookups now share a question that hasn't left yet (`OwnerQuestions`).
+A wide request's topics are sorted by hash, so all members cut the same questions, and an owner's queue holds each only once, however many members wait.
+Java's consumer may create topics, so its lookups ask for tickets. Those are shared too, but if a topic is missing, each asker gets a ticket of its own.
 
-**Test.** `TopicDirectoryTest.manyClientsThatAsk…` is expected to fail. It shows the cause, not the stall.
+**Rejected.** One round for the union of all waiting requests would share more, but a request about a healthy owner's topics would then wait for a dead owner's.
 
-Known issue: a consumer group with around a hundred members and tens of thousands of topics can stall for about a minute after a split or a failover, if it is connected directly.
-Nothing is lost. Connect such a group through a gateway.
+**What it costs.** A question about at most 16 topics waits for up to 5 ms if an equal one is on its way.
+
+**Tests.** `TopicDirectoryTest.manyClientsThatAsk…` failed before the fix. In `WideQuestionsTest`, 100 members ask about 10,000 topics each, in orders of their own, and the owner is asked about
+fewer than 100,000 instead of a million. Two more cases show that no answer is older than its request, and that no ticket is shared.

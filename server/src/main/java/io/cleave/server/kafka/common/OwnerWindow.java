@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /**
  * Bounds the orders that wide requests have on their way to one owner. They share the peers' thread and link with heartbeats,
@@ -21,8 +20,6 @@ final class OwnerWindow {
      */
     private static final Duration LONGEST_TURN = Duration.ofMillis(250);
 
-    private static final Duration LOOK_AGAIN = Duration.ofMillis(50);
-
     private final ScheduledExecutorService thread;
     private final Set<Turn> waiting = new LinkedHashSet<>();
     private int underWay;
@@ -33,8 +30,7 @@ final class OwnerWindow {
     }
 
     final class Turn {
-        /** False if it was given up first. */
-        final CompletableFuture<Boolean> begun = new CompletableFuture<>();
+        final CompletableFuture<Void> begun = new CompletableFuture<>();
 
         private final int orders;
         private boolean hasPlace;
@@ -47,22 +43,12 @@ final class OwnerWindow {
             hasPlace = true;
             underWay += orders;
             var unused = thread.schedule(this::end, LONGEST_TURN.toNanos(), TimeUnit.NANOSECONDS);
-            begun.complete(true);
+            begun.complete(null);
         }
 
-        private void watch(BooleanSupplier givenUp) {
-            if (begun.isDone()) {
-                return;
-            }
-            if (givenUp.getAsBoolean()) {
-                waiting.remove(this);
-                begun.complete(false);
-            } else {
-                var unused = thread.schedule(() -> watch(givenUp), LOOK_AGAIN.toNanos(), TimeUnit.NANOSECONDS);
-            }
-        }
-
+        /** It may be given up before it has begun. */
         void end() {
+            waiting.remove(this);
             if (hasPlace) {
                 hasPlace = false;
                 underWay -= orders;
@@ -71,11 +57,10 @@ final class OwnerWindow {
         }
     }
 
-    Turn join(int orders, BooleanSupplier givenUp) {
+    Turn join(int orders) {
         Turn turn = new Turn(orders);
         waiting.add(turn);
         admit();
-        turn.watch(givenUp);
         return turn;
     }
 

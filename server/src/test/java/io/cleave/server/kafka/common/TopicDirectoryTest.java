@@ -2,7 +2,6 @@ package io.cleave.server.kafka.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.TopicOrder;
@@ -99,7 +98,7 @@ class TopicDirectoryTest {
                 sent.stream().mapToInt(each -> each.question().orders().size()).sum();
         assertThat(orders).isPositive();
 
-        KnownBug.stillShows("kb20-large-group-stalls", () -> assertThat(orders).isLessThan(members));
+        assertThat(orders).isLessThan(members);
     }
 
     /** If the heir has the topic, this very order may have created it. */

@@ -18,17 +18,23 @@ import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
+import io.cleave.core.topic.settings.TopicSettings;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests about very many topics of one owner, which the test plays. */
 class WideQuestionsTest {
@@ -106,10 +112,92 @@ class WideQuestionsTest {
         }
     }
 
+    /** This is what a large group's members do after each change of owner. Each names the topics in an order of its own. */
+    @ParameterizedTest
+    @EnumSource(names = {"CHECK", "CREATE"})
+    void theOwnersWorkDoesNotGrowWithTheClientsThatAskAboutTheSameTopics(TopicAction action) {
+        int topics = 10_000;
+        List<CompletableFuture<List<TopicResult>>> members = new ArrayList<>();
+        int lookups = 0;
+        for (int member = 0; member < 100 || !sent.isEmpty(); member++) {
+            if (member < 100) {
+                List<TopicOrder> orders = new ArrayList<>(orders(action, topics));
+                Collections.shuffle(orders, new Random(member));
+                members.add(submit(orders));
+            }
+            if (member % 10 == 0) {
+                lookups += sent.element().orders().size();
+                answerOldest();
+            }
+        }
+
+        assertThat(lookups).isLessThan(10 * topics);
+        assertThat(members)
+                .allMatch(results -> results.getNow(List.of()).stream()
+                                .filter(TopicResult::isDecided)
+                                .count()
+                        == topics);
+    }
+
+    /** The topic may have been created, and its creator told, after the owner answered the first. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 100})
+    void aLookupIsNeverAnsweredByAQuestionThatLeftBeforeIt(int topics) {
+        var first = submit(TopicAction.CHECK, topics);
+        var second = submit(TopicAction.CHECK, topics);
+
+        answerOldest();
+        assertThat(first).isDone();
+        assertThat(second).isNotDone();
+
+        answerOldest();
+        assertThat(second).isDone();
+    }
+
+    @Test
+    void aLostQuestionHoldsUpAnEqualOneOnlyBriefly() {
+        var unused = submit(TopicAction.CHECK, 1);
+        var second = submit(TopicAction.CHECK, 1);
+        sent.clear();
+
+        thread.advanceTimeBy(5, TimeUnit.MILLISECONDS);
+        runTasks();
+        answerOldest();
+
+        assertThat(second).isDone();
+    }
+
+    @Test
+    void twoCreationsNeverShareATicket() {
+        for (int client = 0; client < 5; client++) {
+            var unused = submit(TopicAction.CREATE, 1);
+        }
+
+        List<Long> used = new ArrayList<>();
+        for (long ticket = 1; !sent.isEmpty(); ticket++) {
+            long shown = sent.element().orders().get(0).token();
+            if (shown == TopicOrder.WANTS_TICKET) {
+                answerOldest(new TopicResult(Outcome.NEEDS_TICKET, null, ticket, TopicSettings.NONE));
+            } else {
+                used.add(shown);
+                answerOldest();
+            }
+        }
+
+        assertThat(used).hasSize(5).doesNotHaveDuplicates();
+    }
+
     private CompletableFuture<List<TopicResult>> submit(TopicAction action, int topics) {
-        List<TopicOrder> orders = IntStream.range(0, topics)
+        return submit(orders(action, topics));
+    }
+
+    private static List<TopicOrder> orders(TopicAction action, int topics) {
+        return IntStream.range(0, topics)
                 .mapToObj(i -> TopicOrder.of(action, PartitionRef.named("t" + i)))
                 .toList();
+    }
+
+    private CompletableFuture<List<TopicResult>> submit(List<TopicOrder> orders) {
         var results =
                 directory.submit(orders, Duration.ofHours(1), () -> CompletableFuture.completedFuture(clientWaits));
         runTasks();
@@ -121,12 +209,15 @@ class WideQuestionsTest {
     }
 
     private void answerOldest() {
+        answerOldest(TopicResult.of(Outcome.NO_SUCH_TOPIC));
+    }
+
+    private void answerOldest(TopicResult result) {
         Directory.Manage question = sent.remove();
-        TopicResult missing = TopicResult.of(Outcome.NO_SUCH_TOPIC);
         directory.receive(
                 THERE,
                 new Directory.Managed(
-                        question.id(), Collections.nCopies(question.orders().size(), missing)));
+                        question.id(), Collections.nCopies(question.orders().size(), result)));
         runTasks();
     }
 
