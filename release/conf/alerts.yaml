@@ -77,6 +77,13 @@ groups:
           summary: Node {{ $labels.node }} is down. Start it, or drain it if it is gone for good.
           runbook: docs/operating/runbook-nodes.md#a-lost-machine
 
+      - alert: CleaveHasLostRecords
+        expr: cleave_loss_reports > 0
+        labels: {severity: page}
+        annotations:
+          summary: The node at {{ $labels.instance }} has found that a log ends before entries that were acknowledged.
+          runbook: docs/operating/runbook-disks.md#a-report-of-lost-records
+
       - alert: CleaveStoreIsNotTrusted
         expr: cleave_store_distrusted == 1
         for: 1m
@@ -227,6 +234,14 @@ groups:
         annotations:
           summary: The {{ $labels.role }} at {{ $labels.instance }} runs, but isn't ready. Its /readyz says why.
           runbook: docs/operating/runbook-nodes.md#a-process-that-is-down-or-not-ready
+
+      # New records soon take a partition's end past such an offset, so this one doesn't wait.
+      - alert: CleaveOffsetIsBeyondTheEnd
+        expr: max_over_time(cleave_commits_beyond_end[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: A group on {{ $labels.instance }} has committed an offset that its topic lacks. If it had read that far, records were lost.
+          runbook: docs/operating/runbook-disks.md#a-report-of-lost-records
 
       # Set the figure to what your consumers can make up in a few minutes.
       - alert: CleaveGroupIsFallingBehind

@@ -12,6 +12,16 @@ tests:
       - {eval_time: 31m, expr: 'count(ALERTS{alertname="CleaveIsShortOfCopies", alertstate="firing"})', exp_samples: [{value: 1}]}
       - {eval_time: 43m, expr: 'count(ALERTS{alertname="CleaveIsShortOfCopies", alertstate="firing"})', exp_samples: []}
 
+  - name: signs of lost records
+    interval: 1m
+    input_series:
+      - {series: 'cleave_loss_reports{instance="a"}', values: '0 1 0x20'}
+      - {series: 'cleave_commits_beyond_end{instance="a"}', values: '0 1 0x20'}
+    promql_expr_test:
+      - {eval_time: 1m, expr: 'count(ALERTS{alertname="CleaveHasLostRecords", alertstate="firing"})', exp_samples: [{value: 1}]}
+      - {eval_time: 10m, expr: 'count(ALERTS{alertname="CleaveOffsetIsBeyondTheEnd", alertstate="firing"})', exp_samples: [{value: 1}]}
+      - {eval_time: 20m, expr: 'count(ALERTS{alertname=~"CleaveHasLost.*|CleaveOffsetIs.*"})', exp_samples: []}
+
   - name: a store member that refuses
     interval: 1m
     input_series:

@@ -155,7 +155,8 @@ public final class ServerMain {
                     process,
                     asNode.map(NodeRole::logWriteLatencies),
                     () -> asNode.filter(NodeRole::diskHangs).isPresent(),
-                    () -> asNode.filter(NodeRole::expiryFails).isPresent());
+                    () -> asNode.filter(NodeRole::expiryFails).isPresent(),
+                    () -> asNode.map(NodeRole::lossReports).orElse(0));
         }
         folders.rolesHaveStarted();
         LOG.info("started as {} in {}", new TreeSet<>(roles), config.dataDir());

@@ -10,6 +10,7 @@ import io.cleave.server.store.BackupFile;
 import io.cleave.server.store.NewEpoch;
 import io.cleave.server.store.Restoration;
 import io.cleave.server.store.Retirement;
+import io.cleave.server.store.RollCall;
 import io.cleave.server.store.StockCopies;
 import io.cleave.server.store.StoreException;
 import io.cleave.server.store.StoreSession;
@@ -19,9 +20,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -44,6 +48,16 @@ public final class TableCommands {
                 names = "--accept-loss",
                 description = "Nodes or coordinators have run since, and what they acknowledged may be lost.")
         boolean acceptLoss;
+    }
+
+    static final class Stopped {
+        @Option(
+                names = "--stopped",
+                paramLabel = "NODE",
+                split = ",",
+                description = "Declares that these nodes, which give no answer, aren't running. One that is would go on"
+                        + " acknowledging appends that are then lost.")
+        Set<Integer> nodes = new TreeSet<>();
     }
 
     @Spec
@@ -98,7 +112,8 @@ public final class TableCommands {
                             names = "--old-store-is-gone",
                             description =
                                     "Goes on although something that doesn't answer listens at the old store's addresses.")
-                    boolean oldStoreIsGone) {
+                    boolean oldStoreIsGone,
+            @Mixin Stopped stopped) {
         try {
             Backup backup = Disk.load(file, Backup.FORMAT);
             Instant taken = Instant.ofEpochMilli(backup.takenAtMs());
@@ -109,6 +124,9 @@ public final class TableCommands {
             }
             try (StoreSession store = OwnMembers.require(connect(config), Config.read(config))) {
                 Restoration restoration = new Restoration(store.repeatingLostCalls());
+                if (since.acceptLoss) {
+                    restoration.refusingSilentNodesBut(stopped.nodes);
+                }
                 Retirement.Silence silence = oldStoreIsGone ? Retirement.Silence.IGNORE : Retirement.Silence.REFUSE;
                 done(Retirement.retireSourceOf(backup, restoration, Config.read(config), since.stayedStopped, silence));
                 Snapshot table = restoration.restore(backup, since.acceptLoss);
@@ -139,7 +157,8 @@ public final class TableCommands {
             footer = "%nExample:%n  cleave table accept-loss --config /etc/cleave/cleave.properties --yes")
     int acceptLoss(
             @Option(names = "--config", required = true, paramLabel = "FILE", description = CONFIG) Path config,
-            @Option(names = "--yes", description = "Confirms that acknowledged records may be lost.") boolean yes) {
+            @Option(names = "--yes", description = "Confirms that acknowledged records may be lost.") boolean yes,
+            @Mixin Stopped stopped) {
         if (!yes) {
             return refused(
                     "this loses the records that the store doesn't know of, can empty the topics that have moved since, and"
@@ -148,7 +167,10 @@ public final class TableCommands {
         }
         long startedAtNanos = CommandStart.nanos();
         try (StoreSession store = connect(config)) {
-            Snapshot table = new NewEpoch(store).acceptLoss(startedAtNanos);
+            Snapshot table = new NewEpoch(store)
+                    .acceptLoss(
+                            startedAtNanos,
+                            listed -> new RollCall(store).checkNoneIsSilent(listed, stopped.nodes, RollCall.PATIENCE));
             return done(
                     "Cluster %s goes on from table version %d. Start its nodes and coordinators if they have exited."
                             .formatted(table.clusterId(), table.version()));

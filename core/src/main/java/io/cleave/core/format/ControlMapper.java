@@ -85,6 +85,7 @@ final class ControlMapper {
                 .setSlowWriteMs(symptoms.slowWriteMs())
                 .setDiskHangs(symptoms.diskHangs())
                 .setExpiryFails(symptoms.expiryFails())
+                .setLossReports(symptoms.lossReports())
                 .build();
     }
 
@@ -94,7 +95,8 @@ final class ControlMapper {
                 List.copyOf(proto.getUnreachableNodesList()),
                 proto.getSlowWriteMs(),
                 proto.getDiskHangs(),
-                proto.getExpiryFails());
+                proto.getExpiryFails(),
+                proto.getLossReports());
     }
 
     private static ControlProto.Heartbeat toProto(Control.Heartbeat heartbeat) {

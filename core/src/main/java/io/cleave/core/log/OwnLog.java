@@ -243,6 +243,10 @@ public final class OwnLog {
         }
     }
 
+    public long entriesDurable() {
+        return entriesDurable;
+    }
+
     public long lastDurableNanos() {
         return lastDurableNanos;
     }

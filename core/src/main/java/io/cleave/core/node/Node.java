@@ -40,7 +40,9 @@ import io.cleave.core.topic.TopicStateResult;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -67,6 +69,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     private final RelayReceiver relayReceiver;
     private Table table = Table.UNSEEDED;
     private @Nullable Owner owner;
+    private Map<Long, Long> acknowledgedBefore = Map.of();
     private long run;
     private long highestFence;
     private long heartbeatNanos = BRISK_HEARTBEAT_NANOS;
@@ -355,12 +358,23 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         return owner();
     }
 
+    /** By log id, how many entries this node has taken for durable, in its present log and in the one before. */
+    public Map<Long, Long> acknowledged() {
+        Owner current = owner();
+        Map<Long, Long> entries = new TreeMap<>(acknowledgedBefore);
+        if (current != null) {
+            entries.put(current.state.self.logId(), current.state.log.entriesDurable());
+        }
+        return entries;
+    }
+
     private @Nullable Owner owner() {
         if (owner != null && owner.isDeposed()) {
             environment
                     .events()
                     .accept("incarnation " + owner.state.self
                             + (leaving ? " has left" : " was deposed; joining again"));
+            acknowledgedBefore = Map.of(owner.state.self.logId(), owner.state.log.entriesDurable());
             owner = null;
             nextHeartbeatNanos = environment.clock().nanos();
         }

@@ -142,15 +142,17 @@ public sealed interface Control extends Message {
      * @param slowWriteMs how long the writes to its log take, if that is far too long, and otherwise 0
      * @param diskHangs whether a write to its own disk has gone unanswered for seconds
      * @param expiryFails whether its passes over old records keep failing
+     * @param lossReports how many of its reports that acknowledged records are gone stand
      */
     record Symptoms(
             boolean cutFromStore,
             List<Integer> unreachableNodes,
             long slowWriteMs,
             boolean diskHangs,
-            boolean expiryFails)
+            boolean expiryFails,
+            int lossReports)
             implements Control {
-        public static final Symptoms NONE = new Symptoms(false, List.of(), 0, false, false);
+        public static final Symptoms NONE = new Symptoms(false, List.of(), 0, false, false, 0);
     }
 
     /** Asks a range's owner how its topics and load are spread. */

@@ -298,7 +298,7 @@ final class ScriptedCluster implements Clock {
 
     private void speak(Actor node) {
         if (node.cutFromStore) {
-            coordinator.receive(node.info.peer(), new Control.Symptoms(true, List.of(), 0, false, false));
+            coordinator.receive(node.info.peer(), new Control.Symptoms(true, List.of(), 0, false, false, 0));
         }
         Member member = table.member(node.info.id());
         if (member == null || member.run() != node.run) {

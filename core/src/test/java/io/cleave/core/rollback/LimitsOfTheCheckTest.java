@@ -2,7 +2,6 @@ package io.cleave.core.rollback;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.table.Table;
 import java.util.List;
 import java.util.Optional;
@@ -17,7 +16,6 @@ class LimitsOfTheCheckTest {
         Optional<String> awaited = new WitnessQuorum(0, false)
                 .shortfall(table, List.of(new WitnessQuorum.Witness(0, true), new WitnessQuorum.Witness(1, true)));
 
-        KnownBug.stillShows(
-                "restarted-store-waits-for-nodes", () -> assertThat(awaited).isEmpty());
+        assertThat(awaited).hasValueSatisfying(whom -> assertThat(whom).contains("1 more of nodes [2, 3, 4]"));
     }
 }

@@ -93,6 +93,11 @@ final class HealthDiagnosis {
         List<String> problems = new ArrayList<>();
         name(
                 "node",
+                reporting(symptoms, each -> each.lossReports() > 0),
+                "acknowledged records may be lost; read the report in data.dir/losses there, and delete it once that is dealt with",
+                problems);
+        name(
+                "node",
                 reporting(symptoms, Symptoms::cutFromStore),
                 "no connection to the store, so the log can't move to other disks",
                 problems);

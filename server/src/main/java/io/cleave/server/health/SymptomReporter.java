@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 
 /** Tells the lease holder what is wrong with this process. A healthy one sends nothing. It runs on the peers' thread. */
 public final class SymptomReporter {
@@ -21,6 +22,7 @@ public final class SymptomReporter {
     private final Optional<LatencyTotal> logWrites;
     private final BooleanSupplier diskHangs;
     private final BooleanSupplier expiryFails;
+    private final IntSupplier lossReports;
     private final ReachabilityProbe reachability;
     private final SlowWriteDetector slowWrites = new SlowWriteDetector();
     private Symptoms reported = Symptoms.NONE;
@@ -31,9 +33,11 @@ public final class SymptomReporter {
             ProcessContext process,
             Optional<LatencyTotal> logWrites,
             BooleanSupplier diskHangs,
-            BooleanSupplier expiryFails) {
+            BooleanSupplier expiryFails,
+            IntSupplier lossReports) {
         this.diskHangs = diskHangs;
         this.expiryFails = expiryFails;
+        this.lossReports = lossReports;
         this.process = process;
         this.logWrites = logWrites;
         reachability = new ReachabilityProbe(process.peers().self(), process.peers()::machineAnswers);
@@ -44,8 +48,12 @@ public final class SymptomReporter {
             ProcessContext process,
             Optional<LatencyTotal> logWrites,
             BooleanSupplier diskHangs,
-            BooleanSupplier expiryFails) {
-        process.peers().repeat(CHECK_INTERVAL, new SymptomReporter(process, logWrites, diskHangs, expiryFails)::check);
+            BooleanSupplier expiryFails,
+            IntSupplier lossReports) {
+        process.peers()
+                .repeat(
+                        CHECK_INTERVAL,
+                        new SymptomReporter(process, logWrites, diskHangs, expiryFails, lossReports)::check);
     }
 
     private void check() {
@@ -64,7 +72,8 @@ public final class SymptomReporter {
                 unreachable,
                 slowWrites.slowWriteMs(),
                 diskHangs.getAsBoolean(),
-                expiryFails.getAsBoolean());
+                expiryFails.getAsBoolean(),
+                lossReports.getAsInt());
         boolean isDue = !now.equals(reported) || (isNewSecond && !now.equals(Symptoms.NONE));
         if (isDue && table.leader().fence() > 0) {
             process.peers().send(table.leader().peer(), now);

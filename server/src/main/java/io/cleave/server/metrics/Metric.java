@@ -59,6 +59,14 @@ public enum Metric {
     REPAIRED_BYTES_TOTAL(Source.NODE, Type.COUNTER, "What this node has copied or checked for repair."),
     SCRUBBED_BYTES_TOTAL(Source.NODE, Type.COUNTER, "What the scrub has read back from this node's disk."),
     GROUPS(Source.NODE, Type.GAUGE, "Consumer groups that the node coordinates."),
+    COMMITS_BEYOND_END(
+            Source.NODE,
+            Type.GAUGE,
+            "Offsets of this node's groups that lie beyond their partition's end. A consumer commits those only if records were lost."),
+    LOSS_REPORTS(
+            Source.NODE,
+            Type.GAUGE,
+            "Reports in data.dir/losses, each of a log that ends before entries that were acknowledged."),
     GROUP_LAG_RECORDS(
             Source.NODE,
             Type.GAUGE,

@@ -12,6 +12,7 @@ import io.cleave.core.protocol.Directory;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Samples;
+import io.cleave.server.util.IntervalLimiter;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -26,12 +27,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Measures how far behind the groups that this node coordinates are. A scrape, or the console, gets the last measurement and starts the next,
  * so it never waits for other nodes, and a node that nobody asks measures nothing.
  */
 final class GroupLagMonitor {
+    private static final Logger LOG = LoggerFactory.getLogger(GroupLagMonitor.class);
     private static final int MAX_EXPORTED_GROUPS = 100;
 
     /** Groups that are read together share their questions to owners, and the log writes that those wait for. */
@@ -45,13 +49,15 @@ final class GroupLagMonitor {
     /** After the next one was due, a measurement is shown for this long, which covers the usual scrape intervals. */
     private static final Duration MAX_OVERDUE = Duration.ofMinutes(3);
 
-    private record Measurement(int groups, List<GroupLag> worst, long beganAtNanos, long nextDueAtNanos) {}
+    private record Measurement(
+            int groups, List<GroupLag> worst, long beyondEnd, long beganAtNanos, long nextDueAtNanos) {}
 
     private final GroupBroker groups;
     private final Function<Collection<PartitionRef>, Map<PartitionRef, Long>> endOffsets;
     private final Executor background;
+    private final IntervalLimiter warnings = new IntervalLimiter(Duration.ofMinutes(1));
     private final AtomicBoolean measuring = new AtomicBoolean();
-    private volatile Measurement last = new Measurement(0, List.of(), 0, System.nanoTime() - MAX_OVERDUE.toNanos());
+    private volatile Measurement last = new Measurement(0, List.of(), 0, 0, System.nanoTime() - MAX_OVERDUE.toNanos());
 
     /** @param endOffsets as {@link EndOffsets#read} */
     GroupLagMonitor(
@@ -66,6 +72,7 @@ final class GroupLagMonitor {
     void collect(Samples samples) {
         latest().ifPresent(shown -> {
             samples.add(Metric.GROUPS, shown.groups());
+            samples.add(Metric.COMMITS_BEYOND_END, shown.beyondEnd());
             shown.worst().stream()
                     .filter(group -> group.lag() != GroupLag.UNKNOWN)
                     .forEach(group -> samples.add(Metric.GROUP_LAG_RECORDS, group.lag(), group.id()));
@@ -102,6 +109,7 @@ final class GroupLagMonitor {
                 listed.get().groups().stream().map(GroupResponse.Summary::id).toList();
         Map<String, Long> lags = new HashMap<>();
         long lookUps = 0;
+        long beyondEnd = 0;
         for (int from = 0; from < ids.size(); from += GROUPS_PER_BATCH) {
             Map<String, Map<PartitionRef, Long>> committed =
                     committedOffsets(ids.subList(from, Math.min(ids.size(), from + GROUPS_PER_BATCH)));
@@ -109,6 +117,7 @@ final class GroupLagMonitor {
                     .flatMap(offsets -> offsets.keySet().stream())
                     .collect(Collectors.toSet()));
             committed.forEach((group, offsets) -> lagOf(offsets, ends).ifPresent(lag -> lags.put(group, lag)));
+            beyondEnd += countBeyond(committed, ends);
             lookUps += committed.values().stream().mapToLong(Map::size).sum();
         }
         return new Measurement(
@@ -122,6 +131,7 @@ final class GroupLagMonitor {
                         .sorted(GroupLag.FURTHEST_BEHIND)
                         .limit(MAX_EXPORTED_GROUPS)
                         .toList(),
+                beyondEnd,
                 beganAtNanos,
                 System.nanoTime()
                         + SHORTEST_REST
@@ -156,6 +166,34 @@ final class GroupLagMonitor {
             }
         });
         return byPartition;
+    }
+
+    /** The ends were read after the offsets, so a reader that has kept up isn't among them. */
+    private long countBeyond(Map<String, Map<PartitionRef, Long>> committed, Map<PartitionRef, Long> ends) {
+        long count = 0;
+        for (Map.Entry<String, Map<PartitionRef, Long>> group : committed.entrySet()) {
+            for (Map.Entry<PartitionRef, Long> offset : group.getValue().entrySet()) {
+                long end = ends.getOrDefault(offset.getKey(), Long.MAX_VALUE);
+                if (offset.getValue() > end) {
+                    count++;
+                    warnOfCommit(group.getKey(), offset.getKey(), offset.getValue(), end);
+                }
+            }
+        }
+        return count;
+    }
+
+    private void warnOfCommit(String group, PartitionRef partition, long offset, long end) {
+        if (warnings.isDue()) {
+            LOG.warn(
+                    "group {} has committed offset {} of partition {} of topic {}, which ends at {}. If it had read that"
+                            + " far, records were lost",
+                    group,
+                    offset,
+                    partition.index(),
+                    partition.topic(),
+                    end);
+        }
     }
 
     /** Empty if an end is unknown, since a partial sum would look like a group that is catching up. */

@@ -24,6 +24,8 @@ import io.cleave.server.context.ProcessContext;
 import io.cleave.server.kafka.KafkaFront;
 import io.cleave.server.kafka.memory.AppendGate;
 import io.cleave.server.log.NodeLogs;
+import io.cleave.server.log.WriterWitness;
+import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Monitored;
 import io.cleave.server.metrics.Samples;
 import io.cleave.server.util.ConfigException;
@@ -32,6 +34,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -62,6 +65,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
     private final ThreadPoolExecutor background = new ThreadPoolExecutor(
             2, 2, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), task -> new Thread(task, "node-background"));
     private final NodeLogs logs;
+    private final WriterWitness witness;
     private final KafkaFront front;
     private final Node node;
     private final NodeMonitor monitor;
@@ -85,6 +89,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
         thread = new NodeThread(config.duration(Setting.LOG_LINGER), gate);
         background.allowCoreThreadTimeOut(true);
         logs = process.logEngine().forNode(process.store(), process.tables()::current);
+        witness = new WriterWitness(config.dataDir(), process.store(), process.tables()::current);
         front = new KafkaFront(process, thread, thread, thread, gate, logs.logs());
         NodeEnvironment environment = new NodeEnvironment(
                 process.peers(),
@@ -146,6 +151,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
         role.logs.start(process.peers(), process.tables());
         role.front.start();
         role.thread.start(role.node, role::afterTick);
+        role.witness.start(role::acknowledged);
         if (!process.config().flag(Setting.SMALL) && Runtime.getRuntime().maxMemory() >= MIN_HEAP_FOR_WARMUP) {
             Thread warmup = new Thread(NodeRole::warmUp, "node-warmup");
             warmup.setDaemon(true);
@@ -186,6 +192,10 @@ public final class NodeRole implements Monitored, AutoCloseable {
         return logs.expiryFails();
     }
 
+    public int lossReports() {
+        return witness.reports();
+    }
+
     public LatencyTotal logWriteLatencies() {
         return node.latencies().logWrites();
     }
@@ -207,6 +217,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
         groupLag.collect(samples);
         front.collect(samples);
         logs.collect(samples);
+        samples.add(Metric.LOSS_REPORTS, witness.reports());
     }
 
     private void deliver(Address from, Message message) {
@@ -226,6 +237,12 @@ public final class NodeRole implements Monitored, AutoCloseable {
                 node.receive(from, message);
             });
         }
+    }
+
+    private CompletableFuture<Map<Long, Long>> acknowledged() {
+        CompletableFuture<Map<Long, Long>> answer = new CompletableFuture<>();
+        thread.post(unused -> answer.complete(node.acknowledged()));
+        return answer;
     }
 
     private void sampleMachine() {
@@ -272,6 +289,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
 
     @Override
     public void close() {
+        witness.close();
         front.close();
         thread.close();
         logs.close();

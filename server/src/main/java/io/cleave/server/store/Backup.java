@@ -4,9 +4,6 @@ import io.cleave.core.format.Format;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Snapshot;
 import io.cleave.core.table.Table;
-import java.io.IOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -26,7 +23,6 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
     public static final Format<Backup> FORMAT = StoreFormats.BACKUP;
 
     private static final int ATTEMPTS = 20;
-    private static final int CONNECT_MS = 500;
 
     /** @param path below the cluster's root */
     public record Znode(String path, byte[] data) {}
@@ -127,12 +123,7 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
     }
 
     static boolean listens(Address address) {
-        try (Socket socket = new Socket()) {
-            socket.connect(new InetSocketAddress(address.host(), address.port()), CONNECT_MS);
-            return true;
-        } catch (IOException silent) {
-            return false;
-        }
+        return PortProbe.at(address) == PortProbe.LISTENS;
     }
 
     static List<Znode> readOthers(ZooKeeper client, Layout layout, List<String> own)

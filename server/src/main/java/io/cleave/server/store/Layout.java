@@ -65,6 +65,16 @@ public record Layout(String root) {
         return path.startsWith(claim(""));
     }
 
+    /** See {@link RollCall}. No cluster's root has a dot in its name. */
+    String rollCall() {
+        return root + "/roll.call";
+    }
+
+    /** A node's id follows. */
+    String answersTo(long call) {
+        return rollCall() + "." + call + ".";
+    }
+
     /** Has a child for each node that has checked the store since it started. See {@link Witnesses}. */
     String witnesses() {
         return root + "/witnesses";

@@ -7,6 +7,7 @@ import io.cleave.core.table.Snapshot;
 import io.cleave.core.table.Table;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.zookeeper.Op;
 
@@ -38,18 +39,25 @@ public final class NewEpoch {
         layout = new Layout(session.root());
     }
 
-    /** For a command that begins now. */
-    public Snapshot acceptLoss() {
-        return acceptLoss(System.nanoTime());
+    /** For a command that begins now, and asks after no node. */
+    Snapshot acceptLoss() {
+        return acceptLoss(System.nanoTime(), table -> {});
     }
 
     /**
      * Gives up whatever the store lacks, and returns the table that the cluster goes on from.
      *
      * @param startedAtNanos when the operator gave the command. It stops if another run has begun since
+     * @param checkNodes throws if the table's nodes stand in the way. Nothing has been changed by then
      */
-    public Snapshot acceptLoss(long startedAtNanos) {
-        StoreRecord.Stored found = recordOf(load().clusterId());
+    public Snapshot acceptLoss(long startedAtNanos, Consumer<Snapshot> checkNodes) {
+        Snapshot listed = load();
+        StoreRecord seen = recordOf(listed.clusterId()).value();
+        if (seen.isKnownAt(session.location()) && !seen.isRetired()) {
+            checkNodes.accept(listed);
+        }
+        // Again, since the nodes that have answered may have objected too.
+        StoreRecord.Stored found = recordOf(listed.clusterId());
         StoreRecord record = found.value();
         if (!record.isKnownAt(session.location())) {
             throw new StoreException("this may be a copy of the store, which the cluster has only used with "

@@ -2,6 +2,7 @@ package io.cleave.server.store;
 
 import com.google.common.collect.Lists;
 import io.cleave.core.rollback.EpochChange;
+import io.cleave.core.rollback.SilentNodes;
 import io.cleave.core.rollback.TableMark;
 import io.cleave.core.table.Snapshot;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class Restoration {
     private final StoreSession session;
     private final Layout layout;
     private final long versionsSkipped;
+    private Optional<Set<Integer>> declaredStopped = Optional.empty();
 
     public Restoration(StoreSession session) {
         this(session, VERSIONS_SKIPPED);
@@ -35,6 +37,21 @@ public final class Restoration {
         this.session = session;
         this.versionsSkipped = versionsSkipped;
         this.layout = new Layout(session.root());
+    }
+
+    /** For a restore that begins a new epoch: it refuses while any other node gives no sign of being stopped. */
+    public Restoration refusingSilentNodesBut(Set<Integer> stopped) {
+        declaredStopped = Optional.of(stopped);
+        return this;
+    }
+
+    void checkStopped(Snapshot table) {
+        Backup.checkStopped(table);
+        declaredStopped
+                .flatMap(stopped -> SilentNodes.objection(PortProbe.notStopped(SilentNodes.among(table, stopped))))
+                .ifPresent(why -> {
+                    throw new StoreException(why);
+                });
     }
 
     /** Fewer only in tests, which skip few versions. */
@@ -94,7 +111,7 @@ public final class Restoration {
     private record Beginning(Fence premise, List<Op> edits) {}
 
     private Beginning inspect(Backup backup) {
-        Backup.checkStopped(backup.table());
+        checkStopped(backup.table());
         session.createPath(layout.root());
         session.catchUp();
         List<String> found = session.ownNodes();

@@ -85,7 +85,7 @@ public final class Retirement {
         long version = new TableReader(old).version();
         if (version > backup.table().version()) {
             // Nodes may have joined or moved since the backup.
-            new TableReader(old).load().ifPresent(newest -> Backup.checkStopped(newest.snapshot()));
+            new TableReader(old).load().ifPresent(newest -> restoration.checkStopped(newest.snapshot()));
         }
         if (stayedStopped && version > backup.table().version()) {
             throw new StoreException(

@@ -25,8 +25,18 @@ class ClusterHealthTest {
     }
 
     @Test
+    void aNodeThatReportsALossIsNamed() {
+        Control.Symptoms witness = new Control.Symptoms(false, List.of(), 0, false, false, 1);
+
+        assertThat(HealthDiagnosis.ofSymptoms(new ClusterSymptoms(Map.of(2, witness), List.of(), List.of(), 0)))
+                .singleElement()
+                .asString()
+                .startsWith("node 2: acknowledged records may be lost");
+    }
+
+    @Test
     void aNodeWhoseRecordsDoNotExpireIsNamed() {
-        Control.Symptoms failing = new Control.Symptoms(false, List.of(), 0, false, true);
+        Control.Symptoms failing = new Control.Symptoms(false, List.of(), 0, false, true, 0);
 
         assertThat(HealthDiagnosis.ofSymptoms(new ClusterSymptoms(Map.of(2, failing), List.of(), List.of(), 0)))
                 .singleElement()

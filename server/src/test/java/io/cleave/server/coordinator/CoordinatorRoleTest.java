@@ -3,7 +3,6 @@ package io.cleave.server.coordinator;
 import static io.cleave.server.store.LocalEnsemble.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Change;
@@ -201,8 +200,7 @@ class CoordinatorRoleTest {
 
         assertThat(veteran.identity().clusterId()).isEqualTo("the-old-cluster");
         long version = new TableReader(veteran.store()).newestVersion();
-        KnownBug.stillShows(
-                "second-ring-beside-unlisted-nodes", () -> assertThat(version).isZero());
+        assertThat(version).as("a limit of the fault model").isPositive();
     }
 
     @Test

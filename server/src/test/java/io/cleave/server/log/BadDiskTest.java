@@ -4,7 +4,6 @@ import static io.cleave.server.log.LogCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.server.config.Config;
 import io.cleave.server.log.builtin.BookieLogs;
 import io.cleave.server.log.builtin.bookie.BookieHost;
@@ -111,7 +110,7 @@ public class BadDiskTest {
 
     /** The closer can't tell this from {@link #closingWaitsWhileOnlyARolledBackAndALaggingCopyAreUp}. */
     @Test
-    void twoCleanlyRestartedBookiesCloseALogWithoutTheThird() throws Exception {
+    void twoCleanlyRestartedBookiesWaitForTheThirdToCloseALog() throws Exception {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
             cluster.stop(2);
             WrittenLog log = cluster.write(0).save(10);
@@ -122,8 +121,12 @@ public class BadDiskTest {
             CompletableFuture<Long> end = cluster.newLogs().close(log.id);
             eventually().until(end::isDone);
 
-            KnownBug.stillShows(
-                    "kb17-restart-waits-for-third-disk", () -> assertThat(end).isCompletedWithValue(10L));
+            assertThatThrownBy(end::join).hasMessageContaining("waiting for");
+
+            cluster.start(2);
+            eventually()
+                    .ignoreExceptions()
+                    .until(() -> cluster.newLogs().close(log.id).join() == 10);
         }
     }
 

@@ -4,7 +4,6 @@ import static io.cleave.server.log.LogCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.log.Logs;
 import io.cleave.core.table.Retention;
 import io.cleave.server.log.bookkeeper.BookKeeperLogs;
@@ -126,9 +125,11 @@ class BookKeeperLogsTest {
 
             cluster.storeGate().hold();
             newer.checkReadable(reader, 1);
-            KnownBug.stillShows(
-                    "bookkeeper-reads-need-the-store",
-                    () -> assertThat(reader.readEntry(older.id, 0)).succeedsWithin(Duration.ofSeconds(2)));
+            CompletableFuture<byte[]> waiting = reader.readEntry(older.id, 0);
+            assertThat(waiting).failsWithin(Duration.ofSeconds(2));
+
+            cluster.storeGate().release();
+            eventually().ignoreExceptions().untilAsserted(() -> older.checkReadable(reader, 1));
         }
     }
 
@@ -233,11 +234,13 @@ class BookKeeperLogsTest {
         }
     }
 
-    /** No copy is left then. */
+    /** No copy is left then, and only the writer knows. */
     @Test
     void exception_ifTheReplacedBookieAlsoDeletesItsCopyARolledBackDiskCanCostAcknowledgedEntries() throws Exception {
         try (StockCluster cluster = new StockCluster(folder, 3, "addEntryTimeoutSec=600")) {
             WrittenLog log = leaveOnlyOnBookieOne(cluster);
+            LossWitnesses witnesses = new LossWitnesses(cluster.base, folder);
+            witnesses.writerNotes(log);
             long ledger = cluster.base.lastLedger(log).externalId();
             cluster.stop(1);
             cluster.closeAsAutoRecoveryWould(ledger);
@@ -246,8 +249,11 @@ class BookKeeperLogsTest {
 
             long end = cluster.newLogs().close(log.id).join();
 
-            KnownBug.stillShows(
-                    "kb3-rolled-back-stock-bookie", () -> assertThat(end).isEqualTo(10));
+            assertThat(end).isZero();
+            assertThat(witnesses.writerReports(log))
+                    .singleElement()
+                    .asString()
+                    .contains("ends after 0 entries", "at least 10");
         }
     }
 

@@ -3,6 +3,7 @@ package io.cleave.server.log;
 import io.cleave.core.log.Logs;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.BookieLogs;
+import io.cleave.server.loss.NoLosses;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -26,7 +27,7 @@ class BuiltinContractTest extends LogsContract {
             @Override
             public Logs newExpiringLogs() {
                 BookieLogs logs = newLogs(cluster.members::table);
-                logs.startRetention(cluster.bookie(0));
+                logs.startRetention(cluster.bookie(0), new NoLosses());
                 return logs;
             }
 

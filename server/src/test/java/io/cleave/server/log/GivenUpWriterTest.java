@@ -3,7 +3,8 @@ package io.cleave.server.log;
 import static io.cleave.server.log.LogCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.knownbugs.KnownBug;
+import io.cleave.core.rollback.EpochChange;
+import io.cleave.core.rollback.TableMark;
 import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
 import io.cleave.server.log.builtin.BookieLogs;
@@ -55,14 +56,32 @@ class GivenUpWriterTest {
         eventually().during(Duration.ofSeconds(1)).until(() -> log.durable == ENTRIES);
     }
 
+    /** So an operator must declare such nodes stopped. */
     @Test
-    void itGoesOnWhileTwoOfItsBookiesAreCutOffWithIt() throws Exception {
+    void whileTwoOfItsBookiesAreCutOffWithItItGoesOnAndReportsThatWhenItIsBack(@TempDir Path folder) throws Exception {
         cluster.restart(2);
+        cluster.storeFirstCommitOfEpoch(System.currentTimeMillis() - 1);
+        LossWitnesses witnesses = new LossWitnesses(cluster, folder);
 
-        log.save(1);
+        witnesses.writerNotes(log.save(1));
 
-        KnownBug.stillShows(
-                "cut-off-nodes-outlive-their-epoch",
-                () -> assertThat(log.durable).isEqualTo(ENTRIES));
+        assertThat(witnesses.writerReports(tableOfANewEpoch()))
+                .singleElement()
+                .asString()
+                .contains("ends after 0 entries", "at least " + (ENTRIES + 1));
+    }
+
+    @Test
+    void whatItAcknowledgedBeforeTheNewEpochIsPartOfTheAcceptedLoss(@TempDir Path folder) throws Exception {
+        LossWitnesses witnesses = new LossWitnesses(cluster, folder);
+        witnesses.writerNotes(log);
+
+        cluster.storeFirstCommitOfEpoch(System.currentTimeMillis() + 1);
+
+        assertThat(witnesses.writerReports(tableOfANewEpoch())).isEmpty();
+    }
+
+    private Table tableOfANewEpoch() {
+        return new Table(EpochChange.after(cluster.members.evict(0).table().snapshot(), TableMark.NONE, 0));
     }
 }

@@ -117,6 +117,18 @@ public final class LogCluster implements AutoCloseable {
         }
     }
 
+    /** A session that checks nothing takes its epoch to begin with the first version. */
+    void storeFirstCommitOfEpoch(long atMs) throws Exception {
+        String table = session.root() + "/table";
+        session.current()
+                .multi(List.of(
+                        session.creation(table, new byte[0]),
+                        session.creation(table + "/commits", new byte[0]),
+                        session.creation(
+                                table + "/commits/1",
+                                Formats.COMMIT.encode(new Commit(1, 1, 1, 1, atMs, "test", "test", List.of())))));
+    }
+
     /** As in a store from before the log began. */
     public void forgetChainOf(WrittenLog log) throws Exception {
         session.current().delete(session.root() + "/logs/" + log.id, -1);

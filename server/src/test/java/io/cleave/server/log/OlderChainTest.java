@@ -4,7 +4,6 @@ import static io.cleave.server.log.LogCluster.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.rollback.EpochChange;
 import io.cleave.core.rollback.TableMark;
 import io.cleave.core.table.Incarnation;
@@ -122,15 +121,29 @@ class OlderChainTest {
     }
 
     @Test
-    void aLaterLedgerIsGivenUpWhileItsOnlyHolderIsAwayAndNotListed() throws Exception {
+    void aLedgerThatWasGivenUpWhileItsOnlyHolderWasNotListedIsReportedAndKept(@TempDir Path folder) throws Exception {
         beginASecondLedger();
         copyToANewNode();
         cluster.members.forget(3);
         giveUpDisksOf(0, 1, 2);
 
-        long end = endFoundBy(heir());
+        assertThat(endFoundBy(heir())).isEqualTo(5);
 
-        KnownBug.stillShows("moved-ledger-of-absent-node", () -> assertThat(end).isEqualTo(ENTRIES));
+        cluster.restart(3);
+        LossWitnesses witnesses = new LossWitnesses(cluster, folder);
+        Table restored = new Table(EpochChange.after(cluster.members.table().snapshot(), TableMark.NONE, 0));
+        assertThat(witnesses.diskReports(3, restored))
+                .singleElement()
+                .asString()
+                .contains("ends after 5 entries", "at least " + ENTRIES);
+
+        // The sweeper would now take the later ledger for expired.
+        cluster.chains.update(log.id, chain -> chain.expire(any -> true, false)).join();
+        witnesses.diskReports(3, restored);
+        assertThat(cluster.bookie(3).bookie().store().ledgers()).contains(ledgerId);
+        witnesses.dismissAll();
+        assertThat(witnesses.diskReports(3, restored)).isEmpty();
+        assertThat(cluster.bookie(3).bookie().store().ledgers()).doesNotContain(ledgerId);
     }
 
     /** From entry 5 on. None of its nodes has anything of it. */

@@ -153,9 +153,9 @@ class NewEpochTest {
     @Test
     void aCommandThatWakesOnlyAfterASecondRunBeginsNoFurtherEpoch() {
         long longAgo = System.nanoTime() - Duration.ofHours(1).toNanos();
-        long version = new NewEpoch(tool, SKIPPED).acceptLoss(longAgo).version();
+        long version = new NewEpoch(tool, SKIPPED).acceptLoss(longAgo, table -> {}).version();
 
-        assertThatThrownBy(() -> new NewEpoch(tool, SKIPPED).acceptLoss(longAgo))
+        assertThatThrownBy(() -> new NewEpoch(tool, SKIPPED).acceptLoss(longAgo, table -> {}))
                 .hasMessageContaining("its result stands");
 
         assertThat(stored().version()).isEqualTo(version);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.core.access.Right;
 import io.cleave.core.access.Token;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.Address;
 import io.cleave.core.rollback.EpochChange;
 import io.cleave.core.rollback.LostSettings;
@@ -39,7 +38,6 @@ import java.util.Optional;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongFunction;
-import java.util.stream.Stream;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
@@ -359,7 +357,7 @@ class StoreVerifierTest {
     }
 
     @Test
-    void anOlderStoreIsBelievedWhileAllWhoKnowBetterAreAway() throws Exception {
+    void anOlderStoreIsBelievedOnlyWhileAllWhoKnowBetterAreAway() throws Exception {
         Path snapshot = store.snapshotTo(folder.resolve("snapshot"));
         admit(store, 2);
         start(2, store).close();
@@ -368,12 +366,10 @@ class StoreVerifierTest {
         start(1, store);
         await().until(() -> first.is(Level.CHECKED));
 
-        KnownBug.stillShows(
-                "older-store-unnoticed",
-                () -> assertThat(Stream.generate(() -> first.session().trust().await(Level.CONFIRMED))
-                                .limit(40)
-                                .anyMatch(confirmed -> confirmed))
-                        .isFalse());
+        await().until(() -> first.is(Level.CONFIRMED));
+
+        start(2, store);
+        first.awaitRefusal("as node 2 remembers");
     }
 
     @Test

@@ -51,6 +51,7 @@ import io.cleave.server.log.retention.Expirer;
 import io.cleave.server.log.retention.ExpiryForecast;
 import io.cleave.server.log.retention.RetentionWorker;
 import io.cleave.server.log.time.Scheduler;
+import io.cleave.server.loss.Losses;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Samples;
 import io.cleave.server.store.StoreSession;
@@ -238,14 +239,14 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     }
 
     /** Starts this node's share of expiring old ledgers, and the clearing of its own bookie, until {@link #close()}. */
-    public void startRetention(LocalBookie bookie) {
+    public void startRetention(LocalBookie bookie, Losses losses) {
         int node = config.number(Setting.NODE_ID);
         Expirer expirer = new Expirer(node, chains, scheduler, this::replayFrom, scheduler);
         DiskMonitor monitor = new DiskMonitor(bookie, tables, this::endGrain, scheduler);
         monitor.start();
         diskMonitor = monitor;
         RetentionWorker started = new RetentionWorker(
-                tables, monitor::usage, expirer, new DiskSweeper(node, chains, bookie, scheduler), scheduler);
+                tables, monitor::usage, expirer, new DiskSweeper(node, chains, bookie, losses, scheduler), scheduler);
         started.start();
         retentionWorker = started;
     }

@@ -17,6 +17,7 @@ import io.cleave.server.log.builtin.wire.ReservedMemory;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.loss.LossFolder;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Samples;
 import io.cleave.server.peer.ClusterIdentity;
@@ -137,7 +138,7 @@ public final class BuiltinEngine implements LogEngine {
             logs.startFollowingChains();
             logs.startRepair();
             logs.startScrub(bookie);
-            logs.startRetention(bookie);
+            logs.startRetention(bookie, new LossFolder(config.dataDir()));
         }
 
         @Override

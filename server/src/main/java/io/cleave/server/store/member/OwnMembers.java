@@ -5,12 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.cleave.core.ring.Address;
 import io.cleave.server.config.Config;
 import io.cleave.server.store.MemberStatus;
+import io.cleave.server.store.PortProbe;
 import io.cleave.server.store.StoreException;
 import io.cleave.server.store.StoreSession;
-import java.io.IOException;
-import java.net.ConnectException;
 import java.net.InetSocketAddress;
-import java.net.Socket;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -60,7 +58,9 @@ public final class OwnMembers {
                 return Optional.empty();
             }
             Address server = addressOf(member.get());
-            boolean certain = refusesPolls(server);
+            boolean certain = PortProbe.at(new Address(
+                            server.host(), Ensemble.rollAddress(server).getPort()))
+                    == PortProbe.STOPPED;
             // A member that has just stopped refuses them too.
             client.exists(ASKED, false);
             return Optional.of(new Refused(server, certain));
@@ -94,15 +94,6 @@ public final class OwnMembers {
             Thread.sleep(ASK_AGAIN.toMillis());
         } while (System.nanoTime() - deadline < 0);
         return Optional.empty();
-    }
-
-    private static boolean refusesPolls(Address server) {
-        try (Socket socket = new Socket()) {
-            socket.connect(Ensemble.rollAddress(server), (int) PATIENCE.toMillis());
-            return false;
-        } catch (IOException e) {
-            return e instanceof ConnectException;
-        }
     }
 
     private static Address addressOf(InetSocketAddress member) {

@@ -9,6 +9,7 @@ import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Role;
 import io.cleave.server.config.Setting;
+import io.cleave.server.store.RollCall;
 import io.cleave.server.store.StoreException;
 import io.cleave.server.store.StoreSession;
 import io.cleave.server.store.StoreTrust;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.apache.zookeeper.Watcher;
@@ -37,6 +39,8 @@ public final class StoreVerifier implements AutoCloseable {
     private static final Duration LOOK_AGAIN = Duration.ofSeconds(1);
     private static final Duration AFTER_STORE_ERROR = Duration.ofMillis(20);
     private static final Duration EXPLAIN_EVERY = Duration.ofSeconds(10);
+
+    private static final long NO_CONNECTION = -1;
 
     /** Every node counts the witnesses while they arrive, so in a large cluster each must do that seldom. */
     private static final long COUNTING_GAP_MICROS_PER_MEMBER = 250;
@@ -54,6 +58,11 @@ public final class StoreVerifier implements AutoCloseable {
     private final AtomicBoolean checkDue = new AtomicBoolean();
     private final Watcher onWitness = event -> wake.release();
     private final Watcher onChange = event -> checkSoon();
+    private final AtomicLong watchedForCalls = new AtomicLong(NO_CONNECTION);
+    private final Watcher onRollCall = event -> {
+        watchedForCalls.set(NO_CONNECTION);
+        wake.release();
+    };
     private final Thread thread = new Thread(this::run, "store-verifier");
     private volatile Table table = Table.UNSEEDED;
     private volatile boolean closed;
@@ -214,6 +223,7 @@ public final class StoreVerifier implements AutoCloseable {
         }
         session.checkMember();
         hasUsedStore = true;
+        answerRollCall(cluster);
         if (cluster.isEmpty()) {
             return;
         }
@@ -231,6 +241,18 @@ public final class StoreVerifier implements AutoCloseable {
         }
         countWitnesses(round, current);
         forgetOlderMarks(round);
+    }
+
+    private void answerRollCall(String cluster) {
+        long connection = session.connections();
+        if (node != Incarnation.NONE.node() && watchedForCalls.getAndSet(connection) != connection) {
+            try {
+                new RollCall(session).answer(node, cluster, onRollCall);
+            } catch (StoreException e) {
+                watchedForCalls.set(NO_CONNECTION);
+                throw e;
+            }
+        }
     }
 
     /** A process is slow to notice that its connection has died, so it waits for an answer on the one that was checked. */

@@ -24,6 +24,7 @@ import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.time.Scheduler;
+import io.cleave.server.loss.NoLosses;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -277,7 +278,7 @@ class RetentionTest {
         // As from listings that are out of date.
         for (List<Long> logIds : List.of(List.<Long>of(), List.of(old.id))) {
             for (int node = 0; node < 3; node++) {
-                new DiskSweeper(node, cluster.chains, cluster.bookie(node), Scheduler.SYSTEM)
+                new DiskSweeper(node, cluster.chains, cluster.bookie(node), new NoLosses(), Scheduler.SYSTEM)
                         .sweep(Members.withRetention(cluster.members.table(), AT_ONCE), logIds);
             }
         }
@@ -351,7 +352,7 @@ class RetentionTest {
     private void sweep(int... nodes) throws Exception {
         for (int node : nodes) {
             ChainStore chains = cluster.newChains();
-            new DiskSweeper(node, chains, cluster.bookie(node), Scheduler.SYSTEM)
+            new DiskSweeper(node, chains, cluster.bookie(node), new NoLosses(), Scheduler.SYSTEM)
                     .sweep(
                             Members.withRetention(cluster.members.table(), AT_ONCE),
                             chains.survey().join().logIds());

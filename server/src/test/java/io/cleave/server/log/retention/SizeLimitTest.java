@@ -24,6 +24,7 @@ import io.cleave.server.log.builtin.wire.Envelope;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.time.Scheduler;
+import io.cleave.server.loss.NoLosses;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.util.List;
@@ -342,7 +343,7 @@ class SizeLimitTest {
     private void limitTo(long entries, Table known, ChainStore chains, LocalBookie disk) throws Exception {
         Table table = Members.withRetention(known, new Retention(Retention.DEFAULT.ageMs(), entries * ENTRY_BYTES));
         List<Long> logIds = chains.survey().join().logIds();
-        new DiskSweeper(DISK, chains, disk, Scheduler.SYSTEM).sweep(table, logIds);
+        new DiskSweeper(DISK, chains, disk, new NoLosses(), Scheduler.SYSTEM).sweep(table, logIds);
     }
 
     private long bytesOnDisk() throws Exception {

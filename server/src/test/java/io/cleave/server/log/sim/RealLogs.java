@@ -19,6 +19,7 @@ import io.cleave.server.log.builtin.BookieLogs;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
+import io.cleave.server.loss.NoLosses;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -174,7 +175,7 @@ final class RealLogs implements LogLayer {
         BookieLogs logs = newLogs(bookie.process, host.id(), host::table);
         logs.startRepair();
         logs.startScrub(bookie);
-        logs.startRetention(bookie);
+        logs.startRetention(bookie, new NoLosses());
         return logs;
     }
 

@@ -4,7 +4,9 @@ import io.cleave.server.log.builtin.disk.Entries.StillCheckingException;
 import io.cleave.server.log.builtin.disk.io.Fingerprint;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -20,6 +22,7 @@ import org.slf4j.LoggerFactory;
  * Compares the files with what the index says of them, so that the bookie vouches only for entries that are there. A file
  * is taken on trust while it has the {@link Fingerprint} that it was finished with. Any other is read through: one that has
  * been changed, cut short or deleted, one that a crash left unfinished, and one in which a reader has met damage.
+ * Another program's write can hide within one of the node's own, so each file is also read back once it is finished.
  */
 final class FileChecker implements EntryFiles.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(FileChecker.class);
@@ -29,6 +32,9 @@ final class FileChecker implements EntryFiles.Listener {
 
     private static final long BYTES_BETWEEN_SLEEPS = 1 << 20;
 
+    /** A node that writes faster than it reads back leaves its older files to the scrub. */
+    private static final int MAX_AWAITING_READ_BACK = 64;
+
     private final Path folder;
     private final Index index;
     private final Inventory inventory;
@@ -36,6 +42,13 @@ final class FileChecker implements EntryFiles.Listener {
     private final FrameReader reader;
     private final NavigableSet<FileId> unchecked =
             new ConcurrentSkipListSet<>(Comparator.comparingLong(FileId::number));
+
+    /** They are vouched for meanwhile, since nothing speaks against them. */
+    private final NavigableSet<FileId> awaitingReadBack =
+            new ConcurrentSkipListSet<>(Comparator.comparingLong(FileId::number));
+
+    /** What is left of the file that is being read back. */
+    private Iterator<FileLocation> readingBack = Collections.emptyIterator();
 
     /** The runs of the files up to this number have been counted. */
     private long countedThrough;
@@ -89,6 +102,10 @@ final class FileChecker implements EntryFiles.Listener {
             unchecked.add(file);
         } else if (seen.bytes() >= writtenBytes && !unchecked.contains(file)) {
             inventory.noteChecked(file, seen);
+            awaitingReadBack.add(file);
+            if (awaitingReadBack.size() > MAX_AWAITING_READ_BACK) {
+                awaitingReadBack.pollFirst();
+            }
         }
     }
 
@@ -129,6 +146,41 @@ final class FileChecker implements EntryFiles.Listener {
             readThrough(file);
             unchecked.remove(file);
         }
+    }
+
+    /** Goes on reading finished files back, for about that many bytes. Damage has its file read through, as a reader's does. */
+    void readBack(long bytes) throws IOException, InterruptedException {
+        long unpaced = 0;
+        try (ReadAheadBuffer readAhead = reader.beginVisit()) {
+            for (long left = bytes; left > 0 && hasMoreToReadBack(); ) {
+                FileLocation place = readingBack.next();
+                if (!reader.isReadable(readAhead, place)) {
+                    readingBack = Collections.emptyIterator();
+                    // It may have expired meanwhile.
+                    if (index.find(place.ledgerId(), place.id()).equals(Optional.of(place))) {
+                        unchecked.add(place.file());
+                        inventory.noteUnchecked(place.file());
+                    }
+                }
+                left -= place.end() - place.offset();
+                unpaced += place.end() - place.offset();
+                if (unpaced >= BYTES_BETWEEN_SLEEPS) {
+                    TimeUnit.NANOSECONDS.sleep(TimeUnit.SECONDS.toNanos(unpaced) / BYTES_PER_SECOND);
+                    unpaced = 0;
+                }
+            }
+        }
+    }
+
+    private boolean hasMoreToReadBack() throws IOException {
+        while (!readingBack.hasNext()) {
+            FileId file = awaitingReadBack.pollFirst();
+            if (file == null) {
+                return false;
+            }
+            readingBack = index.placesIn(file).iterator();
+        }
+        return true;
     }
 
     /** Counts ahead of time, so that the questions after a restart cost a few look-ups each. */

@@ -15,6 +15,9 @@ public final class FileWatcher {
     /** A disk with tens of thousands of files is looked over less often. */
     private static final int PAUSE_PER_WORK = 50;
 
+    /** In each round. That takes half a second, and makes about 20 MiB/s with the pause. */
+    private static final long READ_BACK_BYTES = 32 << 20;
+
     private final EntryStore store;
     private final IntervalLimiter failureReports = new IntervalLimiter(Duration.ofMinutes(1));
     private long lookAgainAt = System.nanoTime();
@@ -38,6 +41,7 @@ public final class FileWatcher {
                 store.checker().countFinishedFiles();
             }
             store.freeUnusedSpace();
+            store.checker().readBack(READ_BACK_BYTES);
         } catch (IOException e) {
             if (!Thread.currentThread().isInterrupted() && failureReports.isDue()) {
                 LOG.warn("the bookie can't check its files for now: {}", e.toString());

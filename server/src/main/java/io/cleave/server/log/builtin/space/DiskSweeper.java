@@ -12,6 +12,7 @@ import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.retention.Sweeper;
 import io.cleave.server.log.time.Scheduler;
+import io.cleave.server.loss.Losses;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +36,7 @@ public final class DiskSweeper implements Sweeper {
     private final ChainStore chains;
     private final DistrustingBookie bookie;
     private final Entries store;
+    private final DiskWitness witness;
     private final Scheduler scheduler;
 
     /** The number of the file that is being written, or is about to be. 0 until the first has been finished. */
@@ -42,7 +44,7 @@ public final class DiskSweeper implements Sweeper {
 
     private long fileBegunAtNanos;
 
-    public DiskSweeper(int node, ChainStore chains, LocalBookie host, Scheduler scheduler) {
+    public DiskSweeper(int node, ChainStore chains, LocalBookie host, Losses losses, Scheduler scheduler) {
         this.node = node;
         this.scheduler = scheduler;
         fileBegunAtNanos = scheduler.nanos();
@@ -50,6 +52,7 @@ public final class DiskSweeper implements Sweeper {
         this.chains = chains;
         bookie = host.bookie();
         store = bookie.store();
+        witness = new DiskWitness(node, store, losses);
     }
 
     @Override
@@ -58,11 +61,11 @@ public final class DiskSweeper implements Sweeper {
         Retention retention = table.retention();
         finishFileIfOlderThan(retention.grain());
         ChainLookup lookup = new ChainLookup(logIds, chains, scheduler);
-        forgetExpiredLedgers(lookup);
+        forgetExpiredLedgers(lookup, table);
         if (retention.limitsSize()) {
             new SizeLimiter(node, table, chains, lookup, bookie, scheduler)
                     .dropOldest(keptStretches(retention, lookup));
-            forgetExpiredLedgers(lookup);
+            forgetExpiredLedgers(lookup, table);
             deleteEmptiedFiles(retention, lookup);
         }
         for (Map.Entry<FileId, Set<Long>> file :
@@ -73,10 +76,12 @@ public final class DiskSweeper implements Sweeper {
         }
     }
 
-    private void forgetExpiredLedgers(ChainLookup lookup)
+    private void forgetExpiredLedgers(ChainLookup lookup, Table table)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
         for (long ledgerId : store.ledgers()) {
-            if (lookup.hasExpired(ledgerId)) {
+            // In this order, since a log may be closed in between.
+            boolean expired = lookup.hasExpired(ledgerId);
+            if (!witness.showsALoss(ledgerId, lookup, table) && expired) {
                 bookie.delete(ledgerId);
             }
         }

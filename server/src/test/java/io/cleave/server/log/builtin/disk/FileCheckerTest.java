@@ -3,7 +3,6 @@ package io.cleave.server.log.builtin.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.cleave.core.knownbugs.KnownBug;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
@@ -169,10 +168,24 @@ class FileCheckerTest {
         Files.setLastModifiedTime(fileOf(13), written);
         store.beginAnotherFile();
 
-        long missing = firstMissingOnceChecked();
+        assertThat(firstMissingOnceChecked()).as("until it is read back").isEqualTo(20);
+        for (int entry = 0; entry < 20; entry++) {
+            store.checker().readBack(1);
+        }
 
-        KnownBug.stillShows(
-                "overwrite-within-a-write", () -> assertThat(missing).isEqualTo(13));
+        assertThat(firstMissingOnceChecked()).isEqualTo(13);
+    }
+
+    @Test
+    void aFileThatExpiresWhileItIsReadBackIsNotTakenForDamaged() throws Exception {
+        store.checker().readBack(1);
+        store.forgetBelow(LEDGER, 10);
+        store.delete(store.fileSizes().keySet().iterator().next());
+
+        store.checker().readBack(Long.MAX_VALUE);
+
+        assertThat(store.firstMissing(LEDGER, 10)).isEqualTo(20);
+        assertThat(store.damagedLedgers()).isEmpty();
     }
 
     @Test
