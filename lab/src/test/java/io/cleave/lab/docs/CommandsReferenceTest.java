@@ -27,7 +27,7 @@ class CommandsReferenceTest {
     private static final String INTRODUCTION = """
             # Commands
 
-            <!-- Generated from the commands' help. Run formats/regenerate --no-folder after changing that. -->
+            <!-- Generated from the commands' help. Run formats/regenerate after changing that. -->
 
             These are all the subcommands of `cleave`. Each also takes `--help`. [The runbook](../operating/operations.md) says when to use which.
             """;
@@ -59,7 +59,7 @@ class CommandsReferenceTest {
             Files.writeString(PAGE, page);
         }
 
-        assertThat(PAGE).as("run formats/regenerate --no-folder").hasContent(page.toString());
+        assertThat(PAGE).as("run formats/regenerate").hasContent(page.toString());
     }
 
     private void addCommand(CommandSpec command, String level) {

@@ -17,7 +17,7 @@ class SettingsReferenceTest {
     private static final String INTRODUCTION = """
             # Server settings
 
-            <!-- Generated from Setting.java. Run formats/regenerate --no-folder after changing that. -->
+            <!-- Generated from Setting.java. Run formats/regenerate after changing that. -->
 
             A server reads these keys from a properties file when it starts. An unknown key or an ill-formed value stops the start.
             The release's `conf/cleave.properties` is a commented example, and [Deploying](../operating/deploying.md) shows how to use it.
@@ -45,7 +45,7 @@ class SettingsReferenceTest {
             Files.writeString(PAGE, page);
         }
 
-        assertThat(PAGE).as("run formats/regenerate --no-folder").hasContent(page.toString());
+        assertThat(PAGE).as("run formats/regenerate").hasContent(page.toString());
     }
 
     private static String defaultOf(Setting setting) {

@@ -47,7 +47,7 @@ class MetricsReferenceTest {
             Files.writeString(PAGE, page);
         }
 
-        assertThat(PAGE).as("run formats/regenerate --no-folder").hasContent(page.toString());
+        assertThat(PAGE).as("run formats/regenerate").hasContent(page.toString());
     }
 
     @Test
