@@ -25,7 +25,13 @@ record GatewayFolder(Path path) {
     }
 
     /** It listens on 127.0.0.1, beside its clients. */
-    ProcessBuilder command(int port, int metricsPort, List<Address> nodes, @Nullable KeyFolder keys, Sizing sizing) {
+    ProcessBuilder command(
+            int port,
+            int metricsPort,
+            List<Address> nodes,
+            @Nullable KeyFolder keys,
+            Sizing sizing,
+            List<String> jvmOptions) {
         List<String> arguments = new ArrayList<>(List.of(
                 "io.cleave.cli.Cleave", "gateway", "--listen=127.0.0.1:" + port, "--metrics=127.0.0.1:" + metricsPort));
         int stride = 1 + nodes.size() / MAX_BOOTSTRAP;
@@ -44,6 +50,7 @@ record GatewayFolder(Path path) {
         }
         List<String> command = new ArrayList<>(List.of(Programs.java()));
         command.addAll(sizing.gatewayOptions());
+        command.addAll(jvmOptions);
         // Java's launcher reads the file.
         command.add("@" + file);
         return new ProcessBuilder(command)

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,15 +23,16 @@ public final class GatewayProcess {
     private final LoopbackHosts ports = new LoopbackHosts();
     private final Host host = ports.claim("gateway");
     private final int port = host.kafkaPort();
-    private final IntFunction<ProcessBuilder> command;
+    private final Function<List<String>, ProcessBuilder> command;
     private @Nullable Process process;
+    private List<String> jvmOptions = List.of();
     private boolean retired;
     private double cpuOfEarlierLives;
     private double cpuOfThisLife;
 
     GatewayProcess(Path path, Supplier<List<Address>> nodes, @Nullable KeyFolder keys, Sizing sizing) {
         folder = new GatewayFolder(path);
-        command = on -> folder.command(on, host.metricsPort(), nodes.get(), keys, sizing);
+        command = options -> folder.command(port, host.metricsPort(), nodes.get(), keys, sizing, options);
     }
 
     public String name() {
@@ -50,6 +51,11 @@ public final class GatewayProcess {
         return folder.log();
     }
 
+    /** Added to the lab's own from its next start on. */
+    public synchronized void setJvmOptions(List<String> options) {
+        jvmOptions = List.copyOf(options);
+    }
+
     /** Returns once it listens. Does nothing if it is running. */
     public void start() {
         Process started;
@@ -59,7 +65,7 @@ public final class GatewayProcess {
             }
             cpuOfEarlierLives += cpuOfThisLife;
             cpuOfThisLife = 0;
-            started = Programs.startTied(command.apply(port));
+            started = Programs.startTied(command.apply(jvmOptions));
             process = started;
         }
         folder.awaitListening(started, port);

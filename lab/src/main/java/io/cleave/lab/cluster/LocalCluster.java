@@ -36,12 +36,15 @@ public final class LocalCluster implements AutoCloseable {
     private final Hosts hosts;
     private final Sizing sizing;
     private final Layout layout;
+    private final List<String> jvmOptions;
     private final @Nullable KeyFolder keys;
     private final List<ServerProcess> processes = new CopyOnWriteArrayList<>();
     private final List<GatewayProcess> gateways = new CopyOnWriteArrayList<>();
     private boolean closed;
 
-    private LocalCluster(Path folder, ClusterSpec spec, Hosts hosts, Sizing sizing, boolean founding) {
+    private LocalCluster(
+            Path folder, ClusterSpec spec, Hosts hosts, Sizing sizing, boolean founding, List<String> jvmOptions) {
+        this.jvmOptions = jvmOptions;
         this.folder = folder;
         this.hosts = hosts;
         this.sizing = sizing;
@@ -56,7 +59,13 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public static LocalCluster start(Path folder, ClusterSpec spec, Hosts hosts) {
-        LocalCluster cluster = new LocalCluster(folder, spec, hosts, Sizing.ofThisMachine(spec.nodes()), true);
+        return start(folder, spec, hosts, List.of());
+    }
+
+    /** @param jvmOptions every process begins with these, for example to run it from another class path */
+    public static LocalCluster start(Path folder, ClusterSpec spec, Hosts hosts, List<String> jvmOptions) {
+        LocalCluster cluster =
+                new LocalCluster(folder, spec, hosts, Sizing.ofThisMachine(spec.nodes()), true, jvmOptions);
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::close, "lab-clean-up"));
         try {
             cluster.processes.forEach(ServerProcess::start);
@@ -74,8 +83,8 @@ public final class LocalCluster implements AutoCloseable {
      */
     public static LocalCluster startPart(Path folder, ClusterSpec spec, Fleet fleet, boolean founding) {
         Sizing sizing = Sizing.ofThisPart((spec.nodes() + fleet.nodeHosts() - 1) / fleet.nodeHosts());
-        LocalCluster cluster =
-                new LocalCluster(folder, spec.withMachines(fleet.nodeHosts()), fleet.places(), sizing, founding);
+        LocalCluster cluster = new LocalCluster(
+                folder, spec.withMachines(fleet.nodeHosts()), fleet.places(), sizing, founding, List.of());
         Runtime.getRuntime()
                 .addShutdownHook(new Thread(() -> cluster.processes.forEach(ServerProcess::retire), "lab-clean-up"));
         cluster.processes.forEach(ServerProcess::start);
@@ -83,7 +92,9 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private ServerProcess processAt(Layout.Place place, boolean founding) {
-        return new ServerProcess(folder, place, sizing, hosts.isHere(place.host()), founding);
+        ServerProcess process = new ServerProcess(folder, place, sizing, hosts.isHere(place.host()), founding);
+        process.setJvmOptions(jvmOptions);
+        return process;
     }
 
     /** Waits until every partition is served and every running node has joined. Throws if a process has crashed. */
@@ -163,6 +174,7 @@ public final class LocalCluster implements AutoCloseable {
             Invariant.check(!closed, "the cluster is closed");
             gateway = new GatewayProcess(
                     folder.resolve(GatewayProcess.PREFIX + gateways.size()), this::kafkaAddresses, keys, sizing);
+            gateway.setJvmOptions(jvmOptions);
             gateways.add(gateway);
         }
         gateway.start();

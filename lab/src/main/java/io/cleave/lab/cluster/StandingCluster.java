@@ -139,8 +139,8 @@ public final class StandingCluster implements AutoCloseable {
             List<Address> nodes = with(Role.NODE).stream()
                     .map(node -> node.config().address(Setting.KAFKA_PORT))
                     .toList();
-            Process process = pid.startDetached(
-                    gateway().command(KAFKA_PORT, GATEWAY_METRICS_PORT, nodes, isSecure() ? keys() : null, sizing));
+            Process process = pid.startDetached(gateway()
+                    .command(KAFKA_PORT, GATEWAY_METRICS_PORT, nodes, isSecure() ? keys() : null, sizing, List.of()));
             gateway().awaitListening(process, KAFKA_PORT);
         }
     }

@@ -45,9 +45,9 @@ public final class RunningCluster implements AutoCloseable {
         return new RunningCluster(LocalCluster.start(folder, ClusterSpec.of(workload.cluster()), hosts), null);
     }
 
-    /** For one machine's part of a run, which can't disturb the network. */
-    static RunningCluster of(LocalCluster part) {
-        return new RunningCluster(part, null);
+    /** For a cluster that runs already, such as one machine's part of a run. Its network can't be disturbed. */
+    public static RunningCluster of(LocalCluster cluster) {
+        return new RunningCluster(cluster, null);
     }
 
     public LocalCluster cluster() {

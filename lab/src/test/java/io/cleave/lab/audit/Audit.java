@@ -1,28 +1,21 @@
 package io.cleave.lab.audit;
 
 import io.cleave.core.table.EngineKind;
-import io.cleave.lab.audit.Evidence.Fate;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.GatewayProcess;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.net.Sandbox;
 import io.cleave.lab.net.VirtualNetwork;
 import io.cleave.lab.os.Folders;
-import io.cleave.server.admin.api.SplitView;
 import io.cleave.server.config.Setting;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -74,7 +67,7 @@ public final class Audit {
             e.printStackTrace(System.out);
         }
         // This also ends the cluster and the clients.
-        System.exit(audit.judge() ? 0 : 1);
+        System.exit(Verdict.print(audit.evidence, audit.retention, audit.seed, audit.folder) ? 0 : 1);
     }
 
     private ClusterSpec spec(Path keys) {
@@ -156,7 +149,7 @@ public final class Audit {
         }
 
         if (seed >= FIRST_SEED_WITH_EVERYTHING) {
-            TopicEditor.start(makers, stock, behindGateways, cluster, evidence, seed);
+            TopicEditor.start(makers, stock, behindGateways, cluster, evidence, seed % 2 == 0, seed);
             TopicRetention.start(makers, stock, cluster, evidence);
             Revocations.start(makers, cluster, evidence);
             FailoverFaults failovers = new FailoverFaults(cluster, network, injector, evidence, seed);
@@ -237,58 +230,5 @@ public final class Audit {
                                 .mapToLong(
                                         process -> process.folder().logged(sign).size())
                                 .sum()));
-    }
-
-    private boolean judge() {
-        List<String> findings = new ArrayList<>(evidence.complaints);
-        findings.addAll(RecordRules.check(evidence, retention));
-        findings.addAll(TableRules.check(evidence));
-        summarise();
-        findings.stream()
-                .collect(Collectors.groupingBy(
-                        finding -> finding.substring(0, Math.max(0, finding.indexOf(':'))),
-                        LinkedHashMap::new,
-                        Collectors.toList()))
-                .forEach((kind, all) -> {
-                    System.out.printf("FOUND %d times: %s%n", all.size(), kind);
-                    all.stream().limit(5).forEach(finding -> System.out.println("    " + finding));
-                });
-        boolean finished = evidence.unfinished == null;
-        if (!finished) {
-            System.out.println(
-                    "the audit couldn't finish, so it can't say whether anything was lost: " + evidence.unfinished);
-        }
-        String verdict =
-                !findings.isEmpty() ? "FAILED, see " + folder : finished ? "PASSED" : "UNFINISHED, see " + folder;
-        System.out.printf("seed %d: %s%n", seed, verdict);
-        return finished && findings.isEmpty();
-    }
-
-    private void summarise() {
-        Map<Long, SplitView> splits = new HashMap<>();
-        evidence.looks.forEach(look -> look.splits().forEach(split -> splits.put(split.id(), split)));
-        System.out.println("appends: "
-                + count(
-                        evidence.answers,
-                        answer -> answer.sent().writer().replaceAll("\\d+$", "")
-                                + (answer.fate() == Fate.ACKNOWLEDGED ? "" : " " + answer.fate())));
-        System.out.println("read: "
-                + count(
-                        evidence.steps,
-                        step -> step instanceof Evidence.Start
-                                ? "expiries"
-                                : step.reader().replaceAll("-\\d+", "")));
-        System.out.println("changes: " + count(splits.values(), split -> split.kind() + " " + split.phase()));
-        System.out.println("lists: " + count(evidence.lists, lister -> lister));
-        System.out.printf(
-                "%d ends, %d deletions, %d commits, %d fences%n",
-                evidence.ends.size(),
-                evidence.deleted.size(),
-                evidence.commits.size(),
-                count(evidence.commits, commit -> Long.toString(commit.fence())).size());
-    }
-
-    private static <T> Map<String, Long> count(Collection<T> things, Function<T, String> kind) {
-        return things.stream().collect(Collectors.groupingBy(kind, TreeMap::new, Collectors.counting()));
     }
 }

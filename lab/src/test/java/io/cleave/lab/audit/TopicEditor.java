@@ -77,12 +77,18 @@ final class TopicEditor {
     private int names;
     private int visits;
 
-    private TopicEditor(String name, List<StockClients> ways, CleaveClient client, Evidence evidence, long seed)
+    private TopicEditor(
+            String name,
+            List<StockClients> ways,
+            CleaveClient client,
+            Evidence evidence,
+            boolean recordsExpire,
+            long seed)
             throws IOException {
         this.name = name;
         this.client = client;
         this.evidence = evidence;
-        recordsExpire = seed % 2 == 0;
+        this.recordsExpire = recordsExpire;
         random = new SplittableRandom(seed + name.hashCode());
         session = new AdminSession(ways.get(0));
         rival = new AdminSession(ways.get(1));
@@ -94,12 +100,13 @@ final class TopicEditor {
             StockClients gateways,
             LocalCluster cluster,
             Evidence evidence,
+            boolean recordsExpire,
             long seed)
             throws IOException {
         CleaveClient client = cluster.endpoints().connect(ClientOptions.DEFAULTS.withTimeout(OwnClients.PATIENT));
         var ways = List.of(List.of(direct, direct), List.of(direct, gateways), List.of(gateways, direct));
         for (int i = 0; i < ways.size(); i++) {
-            var editor = new TopicEditor("edited" + i, ways.get(i), client, evidence, seed);
+            var editor = new TopicEditor("edited" + i, ways.get(i), client, evidence, recordsExpire, seed);
             workers.repeat(editor.name, 50, editor::visit, editor::checkAll);
         }
     }
