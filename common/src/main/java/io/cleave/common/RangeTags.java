@@ -24,14 +24,15 @@ public final class RangeTags {
         return find(message).isPresent();
     }
 
-    public static Optional<List<HashRange>> rangesIn(ApiMessage response) {
-        return find(response).map(field -> {
-            List<HashRange> ranges = new ArrayList<>();
+    /** Empty also without the tag. */
+    public static List<HashRange> rangesIn(ApiMessage response) {
+        List<HashRange> ranges = new ArrayList<>();
+        find(response).ifPresent(field -> {
             for (ByteBuffer in = ByteBuffer.wrap(field.data()); in.remaining() >= RANGE_BYTES; ) {
                 ranges.add(new HashRange(in.getLong(), in.getLong()));
             }
-            return ranges;
         });
+        return ranges;
     }
 
     private static Optional<RawTaggedField> find(ApiMessage message) {

@@ -4,6 +4,7 @@ import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
@@ -17,8 +18,17 @@ import org.junit.jupiter.api.Test;
 /** One node has the only partition, and another follows its log. The simulator's checks judge what that one inherits. */
 class LogFollowerTest {
     private static final ClusterShape PLAIN = ClusterShape.plain();
+    private static final CoordinatorSettings USUAL = PLAIN.patience();
     private static final ClusterShape ONE_BUSY_NODE = new ClusterShape(
-            5, 5, 2, 1, 100, Duration.ZERO, PLAIN.limits(), PLAIN.patience().withHotAbove(1));
+            5,
+            5,
+            2,
+            1,
+            100,
+            Duration.ZERO,
+            PLAIN.limits(),
+            new CoordinatorSettings(
+                    USUAL.nodeTimeout(), USUAL.grace(), USUAL.splitDeadline(), USUAL.foundingNodes(), 1));
 
     @Test
     void aKilledOwnersFollowerInheritsAndReadsOnlyTheLastEntries() {

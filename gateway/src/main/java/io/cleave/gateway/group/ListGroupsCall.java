@@ -76,8 +76,7 @@ final class ListGroupsCall implements Call<HashRange> {
         if (listed.errorCode() != Errors.NONE.code()) {
             return asked;
         }
-        // A node of an earlier release doesn't say.
-        List<HashRange> served = RangeTags.rangesIn(listed).orElse(asked).stream()
+        List<HashRange> served = RangeTags.rangesIn(listed).stream()
                 .sorted(Comparator.comparingLong(HashRange::first))
                 .toList();
         for (ListedGroup group : listed.groups()) {

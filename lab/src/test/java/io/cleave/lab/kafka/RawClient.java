@@ -2,7 +2,6 @@ package io.cleave.lab.kafka;
 
 import io.cleave.common.Tags;
 import io.cleave.core.ring.Address;
-import io.cleave.server.kafka.common.TopicIds;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -32,6 +31,8 @@ import org.apache.kafka.common.requests.RequestUtils;
 public final class RawClient implements AutoCloseable {
     /** Produce, Fetch and Metadata all have this version. */
     static final short VERSION = 12;
+
+    private static final short FIRST_PRODUCE_BY_ID = 13;
 
     private final Socket socket;
 
@@ -100,8 +101,8 @@ public final class RawClient implements AutoCloseable {
     }
 
     Errors produceById(ProduceRequestData request) throws IOException {
-        send(frame(request, TopicIds.FIRST_PRODUCE_BY_ID));
-        return Errors.forCode(onlyAnswer(receive(new ProduceResponseData(), TopicIds.FIRST_PRODUCE_BY_ID))
+        send(frame(request, FIRST_PRODUCE_BY_ID));
+        return Errors.forCode(onlyAnswer(receive(new ProduceResponseData(), FIRST_PRODUCE_BY_ID))
                 .errorCode());
     }
 

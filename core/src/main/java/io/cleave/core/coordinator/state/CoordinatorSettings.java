@@ -27,8 +27,4 @@ public record CoordinatorSettings(
     public CoordinatorSettings(Duration nodeTimeout, Duration grace, Duration splitDeadline, int foundingNodes) {
         this(nodeTimeout, grace, splitDeadline, foundingNodes, 0);
     }
-
-    public CoordinatorSettings withHotAbove(int appendsPerSecond) {
-        return new CoordinatorSettings(nodeTimeout, grace, splitDeadline, foundingNodes, appendsPerSecond);
-    }
 }

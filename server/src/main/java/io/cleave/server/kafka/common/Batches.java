@@ -68,12 +68,15 @@ public final class Batches {
         if (!isIdempotent(batch) || !isIdempotent(earlier)) {
             return false;
         }
-        // Sequence numbers wrap from the largest int to 0.
-        int ahead = (batch.getInt(SEQUENCE) - earlier.getInt(SEQUENCE)) & Integer.MAX_VALUE;
         return batch.getLong(PRODUCER) == earlier.getLong(PRODUCER)
                 && batch.getShort(PRODUCER_EPOCH) == earlier.getShort(PRODUCER_EPOCH)
-                && ahead > 0
-                && ahead < Integer.MAX_VALUE / 2;
+                && isLater(batch.getInt(SEQUENCE), earlier.getInt(SEQUENCE));
+    }
+
+    /** Sequence numbers wrap from the largest int to 0. */
+    public static boolean isLater(int sequence, int other) {
+        int ahead = (sequence - other) & Integer.MAX_VALUE;
+        return ahead > 0 && ahead < Integer.MAX_VALUE / 2;
     }
 
     /** A copy of all that comes before the records. */

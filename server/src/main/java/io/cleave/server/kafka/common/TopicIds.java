@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Topics' ids as Kafka's protocol has them: the name's hash, then the life. */
 public final class TopicIds {
-    public static final short FIRST_PRODUCE_BY_ID = 13;
     public static final short FIRST_FETCH_BY_ID = 13;
 
     private static final int BYTES = 2 * Long.BYTES;

@@ -2,6 +2,7 @@ package io.cleave.server.kafka.produce;
 
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Outcome;
+import io.cleave.server.kafka.common.Batches;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -48,7 +49,7 @@ final class Resumptions {
     private synchronized boolean arrived(Append append, long nowNanos) {
         forgetOld(nowNanos);
         Oldest oldest = strangers.get(UnknownProducerErrors.keyOf(append));
-        if (oldest != null && precedes(append, oldest)) {
+        if (oldest != null && Batches.isLater(oldest.sequence(), append.sequence())) {
             note(append, 0, nowNanos);
         }
         return oldest != null && oldest.sequence() == append.sequence() && oldest.timesSentBack() >= TIMES_SENT_BACK;
@@ -56,7 +57,7 @@ final class Resumptions {
 
     private synchronized void sentBack(Append append, long nowNanos) {
         Oldest oldest = strangers.get(UnknownProducerErrors.keyOf(append));
-        if (oldest == null || precedes(append, oldest)) {
+        if (oldest == null || Batches.isLater(oldest.sequence(), append.sequence())) {
             note(append, 1, nowNanos);
         } else if (oldest.sequence() == append.sequence()) {
             note(append, oldest.timesSentBack() + 1, nowNanos);
@@ -82,11 +83,5 @@ final class Resumptions {
             }
         }
         isEmpty = strangers.isEmpty();
-    }
-
-    /** Sequence numbers wrap from the largest int to 0. */
-    private static boolean precedes(Append append, Oldest oldest) {
-        int behind = (oldest.sequence() - append.sequence()) & Integer.MAX_VALUE;
-        return behind > 0 && behind < Integer.MAX_VALUE / 2;
     }
 }
