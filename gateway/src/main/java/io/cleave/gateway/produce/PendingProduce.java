@@ -7,6 +7,7 @@ import io.cleave.server.kafka.common.Batches;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.common.TopicIds;
 import io.cleave.server.kafka.common.Unkeyed;
+import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.produce.BatchChecker;
 import io.cleave.server.kafka.produce.ProduceApi;
 import io.cleave.server.kafka.produce.ProduceRequest;
@@ -101,7 +102,8 @@ public final class PendingProduce {
                 source,
                 asked,
                 request.client().renumbersTimedOutBatches(),
-                request.size(),
+                // A very large one has memory of its own, and crowds no other out.
+                request.size() > Limits.MAX_REQUEST_BYTES ? 0 : request.size(),
                 asked.acks() == 0 ? request.arrivedAtNanos() : earliestArrivalNanos,
                 response -> request.onIoThread(() -> send(request, asked.acks(), response)));
         production.kind = ProducerKind.of(request);

@@ -95,8 +95,4 @@ public final class Principal {
         ended = true;
         connections.forEach(Runnable::run);
     }
-
-    public boolean hasEnded() {
-        return ended;
-    }
 }

@@ -2,6 +2,7 @@ package io.cleave.server.kafka.login;
 
 import io.cleave.core.ring.Address;
 import io.cleave.server.audit.AuditLog;
+import io.cleave.server.kafka.memory.IdleConnections;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.wire.Connection;
@@ -93,7 +94,9 @@ public final class KafkaPort implements AutoCloseable {
         samples.add(Metric.CLIENT_CONNECTIONS, connections.get());
         samples.add(
                 Metric.REQUEST_BACKLOG_BYTES,
-                budgets.arrived().used() + budgets.arriving().used());
+                budgets.arrived().used()
+                        + budgets.arriving().used()
+                        + budgets.large().used());
         samples.add(Metric.RESPONSE_BACKLOG_BYTES, budgets.responses().used());
         samples.add(Metric.THROTTLED_REQUESTS_TOTAL, RequestMetrics.THROTTLED.sum());
         RequestMetrics.PRODUCE_ERRORS.collect(samples);
@@ -105,7 +108,7 @@ public final class KafkaPort implements AutoCloseable {
     }
 
     private void accept(Channel channel) {
-        if (connections.get() >= limits.connections()) {
+        if (connections.get() >= limits.connections() && budgets.idle().count() == 0) {
             refuse(channel);
             return;
         }
@@ -130,10 +133,12 @@ public final class KafkaPort implements AutoCloseable {
         unauthenticated.remove(channel);
         channel.closeFuture().addListener(closed -> connections.decrementAndGet());
         int free = limits.connections() - connections.incrementAndGet();
-        if (free < 0) {
-            refuse(channel);
-        } else if (!principal.mayConnect(free)) {
-            refuseTenant(channel, principal);
+        if (!makeRoom(principal, free)) {
+            if (free < 0) {
+                refuse(channel);
+            } else {
+                refuseTenant(channel, principal);
+            }
         } else {
             Connection connection = new Connection(channel, limits, budgets, handler, principal);
             channel.pipeline()
@@ -142,6 +147,17 @@ public final class KafkaPort implements AutoCloseable {
                                     ? connection.afterLogin(SaslAuthenticator.softwareOf(channel))
                                     : connection);
         }
+    }
+
+    /** Closes idle connections, if a new one would otherwise be refused. */
+    private boolean makeRoom(Principal principal, int free) {
+        IdleConnections idle = budgets.idle();
+        if (!principal.mayConnect(free)) {
+            // A limited token must leave as many free as it has. Either way it comes no nearer to using them up.
+            return idle.closeOldestOf(principal.name())
+                    || (idle.count() >= 2 && idle.closeOldest() && idle.closeOldest());
+        }
+        return free >= 0 || idle.closeOldest();
     }
 
     private void refuseTenant(Channel channel, Principal principal) {
@@ -156,7 +172,10 @@ public final class KafkaPort implements AutoCloseable {
 
     private void refuse(Channel channel) {
         if (refusalWarnings.isDue()) {
-            LOG.warn("Refusing {}: {} clients are connected already", channel.remoteAddress(), limits.connections());
+            LOG.warn(
+                    "Refusing {}: {} clients are connected already, and none is idle",
+                    channel.remoteAddress(),
+                    limits.connections());
         }
         PendingChannels.drop(channel);
     }

@@ -12,8 +12,12 @@ public record Limits(
         int threads, int connections, int requestBytes, int responseBytes, int fetchBytes, int sessionTopics) {
     private static final int MIB = 1 << 20;
 
-    /** Well above the largest batch, so that an oversized one gets an error rather than a closed connection. */
+    /** For any request but an append. Appends above it have memory of their own, and reach the node in parts. */
     public static final int MAX_REQUEST_BYTES = 8 * MIB;
+
+    /** As on Kafka, unless that is over an eighth of the heap. Sarama puts all that it has for one broker into one request. */
+    public static final int MAX_PRODUCE_BYTES = (int)
+            Math.max(MAX_REQUEST_BYTES, Math.min(100 * MIB, Runtime.getRuntime().maxMemory() / 8));
 
     /** A backstop: no honest response comes near it, except a list of all topics, which has a bound of its own. */
     public static final int MAX_RESPONSE_BYTES = 128 * MIB;

@@ -6,6 +6,7 @@ import io.cleave.core.topic.Append;
 import io.cleave.core.topic.ConditionalFirst;
 import io.cleave.server.kafka.common.Batches;
 import io.cleave.server.kafka.common.Refusal;
+import io.cleave.server.kafka.memory.Limits;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +26,7 @@ public final class BatchChecker {
             new Refusal(Errors.MESSAGE_TOO_LARGE, "a batch may have " + Append.MAX_BATCH_BYTES + " bytes at most");
     private static final Refusal INFLATES_TOO_FAR = new Refusal(
             Errors.MESSAGE_TOO_LARGE,
-            "a batch may decompress to %d bytes at most, and a request to %d"
+            "a batch may decompress to %d bytes at most, and a request to %d or 16 times its size"
                     .formatted(Batches.MAX_INFLATED_BYTES, MAX_INFLATED_BYTES_PER_REQUEST));
     private static final Refusal OLD_FORMAT =
             new Refusal(Errors.UNSUPPORTED_FOR_MESSAGE_FORMAT, "only record format 2 is supported");
@@ -40,14 +41,17 @@ public final class BatchChecker {
     private final BufferSupplier buffers = BufferSupplier.create();
     private final boolean digests;
     private final List<Append> accepted;
-    private int inflatableBytes = MAX_INFLATED_BYTES_PER_REQUEST;
+    private int inflatableBytes;
 
     public BatchChecker(int expected) {
-        this(expected, false);
+        this(expected, false, 0);
     }
 
     /** @param digests whether idempotent batches get digests, by which a retry is told from other records with its numbers */
-    public BatchChecker(int expected, boolean digests) {
+    public BatchChecker(int expected, boolean digests, int requestBytes) {
+        inflatableBytes = Math.max(
+                MAX_INFLATED_BYTES_PER_REQUEST,
+                MAX_INFLATED_BYTES_PER_REQUEST / Limits.MAX_REQUEST_BYTES * requestBytes);
         this.digests = digests;
         accepted = new ArrayList<>(expected);
     }

@@ -98,7 +98,7 @@ public final class ProduceApi {
 
     private void start(KafkaRequest request, ProduceRequest asked, TopicAuthorizer.@Nullable Decisions decisions) {
         Production production = new Production(request, asked, decisions);
-        if (hasCompression(asked)) {
+        if (hasCompression(asked) || SlicedAppends.areNeededFor(request)) {
             request.inTurnOn(inflaters.apply(request.access().principalName()), () -> {
                 // A producer that wants no answer may well hang up at once.
                 if (asked.acks() != 0 && request.hasLostItsClient()) {
@@ -161,7 +161,7 @@ public final class ProduceApi {
             int topics = asked.topics().size();
             this.request = request;
             acks = asked.acks();
-            checker = new BatchChecker(topics, request.tags().isForStockClient());
+            checker = new BatchChecker(topics, request.tags().isForStockClient(), request.size());
             // A collection of exactly the right size rehashes itself at the last entry.
             response = new ProduceResponseData().setResponses(new TopicProduceResponseCollection(topics + 1));
             awaited = new ArrayList<>(topics);
@@ -202,10 +202,7 @@ public final class ProduceApi {
             if (awaited.isEmpty()) {
                 answerAsOwner(List.of());
             } else if (ticket == null) {
-                broker.append(
-                        request.tags().ring(),
-                        withResumptions(checker.accepted()),
-                        results -> request.onIoThread(() -> answerOnceCompared(results)));
+                SlicedAppends.append(broker, request, withResumptions(checker.accepted()), this::answerOnceCompared);
             } else {
                 relaying.relay(
                         new Relayed.Request(request.tags().ring(), ticket, checker.accepted()),

@@ -4,6 +4,7 @@ import io.cleave.common.RelayTags;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.server.kafka.common.Unkeyed;
+import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +40,8 @@ public record ProduceRequest(
         for (TopicProduceData topic : topics) {
             entries += Math.max(1, topic.partitionData().size());
         }
-        request.memory().holdEntries(entries - request.size() / SMALLEST_ENTRY_BYTES);
+        request.memory()
+                .holdEntries(entries - Math.min(request.size(), Limits.MAX_REQUEST_BYTES) / SMALLEST_ENTRY_BYTES);
         List<RawTaggedField> fields = new ArrayList<>(2);
         for (int tags = flexible ? in.readUnsignedVarint() : 0; tags > 0; tags--) {
             in.readUnknownTaggedField(fields, in.readUnsignedVarint(), in.readUnsignedVarint());

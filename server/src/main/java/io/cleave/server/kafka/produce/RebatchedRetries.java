@@ -103,7 +103,7 @@ final class RebatchedRetries {
             if (shared == 0 || shared == append.records()) {
                 return CompletableFuture.completedFuture(shared == 0 ? DIFFERENT : new Appended(Outcome.OK, offset));
             }
-            BatchChecker checker = new BatchChecker(1, true);
+            BatchChecker checker = new BatchChecker(1, true, 0);
             if (checker.check(append.partition(), false, Overlaps.withoutFirst(shared, append.batch())) != null) {
                 return CompletableFuture.completedFuture(Appended.without(Outcome.TOO_LARGE));
             }

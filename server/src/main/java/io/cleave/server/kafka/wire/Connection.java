@@ -3,10 +3,12 @@ package io.cleave.server.kafka.wire;
 import io.cleave.server.audit.AuditLog;
 import io.cleave.server.kafka.clients.ClientKind;
 import io.cleave.server.kafka.clients.WrongNodeDetector;
+import io.cleave.server.kafka.memory.IdleConnections;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
+import io.cleave.server.net.PendingChannels;
 import io.cleave.server.security.Principal;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -32,6 +34,13 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
     private static final Duration IDLE = Duration.ofMinutes(10);
+
+    /** After so long it makes way for a new client. That is longer than between a group's heartbeats. */
+    private static final Duration DISPENSABLE = Duration.ofSeconds(5);
+
+    /** The same, if it has asked nothing but ApiVersions. */
+    private static final Duration DISPENSABLE_IF_UNUSED = Duration.ofSeconds(1);
+
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
     private static final Duration TIMEOUT_WHILE_OTHERS_WAIT = Duration.ofSeconds(2);
 
@@ -48,6 +57,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     private final Inbox inbox;
     private final Outbox outbox;
     private final Future<?> watchdog;
+    private final IdleConnections.Entry place;
+    private boolean used;
     private boolean closed;
 
     Connection(Channel channel, Limits limits, MemoryPools budgets, ConnectionHandler handler) {
@@ -63,6 +74,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         open = new OpenRequests(limits.requestBytesPerConnection());
         inbox = new Inbox(this, channel, open);
         outbox = new Outbox(this, channel, open);
+        place = budgets.idle().new Entry(principal.name(), () -> post(() -> PendingChannels.drop(channel)));
         watchdog = channel.eventLoop().scheduleWithFixedDelay(this::dropIfStalled, 1, 1, TimeUnit.SECONDS);
     }
 
@@ -89,6 +101,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     public void channelInactive(ChannelHandlerContext context) {
         closed = true;
         watchdog.cancel(false);
+        place.setIdle(false);
         principal.disconnected(principalEnded);
         inbox.close();
         outbox.close();
@@ -220,9 +233,15 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** A request of its has been admitted. */
+    void busy() {
+        place.setIdle(false);
+    }
+
     void start(Slot slot, ByteBuffer frame) {
         KafkaRequest request = new KafkaRequest(this, slot, frame, System.nanoTime(), greeting.wasAwaited());
         greeting.requested(request.api());
+        used |= request.api() != Api.API_VERSIONS;
         open.start(slot, request.api());
         ForgottenRequests.watch(request, slot, channel.eventLoop());
         slot.revealsJavaProducer = clientKind.note(request.api().key(), frame.getInt(4), slot.admittedAtNanos)
@@ -233,18 +252,25 @@ public final class Connection extends ChannelInboundHandlerAdapter {
 
     private void dropIfStalled() {
         outbox.excuseHeldAnswers();
+        place.setIdle(outbox.isEmpty()
+                && !inbox.isThrottled()
+                && hasHadNothingToDoFor(used ? DISPENSABLE : DISPENSABLE_IF_UNUSED));
         Slot arriving = inbox.arriving();
-        if (arriving != null && isOlder(arriving.admittedAtNanos, timeout(arriving.budget))) {
+        if (arriving != null && isOlder(inbox.progressAtNanos(), timeout(arriving.budget))) {
             hangUp("its request is arriving too slowly");
         } else if (!outbox.isEmpty() && isOlder(outbox.progressAtNanos(), timeout(budgets.responses()))) {
             hangUp("it isn't taking its responses");
-        } else if (open.isEmpty() && !inbox.isAwaitingBudget() && isOlder(outbox.progressAtNanos(), IDLE)) {
+        } else if (hasHadNothingToDoFor(IDLE)) {
             channel.close();
         } else if (open.hasFetchInTheWay(nanos() - TIMEOUT_WHILE_OTHERS_WAIT.toNanos())) {
             handler.hurry();
         } else {
             retirable.tick();
         }
+    }
+
+    private boolean hasHadNothingToDoFor(Duration time) {
+        return open.isEmpty() && !inbox.isAwaitingBudget() && isOlder(outbox.progressAtNanos(), time);
     }
 
     private static Duration timeout(MemoryPool budget) {

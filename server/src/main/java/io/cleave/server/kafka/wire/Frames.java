@@ -39,9 +39,9 @@ final class Frames {
             return -1;
         }
         int length = unread.getInt(unread.readerIndex());
-        if (length < HEADER_BYTES || length > Limits.MAX_REQUEST_BYTES) {
+        if (length < HEADER_BYTES || length > Limits.MAX_PRODUCE_BYTES) {
             throw new MalformedException("a request of %d bytes; they have %d to %d"
-                    .formatted(length, HEADER_BYTES, Limits.MAX_REQUEST_BYTES));
+                    .formatted(length, HEADER_BYTES, Limits.MAX_PRODUCE_BYTES));
         }
         return unread.readableBytes() - Integer.BYTES >= Math.min(length, EARNEST_BYTES) ? length : -1;
     }

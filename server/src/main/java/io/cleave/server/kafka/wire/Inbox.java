@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.wire;
 
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
@@ -42,6 +43,8 @@ final class Inbox {
     /** While this is set, the client is over its quota, and no request of its is begun. */
     private @Nullable ScheduledFuture<?> throttled;
 
+    private long progressAtNanos;
+    private long bytesSinceProgress;
     private long stalls;
     private long reads;
     private boolean closed;
@@ -56,6 +59,10 @@ final class Inbox {
 
     void received(ByteBuf bytes) {
         reads++;
+        bytesSinceProgress += bytes.readableBytes();
+        if (bytesSinceProgress > Limits.MAX_REQUEST_BYTES) {
+            noteProgress(connection.nanos());
+        }
         frames.add(channel.alloc(), bytes);
         startRequests();
     }
@@ -74,6 +81,10 @@ final class Inbox {
         return frames.isEmpty();
     }
 
+    boolean isThrottled() {
+        return throttled != null;
+    }
+
     boolean isAwaitingBudget() {
         return awaitingBudget;
     }
@@ -81,6 +92,11 @@ final class Inbox {
     @Nullable
     Slot arriving() {
         return arriving;
+    }
+
+    /** When the arriving request was admitted, or last completed as many bytes as an ordinary one may have. */
+    long progressAtNanos() {
+        return progressAtNanos;
     }
 
     /** It rises whenever there is no room to begin a request. */
@@ -161,6 +177,10 @@ final class Inbox {
         Principal principal = connection.principal();
         Throttles throttles = principal.throttles();
         Api api = Api.withKey(frames.waitingApiKey());
+        if (length > Limits.MAX_REQUEST_BYTES && api != Api.PRODUCE) {
+            throw new MalformedException("a %s request of %d bytes; only Produce may have over %d"
+                    .formatted(api.key().name, length, Limits.MAX_REQUEST_BYTES));
+        }
         Throttles.Kind kind = api.quota();
         boolean mayBeWide = api.footprint() == Api.Footprint.BY_PARTITIONS;
         long delay = throttles == null ? 0 : throttler.delay(throttles, kind, length);
@@ -178,7 +198,7 @@ final class Inbox {
         if (throttles != null) {
             throttle(throttler.begin(throttles, kind, length));
         }
-        MemoryPool budget = frames.isWhole(length) ? budgets.arrived() : budgets.arriving();
+        MemoryPool budget = budgets.forRequest(length, frames.isWhole(length));
         Slot slot = new Slot(budget, length);
         if (mayBeWide) {
             slot.whenReleased(budgets.wide().begin(principal.name(), length, connection.nanos()));
@@ -208,10 +228,17 @@ final class Inbox {
     }
 
     private void admit(Slot slot) {
+        connection.busy();
         open.admit(slot);
         slot.admittedAtNanos = connection.nanos();
+        noteProgress(slot.admittedAtNanos);
         arriving = slot;
         frames.admit();
+    }
+
+    private void noteProgress(long nowNanos) {
+        progressAtNanos = nowNanos;
+        bytesSinceProgress = 0;
     }
 
     private void pause(long nanos) {

@@ -141,7 +141,7 @@ class ConnectionTest {
 
     @Test
     void anImpossibleLengthClosesTheConnection() {
-        for (int length : new int[] {-1, 0, Limits.MAX_REQUEST_BYTES + 1}) {
+        for (int length : new int[] {-1, 0, Limits.MAX_PRODUCE_BYTES + 1}) {
             Client client = new Client();
             client.channel.writeInbound(Unpooled.copyInt(length));
             assertThat(client.channel.isOpen()).isFalse();
@@ -185,6 +185,75 @@ class ConnectionTest {
 
         patient.answer(0);
         assertThat(patient.responses()).containsExactly(0, 1);
+    }
+
+    @Test
+    void aLargeAppendKeepsNoOrdinaryRequestWaitingButAnotherLargeOne() {
+        Client large = new Client();
+        Client alsoLarge = new Client();
+        Client ordinary = new Client();
+        large.send(1, 2 * Limits.MAX_REQUEST_BYTES);
+        alsoLarge.send(1, 2 * Limits.MAX_REQUEST_BYTES);
+        ByteBuf frame = frame(0, 100 * KIB);
+        ordinary.channel.writeInbound(frame.readRetainedSlice(40 * KIB), frame);
+
+        assertThat(large.started).hasSize(1);
+        assertThat(ordinary.started).hasSize(1);
+        assertThat(alsoLarge.started).isEmpty();
+
+        large.answer(0);
+        alsoLarge.channel.runPendingTasks();
+        assertThat(alsoLarge.started).hasSize(1);
+    }
+
+    @Test
+    void aLargeAppendHasAsMuchTimeForEachPartAsAnOrdinaryOne() {
+        Client client = new Client();
+        int part = Limits.MAX_REQUEST_BYTES + 1;
+        ByteBuf frame = frame(0, 4 * part);
+        for (int i = 0; i < 3; i++) {
+            client.channel.writeInbound(frame.readRetainedSlice(part));
+            client.pass(25);
+        }
+        assertThat(client.channel.isOpen()).isTrue();
+
+        client.channel.writeInbound(frame.readRetainedSlice(KIB));
+        client.pass(10);
+
+        assertThat(client.channel.isOpen()).isFalse();
+        assertThat(budgets.large().used()).isZero();
+    }
+
+    @Test
+    void onlyAnAppendMayBeLarge() {
+        Client client = new Client();
+        client.channel.writeInbound(frame(0, Limits.MAX_REQUEST_BYTES).setShort(Integer.BYTES, Api.METADATA.key().id));
+
+        assertThat(client.channel.isOpen()).isFalse();
+        assertThat(client.started).isEmpty();
+    }
+
+    @Test
+    void onlyConnectionsWithNothingToDoMakeWayAndTheLongestIdleFirst() {
+        Client waiting = new Client();
+        Client heartbeating = new Client();
+        Client awoken = new Client();
+        Client older = new Client();
+        Client younger = new Client();
+        waiting.send(1, 10);
+        heartbeating.send(1, 10);
+        heartbeating.answer(0);
+        List.of(waiting, awoken, older, younger).forEach(client -> client.pass(7));
+        heartbeating.pass(4);
+        awoken.send(1, 10);
+
+        assertThat(budgets.idle().closeOldest()).isTrue();
+        List.of(older, younger).forEach(client -> client.channel.runPendingTasks());
+        assertThat(older.channel.isOpen()).isFalse();
+        assertThat(younger.channel.isOpen()).isTrue();
+
+        younger.channel.close();
+        assertThat(budgets.idle().closeOldest()).isFalse();
     }
 
     /** A produce request, as far as the connection looks. */

@@ -71,6 +71,19 @@ class ManyCompressedBatchesTest {
         assertThat(runTasks()).isEqualTo(3);
     }
 
+    /** Sarama puts all that it has for one broker into one request. */
+    @Test
+    void aVeryLargeRequestIsStoredInOrderAndIsNotOvertakenEither() {
+        send(Compression.NONE, 40, 800_000, -1);
+        send(Compression.NONE, 1, -1);
+
+        assertThat(runTasks()).isPositive();
+
+        assertThat(nextOffsets()).isEqualTo(LongStream.range(0, 40).boxed().toList());
+        assertThat(nextOffsets()).containsExactly(40L);
+        assertThat(node.budgets.large().used()).isZero();
+    }
+
     private int runTasks() {
         int count = 0;
         node.pass(Duration.ofMillis(10));
@@ -82,9 +95,13 @@ class ManyCompressedBatchesTest {
     }
 
     private void send(Compression compression, int batches, int acks) {
+        send(compression, batches, 1, acks);
+    }
+
+    private void send(Compression compression, int batches, int bytes, int acks) {
         TopicProduceData topic = new TopicProduceData().setName("t");
         for (int i = 0; i < batches; i++) {
-            MemoryRecords batch = MemoryRecords.withRecords(compression, new SimpleRecord(new byte[1]));
+            MemoryRecords batch = MemoryRecords.withRecords(compression, new SimpleRecord(new byte[bytes]));
             topic.partitionData().add(new PartitionProduceData().setRecords(batch));
         }
         ProduceRequestData request = new ProduceRequestData().setAcks((short) acks);

@@ -1,0 +1,77 @@
+package io.cleave.server.kafka.memory;
+
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The connections that would make way for a new one, longest idle first. Their clients connect again when they need to. Thread-safe. */
+public final class IdleConnections {
+    private final Set<Entry> all = new LinkedHashSet<>();
+    private final Map<String, Set<Entry>> byToken = new HashMap<>();
+
+    /** One connection's place. Its methods are for that connection's thread. */
+    public final class Entry {
+        private final String token;
+        private final Runnable close;
+
+        /** Spares a busy connection the lock. */
+        private boolean mayBeListed;
+
+        public Entry(String token, Runnable close) {
+            this.token = token;
+            this.close = close;
+        }
+
+        public void setIdle(boolean idle) {
+            if (idle && !mayBeListed) {
+                add(this);
+            } else if (!idle && mayBeListed) {
+                remove(this);
+            }
+            mayBeListed = idle;
+        }
+    }
+
+    public synchronized int count() {
+        return all.size();
+    }
+
+    /** Returns false if none is idle. */
+    public boolean closeOldest() {
+        return close(takeFirst(null));
+    }
+
+    /** Returns false if none of the token's is idle. */
+    public boolean closeOldestOf(String token) {
+        return close(takeFirst(token));
+    }
+
+    private static boolean close(@Nullable Entry entry) {
+        if (entry != null) {
+            entry.close.run();
+        }
+        return entry != null;
+    }
+
+    private synchronized @Nullable Entry takeFirst(@Nullable String token) {
+        Set<Entry> candidates = token == null ? all : byToken.getOrDefault(token, Set.of());
+        if (candidates.isEmpty()) {
+            return null;
+        }
+        Entry first = candidates.iterator().next();
+        remove(first);
+        return first;
+    }
+
+    private synchronized void add(Entry entry) {
+        all.add(entry);
+        byToken.computeIfAbsent(entry.token, absent -> new LinkedHashSet<>()).add(entry);
+    }
+
+    private synchronized void remove(Entry entry) {
+        all.remove(entry);
+        byToken.computeIfPresent(entry.token, (token, own) -> own.remove(entry) && own.isEmpty() ? null : own);
+    }
+}

@@ -1,0 +1,73 @@
+package io.cleave.server.kafka.produce;
+
+import io.cleave.core.node.state.Broker;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
+import io.cleave.server.kafka.memory.Limits;
+import io.cleave.server.kafka.wire.KafkaRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Gives the node a very large request's batches a slice at a time, each when the one before is answered. All at once they would
+ * hold its thread, and fill its log's buffers, for as long as it takes to write 100 MiB.
+ */
+final class SlicedAppends {
+    private static final int SLICE_BYTES = 4 << 20;
+
+    private final Broker broker;
+    private final KafkaRequest request;
+    private final List<Append> appends;
+    private final List<Appended> results = new ArrayList<>();
+    private final CompletableFuture<List<Appended>> done = new CompletableFuture<>();
+
+    private SlicedAppends(Broker broker, KafkaRequest request, List<Append> appends) {
+        this.broker = broker;
+        this.request = request;
+        this.appends = appends;
+    }
+
+    static boolean areNeededFor(KafkaRequest request) {
+        return request.size() > Limits.MAX_REQUEST_BYTES;
+    }
+
+    /**
+     * If slices are needed, call it within {@link KafkaRequest#inTurnOn}. The connection then starts no later request, which could
+     * overtake one of them.
+     *
+     * @param answer runs on the I/O thread
+     */
+    static void append(Broker broker, KafkaRequest request, List<Append> appends, Consumer<List<Appended>> answer) {
+        if (!areNeededFor(request)) {
+            broker.append(request.tags().ring(), appends, results -> request.onIoThread(() -> answer.accept(results)));
+            return;
+        }
+        SlicedAppends slices = new SlicedAppends(broker, request, appends);
+        request.onIoThread(() -> {
+            request.inTurnAfter(slices.done, answer);
+            slices.sendNext();
+        });
+    }
+
+    private void sendNext() {
+        int end = results.size();
+        for (int bytes = 0; end < appends.size() && bytes < SLICE_BYTES; end++) {
+            bytes += Append.bytesOf(appends.subList(end, end + 1));
+        }
+        broker.append(
+                request.tags().ring(),
+                List.copyOf(appends.subList(results.size(), end)),
+                slice -> request.onIoThread(() -> answered(slice)));
+    }
+
+    private void answered(List<Appended> slice) {
+        results.addAll(slice);
+        if (results.size() == appends.size()) {
+            done.complete(results);
+        } else {
+            sendNext();
+        }
+    }
+}
