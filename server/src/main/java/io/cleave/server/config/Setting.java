@@ -128,13 +128,13 @@ public enum Setting {
             "store.members",
             Kind.TEXT,
             null,
-            "HOST:PORT of every store member, with commas; an embedded member also uses the three ports after its own"),
+            "HOST:PORT of every store member, with commas; a member also uses the three ports after its own"),
     STORE_ID("store.id", Kind.NUMBER, null, "this member's place in store.members, from 1"),
     STORE_AUTHORITY(
             "store.authority",
             Kind.TEXT,
             "",
-            "a PEM file that vouches for an existing ZooKeeper's certificates; the cluster's own ca.pem if empty"),
+            "only for moving off a stock ZooKeeper: a PEM file with its authority and the cluster's; the cluster's ca.pem if empty"),
     STORE_ROOT("store.root", Kind.TEXT, "/cleave", "the path in the store that this cluster keeps to");
 
     enum Kind {
