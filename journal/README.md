@@ -14,7 +14,7 @@ the rejected designs that they held are gone.
 | bad disks | [bookies](distrusting-bookies.md), [store members](store-disks.md), [a store that goes back](store-rollback.md), [refusing a stock ZooKeeper](own-members-only.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |
 | forgetting | [retention](retention.md), [who may change it](changing-retention.md), [full disks](full-disks.md), [long chains](long-chains.md), [deleting topics](deleting-topics.md), [requests after a pause](requests-after-a-pause.md), [topic settings](topic-settings.md), [producers](producers.md) |
 | operating | [status, alerts and a quiet start](monitoring.md), [the console and the commands](console-and-commands.md) |
-| upgrades | [formats that can change](formats.md) |
+| upgrades | [formats that can change](formats.md), [the second level and the frozen folders](format-level-2.md) |
 | the code | [names and layout](names-and-layout.md) |
 | clients | [the protocol](client-protocol.md), [the Java client](client.md), [the gateway](gateway.md), [ends through a gateway](ends-through-a-gateway.md), [readers](readers.md), [consumer groups](consumer-groups.md), [other people's clients](other-clients.md), [topic partitions and ids](topic-partitions.md), [listing topics](listing-topics.md), [access control](access-control.md), [tenants](tenants.md), [unauthenticated connections](unauthenticated-connections.md) |
 | speed | [the baseline](baseline.md), [the comparison with Kafka and Pulsar](comparison.md), [what made writers wait](tail-latency.md), [untidy traffic and owners short of CPU](untidy-traffic.md), [appends that travel alone](lone-appends.md), [higher rates](higher-rates.md), [half a million a second](half-a-million-a-second.md), [400 nodes on many machines](scale.md) and [on one](crowded-machine.md), [a cutover among them](cutover-at-scale.md), [and one with no core to spare](cold-destination.md) |

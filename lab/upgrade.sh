@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Upgrades a cluster of an earlier build to this checkout under load, takes it back, upgrades it again and raises the
 # format level, and checks that nothing is lost: lab/upgrade.sh [COMMIT|BUILT_CHECKOUT [SEED]]
-# With an even seed every node has all three roles. It takes about five minutes, and wants about six cores.
+# With an even seed every node has all three roles. It takes five to nine minutes, and wants about six cores.
 set -euo pipefail
 [ $# -le 2 ] || { echo "usage: lab/upgrade.sh [COMMIT|BUILT_CHECKOUT [SEED]]" >&2; exit 2; }
 old=$("$(dirname "$0")/build-commit.sh" "${1:-5ad369d}")

@@ -3,7 +3,6 @@ package io.cleave.lab.audit;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Phase;
 import io.cleave.lab.cluster.ClusterSpec;
-import io.cleave.lab.cluster.GatewayProcess;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.LoopbackHosts;
 import io.cleave.lab.os.Folders;
@@ -123,9 +122,8 @@ public final class UpgradeAudit {
             LocalCluster cluster, Path keys, OwnClients own, GroupClients groups, Workers makers, Workers watchers)
             throws IOException {
         StockClients stock = new StockClients(cluster.bootstrapServers(), keys, evidence, seed);
-        GatewayProcess gateway = cluster.startGateway();
-        StockClients behindGateway = new StockClients(gateway.address().toString(), keys, evidence, seed);
-        List<StockClients> ways = List.of(stock, behindGateway);
+        StockClients behindGateway = behindANewGateway(cluster, keys);
+        List<StockClients> ways = List.of(stock, behindGateway, behindANewGateway(cluster, keys));
         own.writeColdTopics();
         own.startWriters(makers);
         stock.startWriters(makers);
@@ -137,6 +135,10 @@ public final class UpgradeAudit {
         new Listers(evidence).start(makers, cluster, own, ways);
         PartitionedTopics.start(makers, ways, own, evidence);
         TopicEditor.start(makers, stock, behindGateway, cluster, evidence, false, seed);
+    }
+
+    private StockClients behindANewGateway(LocalCluster cluster, Path keys) {
+        return new StockClients(cluster.startGateway().address().toString(), keys, evidence, seed);
     }
 
     private void startWorkloads(LocalCluster cluster, Workers workers) {

@@ -54,7 +54,10 @@ final class UpgradeSteps {
             boolean killed = isNode && kill;
             restarts.add(() -> restart(process, build, killed));
         }
-        cluster.gateways().forEach(each -> restarts.add(random.nextInt(restarts.size()), () -> restart(each, build)));
+        // The second gateway is never upgraded, since the raise doesn't wait for gateways.
+        restarts.add(
+                random.nextInt(restarts.size()),
+                () -> restart(cluster.gateways().get(0), build));
         for (Runnable restart : restarts) {
             restart.run();
             awaitHealthy();

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 
@@ -114,12 +115,12 @@ final class FolderCluster implements AutoCloseable {
     }
 
     void kill(int node) {
-        Programs.exitCodeOf(running.remove(node).destroyForcibly());
+        Programs.exitCodeOf(Objects.requireNonNull(running.remove(node)).destroyForcibly());
     }
 
     /** The node hands its partitions over, and writes its bookie's index out. */
     void stop(int node) {
-        Process process = running.remove(node);
+        Process process = Objects.requireNonNull(running.remove(node));
         process.destroy();
         Programs.exitCodeOf(process);
     }
