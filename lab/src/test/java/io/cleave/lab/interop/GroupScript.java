@@ -4,7 +4,6 @@ import static io.cleave.lab.interop.GroupWire.offset;
 
 import io.cleave.lab.interop.GroupWire.Member;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -44,6 +43,11 @@ final class GroupScript implements Script {
         try (GroupWire wire = GroupWire.connect(session.servers, session.name("static"))) {
             restartStaticMember(session, wire);
         }
+        try (GroupWire wire = GroupWire.connect(session.servers, session.name("partial"))) {
+            var first = join(session, wire, "for one partition of two", join -> join.setGroupInstanceId("one"));
+            wire.sync(wire.syncRequest(new Member(first.memberId(), "one", first.generationId()), topic));
+            join(session, wire, "after a restart with a partition unassigned", join -> join.setGroupInstanceId("one"));
+        }
     }
 
     @Override
@@ -64,12 +68,10 @@ final class GroupScript implements Script {
     }
 
     @Override
-    public Map<String, String> differences() {
-        return Map.of(
-                "delete an offset of none from a stable group",
-                "null",
-                "delete an offset of none from an empty group",
-                "null");
+    public List<Difference> differences() {
+        return List.of(
+                Difference.of("delete an offset of none from a stable group", "null"),
+                Difference.of("delete an offset of none from an empty group", "null"));
     }
 
     private static void badJoins(Session session, GroupWire wire) throws Exception {
@@ -118,7 +120,6 @@ final class GroupScript implements Script {
     private static void restartStaticMember(Session session, GroupWire wire) throws Exception {
         var first = join(session, wire, "as a static member", join -> join.setGroupInstanceId("one"));
         Member earlier = new Member(first.memberId(), "one", first.generationId());
-        // Unlike Kafka, Cleave would rebalance at the restart if a partition were left unassigned.
         String topic = session.name("orders");
         wire.sync(wire.syncRequest(earlier, List.of(new TopicPartition(topic, 0), new TopicPartition(topic, 1))));
         join(session, wire, "after a restart", join -> join.setGroupInstanceId("one"));

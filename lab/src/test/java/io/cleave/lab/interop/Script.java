@@ -1,15 +1,34 @@
 package io.cleave.lab.interop;
 
-import java.util.Map;
+import java.util.List;
 
-/** Requests that are put to Kafka and to Cleave alike. Between the two parts, Cleave goes through splits and a kill. */
+/** Requests that are put to Kafka and to Cleave alike. Between the two parts, Cleave goes through a split and a kill. */
 interface Script {
     void before(Session session) throws Exception;
 
     void after(Session session) throws Exception;
 
-    /** Cleave's answer to each question where it is meant to differ from Kafka's. docs/reference/clients.md lists them. */
-    default Map<String, String> differences() {
-        return Map.of();
+    default List<Difference> differences() {
+        return List.of();
+    }
+
+    /** One that asks the same questions in both parts. */
+    interface Repeated extends Script {
+        void prepare(Session session) throws Exception;
+
+        void ask(Session session) throws Exception;
+
+        @Override
+        default void before(Session session) throws Exception {
+            prepare(session);
+            session.beginStage("before");
+            ask(session);
+        }
+
+        @Override
+        default void after(Session session) throws Exception {
+            session.beginStage("after");
+            ask(session);
+        }
     }
 }

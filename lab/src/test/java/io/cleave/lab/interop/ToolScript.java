@@ -5,7 +5,7 @@ import static io.cleave.lab.interop.KafkaTool.CONSUMER_GROUPS;
 import static io.cleave.lab.interop.KafkaTool.GET_OFFSETS;
 import static io.cleave.lab.interop.KafkaTool.TOPICS;
 
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -54,14 +54,14 @@ enum ToolScript implements Script {
         }
 
         @Override
-        public Map<String, String> differences() {
-            return Map.of(
-                    COMPACT,
-                    "exit 1: InvalidConfigurationException",
-                    DESCRIBE,
-                    "exit 0: Dynamic configs for topic orders are:\nmax.message.bytes=1000 sensitive=false"
-                            + " synonyms={DYNAMIC_TOPIC_CONFIG:max.message.bytes=1000,"
-                            + " DEFAULT_CONFIG:message.max.bytes=1049600}");
+        public List<Difference> differences() {
+            return List.of(
+                    Difference.of(COMPACT, "exit 1: InvalidConfigurationException"),
+                    Difference.of(
+                            DESCRIBE,
+                            "exit 0: Dynamic configs for topic orders are:\nmax.message.bytes=1000 sensitive=false"
+                                    + " synonyms={DYNAMIC_TOPIC_CONFIG:max.message.bytes=1000,"
+                                    + " DEFAULT_CONFIG:message.max.bytes=1049600}"));
         }
     },
 
@@ -117,7 +117,7 @@ enum ToolScript implements Script {
                 .matcher(output)
                 .replaceAll("")
                 .lines()
-                .filter(line -> line.contains(session.name("")) || !line.contains(KafkaOracleIT.PREFIX))
+                .filter(line -> line.contains(session.name("")) || !line.contains(Oracle.PREFIX))
                 .map(line -> line.strip().replaceAll("\\s+", " "))
                 .filter(line -> !line.isEmpty() && !line.startsWith("at ") && !line.contains("] WARN "))
                 .sorted()

@@ -81,8 +81,8 @@ final class TopicScript implements Script {
     }
 
     @Override
-    public Map<String, String> differences() {
-        return Map.of("create a name with a slash", "null");
+    public List<Difference> differences() {
+        return List.of(Difference.of("create a name with a slash", "null"));
     }
 
     private static NewTopic newTopic(String name, int partitions) {

@@ -1,0 +1,31 @@
+package io.cleave.lab.interop;
+
+import java.util.List;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.NewTopic;
+
+/** The questions of {@code interop/python/confluent_questions.py}. */
+final class LibrdkafkaScript implements Script.Repeated {
+    @Override
+    public void prepare(Session session) throws Exception {
+        session.create(new NewTopic(session.name("ends"), Optional.of(6), Optional.empty()));
+        for (int record = 0; record < 3; record++) {
+            for (int partition = 1; partition < 6; partition += 2) {
+                session.write(session.name("ends"), partition, System.currentTimeMillis(), "quiet");
+            }
+        }
+    }
+
+    @Override
+    public void ask(Session session) throws Exception {
+        for (String line : Python.run("confluent_questions.py", session.servers, session.name(""), session.stage())) {
+            String[] parts = line.split("\t", 2);
+            session.ask("librdkafka: " + parts[0], () -> parts[1]);
+        }
+    }
+
+    @Override
+    public List<Difference> differences() {
+        return List.of();
+    }
+}
