@@ -6,8 +6,8 @@ import io.cleave.common.SystemClock;
 import io.cleave.core.ring.Address;
 import io.cleave.gateway.forward.Forwarder;
 import io.cleave.gateway.produce.ModelOwners;
+import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.ClientEnd;
-import io.cleave.server.kafka.wire.MemoryPool;
 import java.util.Random;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
@@ -32,8 +32,8 @@ class WaitingSyncsTest {
     private boolean isRefused(String token) {
         Forwarder forwarder =
                 new Forwarder(new ModelOwners().transport(0), SystemClock.INSTANCE, new Random(0), Runnable::run);
-        ClientEnd client =
-                new ClientEnd(token, new GroupRouter(forwarder, waitingBytes, new Address("here", 1))::handle);
+        ClientEnd client = new ClientEnd(
+                token, GroupRequests.routedBy(new GroupRouter(forwarder, waitingBytes, new Address("here", 1))));
         client.send(new SyncGroupRequestData().setGroupId("g"), VERSION);
         return client.receive(new SyncGroupResponseData(), VERSION).isPresent();
     }

@@ -1,4 +1,4 @@
-package io.cleave.server.kafka.wire;
+package io.cleave.server.kafka.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -54,7 +54,7 @@ class WrongNodeDetectorTest {
 
         for (ApiMessage refusal : List.of(produced, fetched)) {
             WrongNodeDetector ofJava = new WrongNodeDetector();
-            ofJava.noteJavaClient();
+            ofJava.countAppendsAndFetches();
             for (int second = 0; second <= 5; second++) {
                 long atNanos = Duration.ofSeconds(second).toNanos();
                 assertThat(ofJava.isLastResponse(refusal, atNanos)).isEqualTo(second == 5);
