@@ -45,7 +45,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [With one of a log's three disks away, restarting a second makes its partitions wait](bugs/kb17-restart-waits-for-third-disk.md) | open |
 | [A very large group that is connected directly stalls after a split](bugs/kb20-large-group-stalls.md) | fixed |
 | [The memory reserve for failovers has holes](bugs/kb21-holes-in-the-reserve.md) | partly fixed |
-| [A failover or a topic's deletion stopped librdkafka's idempotent producer for good](bugs/kb22-rdkafka-unknown-producer.md) | partly fixed |
 | [Appends wait for an owner that their client can't reach](bugs/kb25-unreachable-owner.md) | open |
 | [Ledgers don't age on a node that never runs for three minutes](bugs/kb26-short-runs-age-nothing.md) | partly fixed |
 | [On stock BookKeeper, one rolled-back bookie dropped acknowledged appends](bugs/kb3-rolled-back-stock-bookie.md) | partly fixed |
@@ -58,6 +57,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A malformed DescribeConfigs left its node answering nobody](bugs/bad-describe-configs-wedges-node.md) | fixed |
 | [A malformed OffsetDelete blocked its token's requests about groups](bugs/bad-offset-delete-blocks-groups.md) | fixed |
 | [Through a gateway, quiet partitions had no end while another was busy](bugs/gateway-hides-the-end.md) | fixed |
+| [A failover or a topic's deletion stopped librdkafka's idempotent producer for good](bugs/kb22-rdkafka-unknown-producer.md) | fixed |
 | [A very long name with many partitions stalled shared threads](bugs/long-illegal-name-stalls-threads.md) | fixed |
 | [Idle fetch sessions had their node evicted](bugs/idle-sessions-evict-node.md) | fixed |
 | [Producers that hung up together stalled a gateway's appends](bugs/hang-ups-stall-gateway.md) | fixed |

@@ -16,7 +16,7 @@ A gateway says whose each batch is, and passes those refusals on. The topic neve
 Letting the new topic inherit the deleted one's producers was dropped. It would keep deleted topics in memory for a day, wouldn't help a forgotten producer, and would be wrong for a client that numbers from 0 again.
 
 **Cost.** Such a batch takes two more round trips and backoffs, which made 0.3 s in one run. A node remembers 65,536 such producers at most, each for a minute. The APPEND record of that batch has its sequence number.
-As on Kafka, a batch that was stored just before the deletion, and never answered, is stored again in the new topic. [One case](kb22-rdkafka-unknown-producer.md) still raises the epoch.
+As on Kafka, a batch that was stored just before the deletion, and never answered, is stored again in the new topic.
 
 **Tests.** `LibrdkafkaProducerTest`, which fails without the fix, and `TopicTest.aProducerResumesAnywhere…`.
 

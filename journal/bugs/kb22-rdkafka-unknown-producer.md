@@ -1,6 +1,6 @@
 # A failover or a topic's deletion stopped librdkafka's idempotent producer for good
 
-Status: partly fixed.
+Status: fixed.
 
 **Found by** reading the code, and then shown on real processes by the developer who fixed it.
 
@@ -12,10 +12,9 @@ In a failover, librdkafka can send its second batch to the heir ahead of the fir
 **Fix.** librdkafka no longer gets that error from a topic that was deleted or has forgotten it, or whose first batch is missing. Its batch [is sent back until it is surely the oldest, and is then stored](deletion-duplicates-other-topic.md),
 also through a gateway. That file has the cost and the runs. An earlier fix, which failed such batches or held them for 90 s, is gone.
 
-**What is left, and why no fix is possible.** A topic that has forgotten producers still refuses a stranger's batch whose timestamps are no later than a minute after their last write. That batch may be a late retry of one that is stored, or may be
-new records with old timestamps, and [no bounded memory tells them apart](forgotten-producer-stores-twice.md). Storing it could store it twice. Any final refusal stops librdkafka or raises its epoch, and so does sending it back until it times out.
+**Old timestamps.** At first a topic that had forgotten producers still refused a stranger's batch whose timestamps were no later than a minute after their last write, since it may be a late retry of one that is stored.
+We held that no fix was possible, because [no bounded memory tells the two apart](forgotten-producer-stores-twice.md). That is so, but the refusal was the wrong side to take. A real Kafka stores such a batch, so a healthy producer with default settings
+carries on there, while on Cleave it had to raise its epoch, which in a failover can stop it or store another topic's records twice. The refusal only protected a producer whose `message.timeout.ms` is above the documented ten minutes, and did so by stopping it.
+Such a batch now resumes like any other of librdkafka's. The price is that this very late retry is stored twice, as it is by Kafka, and as Java's was already.
 
-**Tests.** `LibrdkafkaProducerTest`. `TopicTest.aForgottenProducerResumesWithOldTimestampsToo` is expected to fail.
-
-Known issue: A topic forgets a producer after a day without a write, or after 10 minutes if it has over 5,000. If librdkafka's idempotent producer then writes it records with timestamps from before that silence, it has to raise its epoch.
-If that falls in a failover or a lost connection, it can stop with a fatal error, or store another topic's records twice. No acknowledged record is lost. Use a new producer for records with old timestamps.
+**Tests.** `LibrdkafkaProducerTest`, `ResumptionsTest` and `TopicTest.aForgottenProducerResumesWithOldTimestampsToo`. `RecordsOracleIT` shows that Kafka stores a stranger's batch.

@@ -28,7 +28,7 @@ final class TopicProducers {
         }
         ProducerState[] producers = topic.producers;
         int known = indexOf(producers, append.producer());
-        if (known < 0 && mayBeFromForgottenProducer(topic, append)) {
+        if (known < 0 && !append.resumes() && mayBeFromForgottenProducer(topic, append)) {
             return Appended.without(Outcome.UNKNOWN_PRODUCER);
         }
         if (known < 0 && producers.length >= MAX_PRODUCERS) {

@@ -262,7 +262,7 @@ class TopicTest {
     }
 
     @Test
-    void aForgottenProducerResumesOnlyWithABatchThatIsTooYoungToBeARetry() {
+    void aForgottenProducerResumesWithABatchThatIsTooYoungToBeARetry() {
         forgetTheProducerOfAFirstBatch();
         Append young = new Append(topic.ref(), true, 1, 3, 1, 1, wallMillis, 22, ByteBuffer.allocate(8));
 
@@ -270,15 +270,15 @@ class TopicTest {
         assertThat(topic.answerWithoutStoring(young.resuming())).isNull();
     }
 
-    /** It may be a retry, or have overtaken one. Any final refusal makes librdkafka renumber, or stops it. */
+    /** It may be a very late retry, but any final refusal makes librdkafka renumber, or stops it. */
     @Test
     void aForgottenProducerResumesWithOldTimestampsToo() {
         forgetTheProducerOfAFirstBatch();
 
         Appended answer = topic.answerWithoutStoring(digested(1, 22).resuming());
 
-        KnownBug.stillShows(
-                "kb22-rdkafka-unknown-producer", () -> assertThat(answer).isNull());
+        assertThat(answer).isNull();
+        assertThat(topic.answerWithoutStoring(digested(1, 22))).isEqualTo(Appended.without(Outcome.UNKNOWN_PRODUCER));
     }
 
     @Test

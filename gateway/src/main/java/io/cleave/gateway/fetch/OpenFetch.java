@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A reader's fetch, from when its topics have been noted until it is answered. */
 final class OpenFetch {
-    private static final int MAX_WAIT_MILLIS = 20_000;
     private static final short FIRST_WITH_STORAGE_ERROR = 6;
 
     final KafkaRequest request;
@@ -52,7 +51,7 @@ final class OpenFetch {
         quietEnds = QuietEnds.of(request, asked);
         maxBytes = Math.max(0, Math.min(asked.maxBytes(), maxResponseBytes));
         minBytes = Math.max(1, Math.min(asked.minBytes(), maxBytes));
-        int waitMillis = asked.minBytes() <= 0 ? 0 : Math.max(0, Math.min(asked.maxWaitMs(), MAX_WAIT_MILLIS));
+        int waitMillis = FetchMessages.waitMillis(asked);
         deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(waitMillis);
         response = new FetchResponseData().setSessionId(sessionId);
     }

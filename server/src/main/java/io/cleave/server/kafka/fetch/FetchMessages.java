@@ -21,6 +21,7 @@ import org.apache.kafka.common.protocol.Errors;
 
 /** Partitions as Fetch requests and responses name them: by their topic's name, or from version 13 on by its id. */
 public final class FetchMessages {
+    private static final int MAX_WAIT_MILLIS = 20_000;
     private static final PartitionData DEFAULTS = new PartitionData();
 
     private FetchMessages() {}
@@ -31,6 +32,14 @@ public final class FetchMessages {
                 .setCurrentLeader(DEFAULTS.currentLeader())
                 .setSnapshotId(DEFAULTS.snapshotId())
                 .setAbortedTransactions(List.of());
+    }
+
+    /** Java's consumer ends its session with a fetch for nothing, and its {@code close} waits for the answer. */
+    public static int waitMillis(FetchRequestData request) {
+        boolean isForNothing = request.sessionEpoch() < 0 && request.topics().isEmpty();
+        return request.minBytes() <= 0 || isForNothing
+                ? 0
+                : Math.max(0, Math.min(request.maxWaitMs(), MAX_WAIT_MILLIS));
     }
 
     public static boolean usesIds(KafkaRequest request) {

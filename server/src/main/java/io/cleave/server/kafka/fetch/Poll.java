@@ -23,8 +23,6 @@ final class Poll {
     /** Keeps each turn on the node's thread short. */
     private static final int TOPICS_PER_LOOK = 1024;
 
-    private static final int MAX_WAIT_MS = 20_000;
-
     private final FetchApi api;
     private final KafkaRequest request;
     private final Session session;
@@ -61,7 +59,7 @@ final class Poll {
         incremental = asked.sessionEpoch() > 0;
         maxBytes = Math.max(0, Math.min(asked.maxBytes(), api.limits().fetchBytes()));
         minBytes = Math.max(1, Math.min(asked.minBytes(), maxBytes));
-        waitNanos = asked.minBytes() <= 0 ? 0 : TimeUnit.MILLISECONDS.toNanos(Math.min(asked.maxWaitMs(), MAX_WAIT_MS));
+        waitNanos = TimeUnit.MILLISECONDS.toNanos(FetchMessages.waitMillis(asked));
         worthAnswering = report.holdsRefusals();
     }
 

@@ -93,12 +93,16 @@ public final class BatchChecker {
         if (size < Batches.RECORDS || batch.getInt(Batches.LENGTH) != size - Batches.LEADER_EPOCH) {
             return NOT_ONE_BATCH;
         }
-        checksum.reset();
-        checksum.update(batch.array(), batch.arrayOffset() + Batches.ATTRIBUTES, size - Batches.ATTRIBUTES);
-        if ((int) checksum.getValue() != batch.getInt(Batches.CHECKSUM)) {
+        if (checksumOf(batch) != batch.getInt(Batches.CHECKSUM)) {
             return BAD_CHECKSUM;
         }
         return (batch.getShort(Batches.ATTRIBUTES) & ~Batches.CODEC_BITS) == 0 ? null : NOT_PLAIN;
+    }
+
+    private int checksumOf(ByteBuffer batch) {
+        checksum.reset();
+        checksum.update(batch.array(), batch.arrayOffset() + Batches.ATTRIBUTES, batch.limit() - Batches.ATTRIBUTES);
+        return (int) checksum.getValue();
     }
 
     private @Nullable ByteBuffer inflate(ByteBuffer batch) {
@@ -117,8 +121,7 @@ public final class BatchChecker {
         Batches.require(
                 count > 0 && batch.getInt(Batches.LAST_OFFSET_DELTA) == count - 1,
                 "the batch's record count doesn't match its offsets");
-        // Some clients leave the header's maximum out, and a wrong one would mislead searches by time.
-        long maxTimestamp = Long.MIN_VALUE;
+        long maxTimestamp = RecordBatch.NO_TIMESTAMP;
         CRC32C contents = digests && Batches.isIdempotent(batch) ? new CRC32C() : null;
         for (int i = 0; i < count; i++) {
             Batches.require(records.hasRemaining(), "the batch has fewer records than it says");
@@ -136,9 +139,12 @@ public final class BatchChecker {
                                         || sequence == Append.LATE_FIRST
                                         || ConditionalFirst.isOne(sequence))),
                 "an idempotent batch needs an epoch and a sequence number");
+        if (batch.getLong(Batches.MAX_TIMESTAMP) != maxTimestamp) {
+            // Some clients leave it out. Kafka puts it right too, so readers may rely on it.
+            batch.putLong(Batches.MAX_TIMESTAMP, maxTimestamp).putInt(Batches.CHECKSUM, checksumOf(batch));
+        }
         int digest = contents == null ? Append.NO_DIGEST : digestOf(contents);
-        return new Append(
-                partition, createsTopic, producer, epoch, sequence, count, Math.max(-1, maxTimestamp), digest, batch);
+        return new Append(partition, createsTopic, producer, epoch, sequence, count, maxTimestamp, digest, batch);
     }
 
     private static int digestOf(CRC32C contents) {

@@ -37,12 +37,13 @@ final class Resumptions {
 
     /** Call it with each batch's outcome. Says whether the producer must be told to send the batch again. */
     boolean sendsBack(Append append, Outcome outcome, long nowNanos) {
-        if (outcome == Outcome.FIRST_BATCH_MISSING) {
+        boolean isStranger = outcome == Outcome.FIRST_BATCH_MISSING || outcome == Outcome.UNKNOWN_PRODUCER;
+        if (isStranger) {
             sentBack(append, nowNanos);
         } else if (outcome == Outcome.OK && !isEmpty) {
             stored(append);
         }
-        return outcome == Outcome.FIRST_BATCH_MISSING;
+        return isStranger;
     }
 
     private synchronized boolean arrived(Append append, long nowNanos) {
