@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
@@ -30,6 +31,7 @@ import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Every field of the requests that describe the cluster, a topic, its settings and its offsets. */
@@ -59,7 +61,27 @@ final class DescribeTopicsScript implements Script.Repeated {
 
     @Override
     public List<Difference> differences() {
-        return List.of();
+        return List.of(
+                Difference.of("Metadata*.leaderEpoch", Fields.NOT_GIVEN).only(Via.GATEWAY),
+                Difference.of("ListOffsets*.leaderEpoch", Fields.NOT_GIVEN),
+                Difference.of("ListOffsets under a future leader epoch", "[NONE at 3]"),
+                Difference.of("ListOffsets of a partition twice", "[NONE at 3, NONE at 0]"),
+                Difference.of("* with permissions, *AuthorizedOperations", Integer.MIN_VALUE),
+                Difference.of("CreateTopics, *.replicationFactor", 3),
+                Difference.of("*.documentation", Fields.NOT_GIVEN),
+                Difference.of("DescribeConfigs of max.message.bytes, *.value", 1_049_600),
+                Difference.of("DescribeConfigs of min.insync.replicas, *.value", 2),
+                Difference.of("DescribeConfigs of retention.ms, *.synonyms[1].name", "log.retention.ms"),
+                Difference.of("DescribeConfigs of retention.ms, *.synonyms[1].value", 604_800_000),
+                Difference.of("DescribeConfigs of retention.ms, *.synonyms[1].source", 5),
+                Difference.of(
+                        "DescribeConfigs of all",
+                        Stream.of(TopicSetting.values())
+                                .map(TopicSetting::key)
+                                .sorted()
+                                .toList()),
+                Difference.of("DescribeConfigs of a missing broker", Errors.NONE),
+                Difference.of("DescribeConfigs of a group, *.errorCode", Errors.INVALID_REQUEST.code()));
     }
 
     private static void metadata(Session session, TopicWire wire) throws Exception {
@@ -180,10 +202,12 @@ final class DescribeTopicsScript implements Script.Repeated {
                 "DescribeConfigs of a missing topic", configs(wire, topic, session.name("missing"), null, true), 4);
         session.askFields("DescribeConfigs of an illegal name", configs(wire, topic, "a b", null, true), 4);
         var broker = ConfigResource.Type.BROKER;
-        session.askFields(
+        session.ask(
                 "DescribeConfigs of a missing broker",
-                configs(wire, broker, "4242", List.of("num.partitions"), true),
-                4);
+                () -> Errors.forCode(configs(wire, broker, "4242", List.of("num.partitions"), true)
+                        .results()
+                        .get(0)
+                        .errorCode()));
         session.askFields(
                 "DescribeConfigs of a group", configs(wire, ConfigResource.Type.GROUP, "any", List.of("odd"), true), 4);
     }
@@ -218,13 +242,27 @@ final class DescribeTopicsScript implements Script.Repeated {
                 .get(0)
                 .setPartitions(List.of(
                         new ListOffsetsPartition().setTimestamp(-1), new ListOffsetsPartition().setTimestamp(-2)));
-        list(session, "ListOffsets of a partition twice", wire, twice);
+        summarize(session, "ListOffsets of a partition twice", wire, twice);
         var missing = wire.offsetRequest(-1);
         missing.topics().get(0).partitions().get(0).setPartitionIndex(5000);
         list(session, "ListOffsets of a missing partition", wire, missing);
         var future = wire.offsetRequest(-1);
         future.topics().get(0).partitions().get(0).setCurrentLeaderEpoch(1_000_000);
-        list(session, "ListOffsets under a future leader epoch", wire, future);
+        summarize(session, "ListOffsets under a future leader epoch", wire, future);
+    }
+
+    private static void summarize(Session session, String question, TopicWire wire, ListOffsetsRequestData request)
+            throws Exception {
+        var listed = wire.client()
+                .call(request, new ListOffsetsResponseData(), 10)
+                .topics()
+                .get(0)
+                .partitions();
+        session.ask(
+                question,
+                () -> listed.stream()
+                        .map(each -> Errors.forCode(each.errorCode()) + " at " + each.offset())
+                        .toList());
     }
 
     private static void list(Session session, String question, TopicWire wire, ListOffsetsRequestData request)

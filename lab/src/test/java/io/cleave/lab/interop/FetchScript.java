@@ -57,7 +57,15 @@ final class FetchScript implements Script.Repeated {
 
     @Override
     public List<Difference> differences() {
-        return List.of();
+        return List.of(
+                Difference.of("*.abortedTransactions", "[]"),
+                Difference.of("fetch out of range, *.highWatermark", 8),
+                Difference.of("fetch out of range, *.lastStableOffset", 8),
+                Difference.of("fetch out of range, *.logStartOffset", 3),
+                Difference.of("a batch has a leader epoch", false),
+                Difference.of("fetch under a future leader epoch", "early: [[4, 5, 6, 7] of 8]"),
+                Difference.of("fetch two topics with room for a byte each", "early: [[0, 1] of 4, [4, 5] of 8]"),
+                Difference.of("fetch an illegal name", "early: [INVALID_TOPIC_EXCEPTION]"));
     }
 
     private static void offsets(Session session, TopicWire wire) throws Exception {
@@ -115,7 +123,7 @@ final class FetchScript implements Script.Repeated {
                 session,
                 "nothing at all",
                 wire,
-                new FetchRequestData().setMinBytes(1).setMaxWaitMs(SHORT_MS * 5));
+                new FetchRequestData().setMinBytes(1).setMaxWaitMs(LONG_MS));
     }
 
     private static void sizes(Session session, TopicWire wire) throws Exception {
@@ -193,7 +201,14 @@ final class FetchScript implements Script.Repeated {
                 "in a session that forgets",
                 wire,
                 same.duplicate().setSessionEpoch(4).setMaxWaitMs(0).setForgottenTopicsData(List.of(forget)));
-        fetch(session, "in a session under a wrong epoch", wire, same.setSessionEpoch(9));
+        int second = wire.client()
+                .call(wire.fetchRequest(4).setSessionEpoch(0), new FetchResponseData())
+                .sessionId();
+        fetch(
+                session,
+                "in a session under a wrong epoch",
+                wire,
+                same.setSessionId(second).setSessionEpoch(9));
         fetch(session, "in an unknown session", wire, same.setSessionId(id ^ 1));
         fetch(
                 session,

@@ -9,7 +9,9 @@ import org.apache.kafka.common.protocol.ApiMessage;
 
 /** Every field of a response, by its path, in a form that two clusters can agree on. */
 final class Fields {
-    /** These depend on the cluster, on chance or on wording, so only whether they are given is compared. */
+    static final String NOT_GIVEN = "not given";
+
+    /** These depend on the cluster or on chance, so only whether they are given is compared. */
     private static final Set<String> OWN = Set.of(
             "clusterId",
             "controllerId",
@@ -22,8 +24,6 @@ final class Fields {
             "leaderEpoch",
             "replicaNodes",
             "isrNodes",
-            "errorMessage",
-            "batchIndexErrorMessage",
             "documentation",
             "memberId",
             "sessionId",
@@ -33,7 +33,7 @@ final class Fields {
             "usableBytes",
             "partitionSize");
 
-    private static final Set<String> NOT_GIVEN = Set.of("null", "\"\"", "-1", "[]", "\"" + Uuid.ZERO_UUID + "\"");
+    private static final Set<String> DEFAULTS = Set.of("null", "\"\"", "-1", "[]", "\"" + Uuid.ZERO_UUID + "\"");
 
     private Fields() {}
 
@@ -47,10 +47,13 @@ final class Fields {
     }
 
     private static void add(String path, String name, JsonNode value, Map<String, String> fields) {
+        if (name.equals("errorMessage")) {
+            // Brokers word their errors differently.
+            return;
+        }
         if (OWN.contains(name)) {
-            boolean isGiven =
-                    !NOT_GIVEN.contains(value.toString()) && !(name.equals("sessionId") && value.asInt() == 0);
-            fields.put(path, isGiven ? "given" : "not given");
+            boolean isGiven = !DEFAULTS.contains(value.toString()) && !(name.equals("sessionId") && value.asInt() == 0);
+            fields.put(path, isGiven ? "given" : NOT_GIVEN);
         } else if (value.isObject()) {
             value.properties()
                     .forEach(field -> add(path + "." + field.getKey(), field.getKey(), field.getValue(), fields));

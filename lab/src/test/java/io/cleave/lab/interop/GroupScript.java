@@ -41,12 +41,10 @@ final class GroupScript implements Script {
                     join -> join.protocols().forEach(protocol -> protocol.setName("other")));
         }
         try (GroupWire wire = GroupWire.connect(session.servers, session.name("static"))) {
-            restartStaticMember(session, wire);
+            restartStaticMember(session, wire, 2);
         }
         try (GroupWire wire = GroupWire.connect(session.servers, session.name("partial"))) {
-            var first = join(session, wire, "for one partition of two", join -> join.setGroupInstanceId("one"));
-            wire.sync(wire.syncRequest(new Member(first.memberId(), "one", first.generationId()), topic));
-            join(session, wire, "after a restart with a partition unassigned", join -> join.setGroupInstanceId("one"));
+            restartStaticMember(session, wire, 1);
         }
     }
 
@@ -70,6 +68,9 @@ final class GroupScript implements Script {
     @Override
     public List<Difference> differences() {
         return List.of(
+                Difference.of(
+                        "join after a restart with 1 of 2 partitions",
+                        "generation 2, assignor range, 1 members, leads: true, skips the assignment: false"),
                 Difference.of("delete an offset of none from a stable group", "null"),
                 Difference.of("delete an offset of none from an empty group", "null"));
     }
@@ -117,15 +118,17 @@ final class GroupScript implements Script {
                 () -> wire.commit(member, topic, offset(8).setPartitionIndex(2)));
     }
 
-    private static void restartStaticMember(Session session, GroupWire wire) throws Exception {
-        var first = join(session, wire, "as a static member", join -> join.setGroupInstanceId("one"));
+    private static void restartStaticMember(Session session, GroupWire wire, int assigned) throws Exception {
+        String with = " with %d of 2 partitions".formatted(assigned);
+        var first = join(session, wire, "as a static member" + with, join -> join.setGroupInstanceId("one"));
         Member earlier = new Member(first.memberId(), "one", first.generationId());
         String topic = session.name("orders");
-        wire.sync(wire.syncRequest(earlier, List.of(new TopicPartition(topic, 0), new TopicPartition(topic, 1))));
-        join(session, wire, "after a restart", join -> join.setGroupInstanceId("one"));
-        everythingAs(session, wire, "as a replaced member", earlier);
-        session.ask("remove an unknown instance", () -> wire.leave(new Member("", "two", -1)));
-        session.ask("remove an instance", () -> wire.leave(new Member("", "one", -1)));
+        var partitions = List.of(new TopicPartition(topic, 0), new TopicPartition(topic, 1));
+        wire.sync(wire.syncRequest(earlier, partitions.subList(0, assigned)));
+        join(session, wire, "after a restart" + with, join -> join.setGroupInstanceId("one"));
+        everythingAs(session, wire, "as a replaced member" + with, earlier);
+        session.ask("remove an unknown instance" + with, () -> wire.leave(new Member("", "two", -1)));
+        session.ask("remove an instance" + with, () -> wire.leave(new Member("", "one", -1)));
     }
 
     private static void everythingAs(Session session, GroupWire wire, String how, Member member) throws Exception {

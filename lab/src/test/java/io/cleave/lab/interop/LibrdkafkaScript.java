@@ -1,6 +1,5 @@
 package io.cleave.lab.interop;
 
-import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.NewTopic;
 
@@ -22,10 +21,5 @@ final class LibrdkafkaScript implements Script.Repeated {
             String[] parts = line.split("\t", 2);
             session.ask("librdkafka: " + parts[0], () -> parts[1]);
         }
-    }
-
-    @Override
-    public List<Difference> differences() {
-        return List.of();
     }
 }

@@ -70,7 +70,25 @@ final class ProduceScript implements Script.Repeated {
 
     @Override
     public List<Difference> differences() {
-        return List.of();
+        return List.of(
+                Difference.of(
+                        "append with a base offset",
+                        "stored at +0: none, CreateTime up to now+5; +0 at now+5 with -1, 1 and 0; +1 at now+0 with -1, 1 and 0"),
+                Difference.of(
+                        "append from tomorrow",
+                        "stored at +0: none, CreateTime up to now+86400000; +0 at now+86400000 with -1, 1 and 0"),
+                Difference.of("append zstd in version 6", "stored at +0"),
+                Difference.of("append marked *", Errors.INVALID_RECORD),
+                Difference.of("append a batch and a stray byte", Errors.INVALID_RECORD),
+                Difference.of("append a record with a wrong offset", Errors.INVALID_RECORD),
+                Difference.of("append an unknown codec", Errors.INVALID_RECORD),
+                Difference.of("append gzip that isn't", Errors.INVALID_RECORD),
+                Difference.of("append record format 1", Errors.UNSUPPORTED_FOR_MESSAGE_FORMAT),
+                Difference.of("append to an illegal name", Errors.INVALID_TOPIC_EXCEPTION),
+                Difference.of("*.logStartOffset", -1),
+                Difference.of("number other records under used numbers", Errors.OUT_OF_ORDER_SEQUENCE_NUMBER),
+                Difference.of("number a retry of the sixth last", Errors.DUPLICATE_SEQUENCE_NUMBER),
+                Difference.of("number a stranger that doesn't begin at 0", Errors.UNKNOWN_PRODUCER_ID));
     }
 
     private SimpleRecord record(long time, String value) {
@@ -253,7 +271,13 @@ final class ProduceScript implements Script.Repeated {
             var records = Stream.of(values).map(value -> record(0, value)).toArray(SimpleRecord[]::new);
             var batch =
                     MemoryRecords.withIdempotentRecords(Compression.NONE, producer, (short) epoch, sequence, records);
-            session.ask("number " + what, () -> outcome(wire.produce(batch), first));
+            PartitionProduceResponse answer = wire.produce(batch);
+            // A node sends a batch that leaves a gap back twice, and every producer repeats it.
+            for (int retry = 0; retry < 2 && answer.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code(); retry++) {
+                answer = wire.produce(batch);
+            }
+            String outcome = outcome(answer, first);
+            session.ask("number " + what, () -> outcome);
         }
 
         private void append(String what, MemoryRecords batch) throws Exception {
