@@ -169,7 +169,7 @@ final class DirectoryMapper {
                 .setToken(order.token())
                 .addAllGiven(toProto(order.edit().given()));
         order.edit().removed().stream().sorted().forEach(setting -> proto.addRemoved(setting.key()));
-        if (order.settings().version() != 0) {
+        if (!order.settings().equals(TopicSettings.NONE)) {
             proto.setSettings(toProto(order.settings()));
         }
         return proto.build();
@@ -193,14 +193,18 @@ final class DirectoryMapper {
                 .setVersion(settings.version())
                 .addAllValues(toProto(settings.values()))
                 .addAllTickets(toProto(settings.tickets()))
+                .setPartitions(settings.partitions())
                 .build();
     }
 
     private static TopicSettings fromProto(DirectoryProto.TopicSettings proto) {
         return proto.getVersion() <= 0
-                ? TopicSettings.NONE
+                ? TopicSettings.NONE.withPartitions(proto.getPartitions())
                 : new TopicSettings(
-                        proto.getVersion(), settingsIn(proto.getValuesList()), settingsIn(proto.getTicketsList()));
+                        proto.getVersion(),
+                        settingsIn(proto.getValuesList()),
+                        settingsIn(proto.getTicketsList()),
+                        proto.getPartitions());
     }
 
     private static List<DirectoryProto.TopicSettingValue> toProto(Map<TopicSetting, Long> values) {
@@ -230,7 +234,7 @@ final class DirectoryMapper {
         if (result.topic() != null) {
             proto.setTopic(toProto(result.topic()));
         }
-        if (result.settings().version() != 0) {
+        if (!result.settings().equals(TopicSettings.NONE)) {
             proto.setSettings(toProto(result.settings()));
         }
         return proto.build();

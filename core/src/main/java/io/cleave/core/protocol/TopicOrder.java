@@ -71,6 +71,8 @@ public record TopicOrder(
         if ((partition.hasName() && !named)
                 || count < 1
                 || count > TopicNames.MAX_PARTITIONS
+                || settings.partitions() < 0
+                || settings.partitions() > TopicNames.MAX_PARTITIONS
                 || partition.index() < 0
                 || partition.index() >= TopicNames.MAX_PARTITIONS) {
             return false;

@@ -17,6 +17,9 @@ public final class ItemFlags {
     /** A topic with settings, or with a start that has been moved. */
     public static final int HAS_SETTINGS = 0x0040;
 
+    /** One of several partitions that knows how many its topic has. */
+    public static final int HAS_COUNT = 0x0400;
+
     /** All that format level 1 has. Any other needs level 2. */
     public static final int OF_FIRST_LEVEL = DELETED | HAS_FORGOTTEN | PARTITIONED | HAS_SETTINGS;
 

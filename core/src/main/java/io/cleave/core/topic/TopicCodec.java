@@ -1,6 +1,7 @@
 package io.cleave.core.topic;
 
 import static io.cleave.core.ring.ItemFlags.DELETED;
+import static io.cleave.core.ring.ItemFlags.HAS_COUNT;
 import static io.cleave.core.ring.ItemFlags.HAS_FORGOTTEN;
 import static io.cleave.core.ring.ItemFlags.HAS_SETTINGS;
 import static io.cleave.core.ring.ItemFlags.PARTITIONED;
@@ -9,13 +10,15 @@ import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.ring.TopicNames;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.settings.RecordAges;
 import io.cleave.core.topic.settings.TopicSettings;
 
 /** The stored form of a {@link Topic}, from the end of the header that all items have. */
 public final class TopicCodec {
     /** A topic with any other flag is refused. */
-    public static final int KNOWN_FLAGS = DELETED | HAS_FORGOTTEN | PARTITIONED | HAS_SETTINGS;
+    public static final int KNOWN_FLAGS = DELETED | HAS_FORGOTTEN | PARTITIONED | HAS_SETTINGS | HAS_COUNT;
 
     private TopicCodec() {}
 
@@ -35,6 +38,13 @@ public final class TopicCodec {
             topic.deletedBefore = in.varint();
             topic.ages = in.int8() == 0 ? null : RecordAges.read(in);
         }
+        if ((flags & HAS_COUNT) != 0) {
+            long count = in.varint();
+            if (count < 0 || count > TopicNames.MAX_PARTITIONS) {
+                throw new MalformedException("a topic can't have " + count + " partitions");
+            }
+            topic.settings = topic.settings.withPartitions((int) count);
+        }
         topic.end = in.varint();
         topic.bytesAppended = in.varint();
         topic.maxTimestamp = in.signedVarint();
@@ -53,6 +63,7 @@ public final class TopicCodec {
         return (topic.isDeleted() ? DELETED : 0)
                 | (topic.settings.version() > 0 || topic.deletedBefore > 0 ? HAS_SETTINGS : 0)
                 | (topic.partition() > 0 || topic.partitioning.target() > 1 ? PARTITIONED : 0)
+                | (topic.settings.partitions() > 0 && formatLevel >= FormatLevel.SECOND ? HAS_COUNT : 0)
                 | (topic.hasForgotten() ? HAS_FORGOTTEN : 0);
     }
 
@@ -74,6 +85,9 @@ public final class TopicCodec {
             if (topic.ages != null) {
                 topic.ages.writeTo(out);
             }
+        }
+        if ((flags & HAS_COUNT) != 0) {
+            out.varint(topic.settings.partitions());
         }
         out.varint(topic.end)
                 .varint(topic.bytesAppended)

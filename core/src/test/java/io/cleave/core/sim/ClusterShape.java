@@ -2,6 +2,7 @@ package io.cleave.core.sim;
 
 import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.node.state.NodeSettings;
+import io.cleave.core.table.FormatLevel;
 import java.time.Duration;
 
 /** A simulated cluster's size and settings. The limits are tiny, so that a short run meets every one of them. */
@@ -13,7 +14,25 @@ public record ClusterShape(
         int topics,
         Duration gossipDelay,
         NodeSettings limits,
-        CoordinatorSettings patience) {
+        CoordinatorSettings patience,
+        int formatLevel) {
+
+    public ClusterShape(
+            int nodes,
+            int machines,
+            int coordinators,
+            int partitions,
+            int topics,
+            Duration gossipDelay,
+            NodeSettings limits,
+            CoordinatorSettings patience) {
+        this(nodes, machines, coordinators, partitions, topics, gossipDelay, limits, patience, FormatLevel.newest());
+    }
+
+    ClusterShape foundedAt(int level) {
+        return new ClusterShape(
+                nodes, machines, coordinators, partitions, topics, gossipDelay, limits, patience, level);
+    }
 
     static final Duration CHECKPOINT_AGE = Duration.ofSeconds(3);
 

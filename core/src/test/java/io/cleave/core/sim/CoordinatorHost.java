@@ -13,7 +13,6 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.sim.StoreClient.Trust;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
-import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Leader;
 import io.cleave.core.table.Table;
 import java.util.ArrayList;
@@ -201,7 +200,7 @@ public final class CoordinatorHost extends FollowingHost {
         List<Change> changes = new ArrayList<>();
         if (before.version() == 0) {
             changes.add(new Change.Seed("cluster" + fence, cluster.shape.partitions()));
-            changes.add(new Change.RaiseFormatLevel(FormatLevel.newest()));
+            changes.add(new Change.RaiseFormatLevel(cluster.shape.formatLevel()));
             changes.addAll(cluster.logs.foundingChanges());
         }
         changes.add(new Change.Lead(new Leader(fence, toString(), address(), address())));

@@ -88,6 +88,7 @@ final class PartitionChurner {
             configure();
         } else if (target < MAX_PARTITIONS && world.chance(0.5)) {
             target = world.random.nextInt(target, MAX_PARTITIONS) + 1;
+            settings = settings.withPartitions(target);
             orderUntilDecided(TopicOrder.of(TopicAction.GROW, partition(0).inLife(life), target), result -> {
                 expect(result, Outcome.OK, Outcome.ALREADY_EXISTS);
                 goOn();
@@ -149,6 +150,7 @@ final class PartitionChurner {
                     life = result.found().life();
                     world.require(lives.add(life), () -> topic + " got an id that it had before");
                     target = count;
+                    settings = settings.withPartitions(count > 1 ? count : 0);
                     Arrays.fill(records, 0);
                     goOn();
                 });

@@ -3,6 +3,7 @@ package io.cleave.core.node.serve;
 import io.cleave.core.lifecycle.CreationTokens;
 import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.lifecycle.PartitionDriver;
+import io.cleave.core.lifecycle.Siblings;
 import io.cleave.core.lifecycle.Tickets;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.LocalPartition;
@@ -12,6 +13,7 @@ import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicId;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Partitioning;
@@ -94,6 +96,10 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
             long ticket = Math.max(tickets.issue(epoch), topic.settings().lastTicket() + 1);
             return new TopicResult(Outcome.NEEDS_TICKET, topic.info(), ticket, topic.settings());
         }
+        if (order.action() == TopicAction.CHECK && partitioning.target() > 1 && !state.log.isOutOfSpace()) {
+            // The sweep misses a range that was between owners when the format level was raised.
+            reconcile(topic);
+        }
         Outcome outcome = switch (order.action()) {
             case DELETE -> delete(order, topic);
             case CREATE -> partitioning.isPublished() ? Outcome.ALREADY_EXISTS : Outcome.PENDING;
@@ -125,7 +131,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
 
     /** Says whether the partition now has these settings or later ones. Only full disks prevent that. */
     private boolean configure(Topic topic, TopicSettings settings) {
-        if (settings.version() <= topic.settings().version()) {
+        if (!settings.isNewerThan(topic.settings())) {
             return true;
         }
         if (state.log.isOutOfSpace()) {
@@ -135,12 +141,20 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         return true;
     }
 
-    /** For a partition 0 that has others. See {@link Losses}. */
+    /** For a partition 0 that has others. It has them visited after one of the {@link Losses}, or if they have yet to learn its count. */
     private void reconcile(Topic first) {
-        if (first.settings().version() < state.firstSettingsVersion()
+        TopicSettings settings = first.settings();
+        TopicSettings counted = counting(settings, first.partitioning().target());
+        if ((settings.version() < state.firstSettingsVersion() || !counted.equals(settings))
                 && !first.partitioning().deleting()) {
-            record(first, first.settings().raisedTo(state.firstSettingsVersion()));
+            record(first, counted.raisedTo(Math.max(state.firstSettingsVersion(), settings.version() + 1)));
         }
+    }
+
+    /** For a partition 0 of that many. See {@link Siblings}. */
+    private TopicSettings counting(TopicSettings settings, int target) {
+        boolean mayStore = state.log.formatLevel() >= FormatLevel.SECOND || settings.partitions() > 0;
+        return settings.withPartitions(mayStore && target > 1 ? target : 0);
     }
 
     private void record(Topic topic, TopicSettings settings) {
@@ -159,6 +173,9 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         }
         Outcome admitted = store.admit(topic.ref(), target - partitioning.target());
         if (admitted == Outcome.OK) {
+            if (target > partitioning.target()) {
+                topic.configure(counting(topic.settings(), target));
+            }
             repartition(topic, partitioning.growingTo(target));
             reconcile(topic);
         }
@@ -241,7 +258,8 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         if (topic.isChanging()) {
             driver.wake();
         }
-        return add(topic, order.settings().raisedTo(order.count() > 1 ? state.firstSettingsVersion() : 0));
+        TopicSettings settings = order.settings().raisedTo(order.count() > 1 ? state.firstSettingsVersion() : 0);
+        return add(topic, counting(settings, order.count()));
     }
 
     private TopicResult add(Topic topic, TopicSettings settings) {

@@ -41,7 +41,9 @@ public record SettingsEdit(Map<TopicSetting, Long> given, Set<TopicSetting> remo
                 values.compute(setting, (same, old) -> given.get(setting));
             }
         }
-        return tickets.equals(current.tickets()) ? current : new TopicSettings(current.version() + 1, values, tickets);
+        return tickets.equals(current.tickets())
+                ? current
+                : new TopicSettings(current.version() + 1, values, tickets, current.partitions());
     }
 
     private Set<TopicSetting> touched() {

@@ -10,15 +10,18 @@ import java.util.Map;
 /**
  * The settings that have been given to a topic. Partition 0 decides on changes, and each other partition holds a copy.
  *
- * @param version rises with each change. A partition takes only a higher version than it has, so a delayed copy does nothing.
+ * @param version rises with each edit. A partition takes only {@linkplain #isNewerThan newer} settings, so a delayed copy does nothing.
  * @param values a setting that has only one possible value is stored with 0
  * @param tickets for each setting that has been edited, the ticket of the last edit
+ * @param partitions how many the topic has or is growing to. It is 0 for a topic of one, and before format level 2.
  */
-public record TopicSettings(long version, Map<TopicSetting, Long> values, Map<TopicSetting, Long> tickets) {
+public record TopicSettings(
+        long version, Map<TopicSetting, Long> values, Map<TopicSetting, Long> tickets, int partitions) {
     public static final TopicSettings NONE = new TopicSettings(0, Map.of());
     public static final long UNLIMITED = Long.MAX_VALUE;
 
     private static final TopicSetting[] BY_ORDINAL = TopicSetting.values();
+    private static final int HEAP_BYTES_WITHOUT_MAPS = 48;
     private static final int BASE_HEAP_BYTES = 224;
     private static final int HEAP_BYTES_PER_VALUE = 24;
 
@@ -30,6 +33,10 @@ public record TopicSettings(long version, Map<TopicSetting, Long> values, Map<To
         tickets = copyOf(tickets);
     }
 
+    public TopicSettings(long version, Map<TopicSetting, Long> values, Map<TopicSetting, Long> tickets) {
+        this(version, values, tickets, 0);
+    }
+
     public TopicSettings(long version, Map<TopicSetting, Long> values) {
         this(version, values, Map.of());
     }
@@ -38,6 +45,7 @@ public record TopicSettings(long version, Map<TopicSetting, Long> values, Map<To
         return map.isEmpty() ? Map.of() : Collections.unmodifiableMap(new EnumMap<>(map));
     }
 
+    /** All but the count of partitions, which is stored apart. */
     public static TopicSettings read(ByteReader in) {
         long version = in.varint();
         Map<TopicSetting, Long> values = new EnumMap<>(TopicSetting.class);
@@ -62,12 +70,21 @@ public record TopicSettings(long version, Map<TopicSetting, Long> values, Map<To
 
     /** The next version. */
     public TopicSettings changedTo(Map<TopicSetting, Long> newValues) {
-        return new TopicSettings(version + 1, newValues, tickets);
+        return new TopicSettings(version + 1, newValues, tickets, partitions);
     }
 
     /** The same settings, with at least that version. */
     public TopicSettings raisedTo(long lowestVersion) {
-        return version >= lowestVersion ? this : new TopicSettings(lowestVersion, values, tickets);
+        return version >= lowestVersion ? this : new TopicSettings(lowestVersion, values, tickets, partitions);
+    }
+
+    public TopicSettings withPartitions(int count) {
+        return count == partitions ? this : new TopicSettings(version, values, tickets, count);
+    }
+
+    /** A topic only grows, so a higher count needs no new version. */
+    public boolean isNewerThan(TopicSettings other) {
+        return version != other.version ? version > other.version : partitions > other.partitions;
     }
 
     /** 0 if no setting has been edited. */
@@ -87,8 +104,11 @@ public record TopicSettings(long version, Map<TopicSetting, Long> values, Map<To
 
     /** An estimate. Topics without settings share one object. */
     public int heapBytes() {
+        if (version == 0) {
+            return partitions == 0 ? 0 : HEAP_BYTES_WITHOUT_MAPS;
+        }
         int maps = tickets.isEmpty() ? 1 : 2;
-        return version == 0 ? 0 : maps * BASE_HEAP_BYTES + (values.size() + tickets.size()) * HEAP_BYTES_PER_VALUE;
+        return maps * BASE_HEAP_BYTES + (values.size() + tickets.size()) * HEAP_BYTES_PER_VALUE;
     }
 
     private long limit(TopicSetting setting) {

@@ -1,0 +1,114 @@
+package io.cleave.core.sim;
+
+import static io.cleave.core.sim.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.lifecycle.Siblings;
+import io.cleave.core.protocol.Directory;
+import io.cleave.core.protocol.TopicOrder;
+import io.cleave.core.protocol.TopicResult;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.ring.TopicId;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.TopicAction;
+import io.cleave.core.topic.TopicInfo;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** What can be learnt of a topic without asking the owner of its partition 0. */
+class SiblingsTest {
+    private static final PartitionRef FIRST = PartitionRef.named("wide");
+    private static final TopicInfo ONE_OR_NONE = new TopicInfo("wide", TopicId.ANY_LIFE, 1);
+
+    @Test
+    void theyKnowEveryFinishedChange_alsoAfterARestart() {
+        Scenario.idle(s -> {
+            long life = create(s, 1);
+            assertThat(learn(s, true)).contains(ONE_OR_NONE);
+            assertThat(learn(s, false)).isEmpty();
+
+            for (int count : List.of(2, 3, 40)) {
+                change(s, TopicOrder.of(TopicAction.GROW, FIRST.inLife(life), count));
+                assertThat(learn(s, false)).contains(new TopicInfo("wide", life, count));
+            }
+            s.cluster.restartEverything();
+            assertThat(learn(s, true)).contains(new TopicInfo("wide", life, 40));
+
+            change(s, TopicOrder.of(TopicAction.DELETE, FIRST.inLife(life)));
+            assertThat(learn(s, true)).contains(ONE_OR_NONE);
+            assertThat(learn(s, false)).isEmpty();
+
+            long next = create(s, 5);
+            assertThat(learn(s, false)).contains(new TopicInfo("wide", next, 5));
+        });
+    }
+
+    @Test
+    void aGrowthThatIsStuckHalfWayShowsNoCountInBetween() {
+        Scenario.idle(s -> {
+            long life = create(s, 2);
+            NodeHost deaf = ownerOf(s, FIRST.sibling(5));
+            s.wire.drop(packet -> packet.message() instanceof Directory.Manage manage
+                    && ownerOf(s, manage.orders().get(0).partition()).equals(deaf));
+
+            change(s, TopicOrder.of(TopicAction.GROW, FIRST.inLife(life), 8));
+
+            assertThat(learn(s, true).orElseThrow().partitions()).isIn(2, 8);
+            s.loseNothing();
+        });
+    }
+
+    @Test
+    void nothingIsConcludedWhilePartitionOneIsAwayToo() {
+        Scenario.idle(s -> {
+            create(s, 2);
+            List<TopicResult> answers = Siblings.questionsAbout(FIRST, s.table()).stream()
+                    .map(question -> question.partition().index() == 1 ? TopicResult.UNKNOWN : order(s, question))
+                    .toList();
+
+            assertThat(Siblings.conclude(FIRST, true, answers, s.table())).isEmpty();
+        });
+    }
+
+    @Test
+    void aTopicOfTheFirstFormatLevelIsNeverTakenForASingleOne_andIsKnownOnceTheLevelIsRaised() {
+        Scenario.idle(ClusterShape.plain().foundedAt(FormatLevel.FIRST), s -> {
+            long life = create(s, 6);
+            assertThat(learn(s, true)).isEmpty();
+
+            s.ask(new OperatorRequest.RaiseFormatLevel(FormatLevel.SECOND, "ada"));
+            s.world.runFor(3 * SECOND);
+
+            assertThat(learn(s, false)).contains(new TopicInfo("wide", life, 6));
+        });
+    }
+
+    private static long create(Scenario s, int count) {
+        return change(s, TopicOrder.of(TopicAction.CREATE, FIRST, count))
+                .found()
+                .life();
+    }
+
+    private static TopicResult change(Scenario s, TopicOrder order) {
+        TopicResult result = order(s, order);
+        s.world.runFor(SECOND);
+        return result;
+    }
+
+    private static Optional<TopicInfo> learn(Scenario s, boolean wantsItCreated) {
+        List<TopicResult> answers = Siblings.questionsAbout(FIRST, s.table()).stream()
+                .map(question -> order(s, question))
+                .toList();
+        return Siblings.conclude(FIRST, wantsItCreated, answers, s.table());
+    }
+
+    private static TopicResult order(Scenario s, TopicOrder order) {
+        return s.order(ownerOf(s, order.partition()), order);
+    }
+
+    private static NodeHost ownerOf(Scenario s, PartitionRef partition) {
+        return s.cluster.hostOf(s.table().partitionOf(partition.hash()).owner());
+    }
+}
