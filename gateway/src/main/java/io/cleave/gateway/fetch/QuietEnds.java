@@ -50,7 +50,7 @@ enum QuietEnds {
         if (asked.sessionEpoch() >= 0) {
             return WHEN_CHANGED;
         }
-        return request.isFromLibrdkafka() ? EVERY_SECOND : ALWAYS;
+        return request.client().toleratesOmittedPartitions() ? EVERY_SECOND : ALWAYS;
     }
 
     Collection<ReaderCursor> candidates(Subscription subscription) {

@@ -3,6 +3,9 @@ package io.cleave.server.kafka.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.server.audit.AuditLog;
+import io.cleave.server.kafka.login.SaslAuthenticator;
+import io.cleave.server.kafka.memory.Limits;
+import io.cleave.server.kafka.memory.MemoryPools;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
@@ -17,10 +20,12 @@ import org.junit.jupiter.api.Test;
 class SecureGreetingTest {
     @Test
     void theConnectionKnowsWhatItsClientCalledItselfBeforeLoggingIn() {
-        assertThat(connectionOf("librdkafka").retirable().isLibrdkafka()).isTrue();
-        assertThat(connectionOf("apache-kafka-java").clientKind().mayBeJavaConsumer())
+        assertThat(connectionOf("librdkafka").clientKind().client().reordersCommits())
                 .isTrue();
-        assertThat(connectionOf("other").retirable().isLibrdkafka()).isFalse();
+        assertThat(connectionOf("apache-kafka-java").clientKind().client().mayBeJavaConsumer())
+                .isTrue();
+        assertThat(connectionOf("other").clientKind().client().reordersCommits())
+                .isFalse();
     }
 
     private static Connection connectionOf(String software) {
@@ -33,6 +38,6 @@ class SecureGreetingTest {
         channel.writeInbound(Unpooled.buffer().writeInt(body.remaining()).writeBytes(body));
         channel.releaseOutbound();
         return new Connection(channel, Limits.SMALL, MemoryPools.of(Limits.SMALL), new LoneNode())
-                .afterAuthentication();
+                .afterLogin(SaslAuthenticator.softwareOf(channel));
     }
 }
