@@ -34,6 +34,8 @@ class SiblingsTest {
                 assertThat(learn(s, false)).contains(new TopicInfo("wide", life, count));
             }
             s.cluster.restartEverything();
+            s.world.runFor(5 * SECOND);
+            s.awaitRest();
             assertThat(learn(s, true)).contains(new TopicInfo("wide", life, 40));
 
             change(s, TopicOrder.of(TopicAction.DELETE, FIRST.inLife(life)));
