@@ -1,5 +1,8 @@
 package io.cleave.gateway;
 
+import org.apache.kafka.common.protocol.Errors;
+import java.util.Collections;
+import java.util.Set;
 import io.cleave.client.internal.net.ClientLoop;
 import io.cleave.client.internal.transport.Guest;
 import io.cleave.gateway.api.DeleteRecordsCall;
@@ -54,6 +57,9 @@ final class ClientSession implements ConnectionHandler {
     /** A node waits for up to 4 s for a topic's owner. */
     private static final RetryPolicy AUTO_CREATION = RetryPolicy.atMostOnce(Duration.ofSeconds(5));
 
+    /** A node can say more of a topic whose owner is away if the request would create it. */
+    private static final Set<Errors> MAY_NEED_CREATION = Set.of(Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.LEADER_NOT_AVAILABLE);
+
     private static final short FIRST_METADATA_WITH_OPTIONAL_CREATION = 4;
 
     /** Metadata about topics of one partition is less than so many times the size of its request. */
@@ -90,6 +96,9 @@ final class ClientSession implements ConnectionHandler {
     private final ImpatientProducers impatient = new ImpatientProducers();
     private boolean hasAppended;
     private boolean justFetched;
+
+    /** For the query thread. */
+    private final OwnerlessTopics ownerless = new OwnerlessTopics();
 
     // These belong to the query thread. Each has connections of its own, so they are made only when needed.
     private @Nullable Forwarder forwarder;
@@ -297,9 +306,8 @@ final class ClientSession implements ConnectionHandler {
             upstream.lists.list(request);
             return;
         }
-        boolean wantsTopicsCreated = asked.allowAutoTopicCreation();
         // A ring passes through unchanged, so Cleave's own client goes on to talk to the nodes.
-        Consumer<RawMessage> pass = response -> passMetadata(upstream, request, wantsTopicsCreated, response);
+        Consumer<RawMessage> pass = response -> passMetadata(upstream, request, wasPaused, response);
         VerbatimCall read = VerbatimCall.toAnyNode(request, RetryPolicy.READ).onAnswer(pass);
         if (!asked.allowAutoTopicCreation() || asked.topics().isEmpty()) {
             forward(upstream, request, read);
@@ -319,7 +327,7 @@ final class ClientSession implements ConnectionHandler {
                             VerbatimCall.toAnyNode(request, AUTO_CREATION).onAnswer(pass);
                     if (isOld) {
                         forwarder(upstream).forwardUnlessLate(request, creation, wasPaused);
-                    } else if (mayBeLate || !SingleBroker.lacksTopic(found)) {
+                    } else if (mayBeLate || Collections.disjoint(SingleBroker.topicErrors(found), MAY_NEED_CREATION)) {
                         pass.accept(found);
                     } else {
                         // A client that still wants a missing topic asks again.
@@ -332,19 +340,21 @@ final class ClientSession implements ConnectionHandler {
 
     /** A small request about topics with many partitions has a huge response, and it is too late to wait for memory. */
     private void passMetadata(
-            Upstream upstream, KafkaRequest request, boolean wantsTopicsCreated, RawMessage response) {
+            Upstream upstream, KafkaRequest request, BooleanSupplier wasPaused, RawMessage response) {
         long unpaidBytes = response.body().remaining()
                 - (long) METADATA_GROWTH * request.body().remaining();
         if (unpaidBytes > SMALL_RESPONSE_BYTES && upstream.isOutOfResponseMemory()) {
             request.hangUp("there is no memory for its metadata just now");
             return;
         }
-        AtomicBoolean ownerless = new AtomicBoolean();
-        RawMessage shown = broker.metadata(response, () -> ownerless.set(true));
-        if (ownerless.get() && !OwnerlessTopics.mayBeShownTo(request, wantsTopicsCreated)) {
-            request.hangUp(OwnerlessTopics.REASON);
-        } else {
-            request.answer(shown);
+        Set<Errors> errors = SingleBroker.topicErrors(response);
+        boolean lacksPartitions = errors.contains(Errors.LEADER_NOT_AVAILABLE);
+        if (lacksPartitions || errors.contains(Errors.REPLICA_NOT_AVAILABLE)) {
+            // Perhaps only that node can't reach the owner.
+            forwarder(upstream).preferAnotherNode();
+        }
+        if (!ownerless.withhold(request, lacksPartitions, () -> metadata(upstream, request, wasPaused))) {
+            request.answer(broker.metadata(response));
         }
     }
 

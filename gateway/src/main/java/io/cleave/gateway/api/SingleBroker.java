@@ -1,5 +1,7 @@
 package io.cleave.gateway.api;
 
+import java.util.EnumSet;
+import java.util.Set;
 import io.cleave.core.ring.Address;
 import io.cleave.gateway.forward.RawMessage;
 import java.io.ByteArrayOutputStream;
@@ -29,17 +31,12 @@ public record SingleBroker(Address address) {
 
     /** Goes from bytes to bytes, since a list of all topics would take several times its size as objects. */
     public RawMessage metadata(RawMessage response) {
-        return metadata(response, () -> {});
-    }
-
-    /** @param ownerless is run for each topic whose owner is away */
-    public RawMessage metadata(RawMessage response, Runnable ownerless) {
         short version = response.version();
         ByteBuffer in = response.body();
         ByteArrayOutputStream out = new ByteArrayOutputStream(in.remaining() + 256);
         for (BoundField field : MetadataResponseData.SCHEMAS[version].fields()) {
             if (field.def.name.equals("topics")) {
-                copyTopics(in, out, version, ownerless);
+                copyTopics(in, out, version);
                 continue;
             }
             int start = in.position();
@@ -56,8 +53,8 @@ public record SingleBroker(Address address) {
         return new RawMessage(response.apiKey(), version, ByteBuffer.wrap(out.toByteArray()));
     }
 
-    /** Whether a Metadata response says that one of its topics doesn't exist. */
-    public static boolean lacksTopic(RawMessage response) {
+    /** The errors that a Metadata response gives its topics, and {@link Errors#REPLICA_NOT_AVAILABLE} for one that is out of reach. */
+    public static Set<Errors> topicErrors(RawMessage response) {
         short version = response.version();
         ByteBuffer in = response.body();
         for (BoundField field : MetadataResponseData.SCHEMAS[version].fields()) {
@@ -67,12 +64,19 @@ public record SingleBroker(Address address) {
             field.def.type.read(in);
         }
         Readable reader = new ByteBufferAccessor(in);
+        Set<Errors> errors = EnumSet.noneOf(Errors.class);
         for (int left = readCount(reader, version); left > 0; left--) {
-            if (new MetadataResponseTopic(reader, version).errorCode() == Errors.UNKNOWN_TOPIC_OR_PARTITION.code()) {
-                return true;
-            }
+            MetadataResponseTopic topic = new MetadataResponseTopic(reader, version);
+            errors.add(isOutOfReach(topic) ? Errors.REPLICA_NOT_AVAILABLE : Errors.forCode(topic.errorCode()));
         }
-        return false;
+        return errors;
+    }
+
+    /** The node couldn't ask its owner, so it has no id and may not exist yet. Its clients must go on asking. */
+    private static boolean isOutOfReach(MetadataResponseTopic topic) {
+        return topic.partitions().size() == 1
+                && topic.partitions().get(0).leaderId() < 0
+                && !topic.partitions().get(0).replicaNodes().isEmpty();
     }
 
     public DescribeClusterResponseData cluster(RawMessage response) {
@@ -95,16 +99,16 @@ public record SingleBroker(Address address) {
                 .setPort(address.port());
     }
 
-    private static void copyTopics(ByteBuffer in, ByteArrayOutputStream out, short version, Runnable ownerless) {
+    private static void copyTopics(ByteBuffer in, ByteArrayOutputStream out, short version) {
         Readable reader = new ByteBufferAccessor(in);
         int count = readCount(reader, version);
         writeCount(count, out, version);
         for (int i = 0; i < count; i++) {
             MetadataResponseTopic topic = new MetadataResponseTopic(reader, version);
-            if (topic.errorCode() == Errors.NONE.code()) {
+            if (isOutOfReach(topic)) {
+                topic.partitions().get(0).setLeaderEpoch(-1);
+            } else {
                 topic.partitions().forEach(SingleBroker::lead);
-            } else if (topic.errorCode() == Errors.LEADER_NOT_AVAILABLE.code()) {
-                ownerless.run();
             }
             write(topic, out, version);
         }

@@ -61,6 +61,11 @@ public final class Forwarder implements Activity {
         anyHash = guest.clientKey();
     }
 
+    /** For the calls that any node can serve. */
+    public void preferAnotherNode() {
+        anyHash = random.nextLong();
+    }
+
     public Ring ring() {
         return transport.ring();
     }

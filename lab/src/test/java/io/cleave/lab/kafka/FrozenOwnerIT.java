@@ -1,5 +1,8 @@
 package io.cleave.lab.kafka;
 
+import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import io.cleave.core.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -109,6 +112,8 @@ class FrozenOwnerIT {
                     .toList();
             try (RawClient other =
                     new RawClient(stock.cluster().kafkaAddresses().get((owner + 1) % 4))) {
+                // It calls itself a gateway, which is told when nobody can say. A stock client would be disconnected.
+                other.call(new ApiVersionsRequestData().setClientSoftwareName(Release.SOFTWARE_NAME), new ApiVersionsResponseData());
                 // Never "no such topic": either the heir has answered, or nobody can say.
                 assertThat(errorOfTopic(other)).isIn(Errors.NONE, Errors.LEADER_NOT_AVAILABLE);
                 await().atMost(Stock.TIMEOUT).until(() -> errorOfTopic(other) == Errors.NONE);

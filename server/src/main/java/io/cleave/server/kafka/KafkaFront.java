@@ -1,5 +1,6 @@
 package io.cleave.server.kafka;
 
+import io.cleave.server.kafka.api.OwnerlessTopics;
 import io.cleave.common.SystemClock;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.log.Logs;
@@ -248,6 +249,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         private final LateRequestGuard lateRequests = new LateRequestGuard(pauses);
         private final Precedence.Sender sender = precedence.connected();
         private final TopicTurns turns = new TopicTurns();
+        private final OwnerlessTopics ownerless = new OwnerlessTopics();
         private boolean justFetched;
 
         @Override
@@ -286,7 +288,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 case API_VERSIONS -> () -> greet(request);
                 case FETCH -> () -> fetcher.handle(request);
                 case LIST_OFFSETS -> () -> listOffsets.handle(request, thread);
-                case METADATA -> () -> metadata.handle(request, lateRequests, thread);
+                case METADATA -> () -> metadata.handle(request, lateRequests, ownerless, thread);
                 case CREATE_TOPICS -> () -> topicAdmin.create(request, thread);
                 case CREATE_PARTITIONS -> () -> createPartitions.handle(request, thread);
                 case DELETE_TOPICS -> () -> topicAdmin.delete(request, caller, thread);

@@ -1,5 +1,7 @@
 package io.cleave.client.internal.net;
 
+import io.cleave.core.Release;
+import io.cleave.common.Tags;
 import io.cleave.client.internal.transport.Guest;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.common.ThrottleTimes;
@@ -180,7 +182,7 @@ final class Connection {
     private void opened() {
         open = true;
         String cluster = engine.clusterId();
-        ApiVersionsRequestData greeting = new ApiVersionsRequestData();
+        ApiVersionsRequestData greeting = new ApiVersionsRequestData().setClientSoftwareName(Release.SOFTWARE_NAME);
         if (cluster != null) {
             greeting.setClusterId(cluster).setNodeId(node);
         }

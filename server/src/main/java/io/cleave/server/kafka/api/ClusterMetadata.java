@@ -51,10 +51,11 @@ public final class ClusterMetadata {
      * What to say of one topic.
      *
      * @param name null if it was asked for by an id that no topic has
+     * @param id without an error it is zero only for a topic whose owner is away, and which may have yet to be created
      */
     record Entry(@Nullable String name, Uuid id, int partitions, Errors error) {
         static Entry of(TopicInfo topic) {
-            return new Entry(topic.name(), TopicIds.toUuid(topic.id()), topic.partitions(), Errors.NONE);
+            return new Entry(topic.name(), topic.life() == TopicId.ANY_LIFE ? Uuid.ZERO_UUID : TopicIds.toUuid(topic.id()), topic.partitions(), Errors.NONE);
         }
 
         static Entry refused(PartitionRef asked, Errors error) {
@@ -75,7 +76,9 @@ public final class ClusterMetadata {
                     .setName(topic.name())
                     .setTopicId(topic.id())
                     .setErrorCode(topic.error().code());
-            if (topic.error() == Errors.NONE) {
+            if (topic.error() == Errors.NONE && topic.name() != null && topic.id().equals(Uuid.ZERO_UUID)) {
+                described.setPartitions(List.of(outOfReach(table.routeOf(TopicNames.hash(topic.name())))));
+            } else if (topic.error() == Errors.NONE) {
                 described.setPartitions(partitionsOf(topic.id().getMostSignificantBits(), topic.partitions()));
             }
             response.topics().add(described);
@@ -141,6 +144,13 @@ public final class ClusterMetadata {
                 .setReplicaNodes(replicas.all())
                 .setIsrNodes(replicas.live())
                 .setOfflineReplicas(replicas.offline());
+    }
+
+    /** Without a leader its clients go on asking, and so learn its id or have it created. A gateway knows it by its replica. */
+    private static MetadataResponsePartition outOfReach(Route route) {
+        return leaderless((int) route.epoch())
+                .setReplicaNodes(List.of(route.node()))
+                .setOfflineReplicas(List.of(route.node()));
     }
 
     private static MetadataResponsePartition leaderless(int epoch) {

@@ -16,8 +16,6 @@ public final class CoordinatorApis {
     public static void initProducerId(KafkaRequest request) {
         if (request.parse(new InitProducerIdRequestData()).transactionalId() != null) {
             request.answer(refusal(Errors.UNSUPPORTED_VERSION));
-        } else if (OwnerlessTopics.mustAskForItsIdAgain(request)) {
-            request.answer(refusal(Errors.COORDINATOR_LOAD_IN_PROGRESS));
         } else {
             request.answer(new InitProducerIdResponseData().setProducerId(RANDOM.nextLong() >>> 1));
         }

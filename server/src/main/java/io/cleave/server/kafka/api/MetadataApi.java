@@ -43,16 +43,13 @@ public final class MetadataApi {
 
     private static final int BYTES_PER_PARTITION = 48;
 
-    /** Longer than a failover, and shorter than the 5 s that kcat waits. */
-    private static final Duration FAILOVER_WAIT = Duration.ofSeconds(4);
-
     private final NodeInfo self;
     private final Supplier<Table> tables;
 
     /** A ring-aware client asks only when it suspects a change. If there is none to tell, this node may be behind too. */
     private final Runnable refreshTable;
 
-    private final TopicDirectory directory;
+    private final TopicLookups lookups;
     private final TopicListApi lists;
     private final RingUpdates ringUpdates;
     private final RingWaits ringWaits;
@@ -70,14 +67,14 @@ public final class MetadataApi {
         this.self = self;
         this.tables = tables;
         this.refreshTable = refreshTable;
-        this.directory = directory;
+        lookups = new TopicLookups(directory, tables);
         this.lists = lists;
         this.ringUpdates = ringUpdates;
         this.ringWaits = ringWaits;
         this.responses = responses;
     }
 
-    public void handle(KafkaRequest request, LateRequestGuard lateRequests, Executor thread) {
+    public void handle(KafkaRequest request, LateRequestGuard lateRequests, OwnerlessTopics ownerless, Executor thread) {
         MetadataRequestData asked = request.parse(new MetadataRequestData());
         if (asked.topics() == null || (request.version() == 0 && asked.topics().isEmpty())) {
             lists.listAll(request);
@@ -95,7 +92,10 @@ public final class MetadataApi {
         request.memory().holdEntries(asked.topics().size());
         Set<PartitionRef> topics = new LinkedHashSet<>();
         asked.topics().forEach(topic -> topics.add(TopicIds.partition(topic.name(), topic.topicId(), 0)));
-        boolean wantsTopicsCreated = asked.allowAutoTopicCreation();
+        lookUp(request, topics, asked.allowAutoTopicCreation(), lateRequests, ownerless, thread);
+    }
+
+    private void lookUp(KafkaRequest request, Set<PartitionRef> topics, boolean wantsTopicsCreated, LateRequestGuard lateRequests, OwnerlessTopics ownerless, Executor thread) {
         // A client that still wants a missing topic asks again.
         boolean mayCreate = wantsTopicsCreated && !lateRequests.mayBeLate(request);
         List<TopicOrder> orders = new ArrayList<>();
@@ -113,19 +113,14 @@ public final class MetadataApi {
                 orders.add(TopicOrder.of(creates ? TopicAction.CREATE : TopicAction.CHECK, topic));
             }
         }
-        // Only its owner knows a topic's partitions, and a consumer group takes a topic with an error for one that has
-        // gone, and rebalances. So a silent owner's heir is waited for.
-        directory
-                .submitThroughFailover(
-                        orders, request.arrivedAtNanos() + FAILOVER_WAIT.toNanos(), request.lateness()::isStillWanted)
+        lookups.submit(orders, request.lateness()::isStillWanted, thread)
                 .thenAccept(results -> request.on(thread, () -> {
                     for (int i = 0; i < orders.size(); i++) {
                         entries.add(entryOf(request, orders.get(i).partition(), results.get(i), wantsTopicsCreated));
                     }
-                    if (entries.stream().anyMatch(topic -> topic.error() == Errors.LEADER_NOT_AVAILABLE)
-                            && !OwnerlessTopics.mayBeShownTo(request, wantsTopicsCreated)) {
-                        request.hangUp(OwnerlessTopics.REASON);
-                    } else {
+                    boolean lacksPartitions = entries.stream().anyMatch(topic -> topic.error() == Errors.LEADER_NOT_AVAILABLE);
+                    Runnable askAgain = () -> lookUp(request, topics, wantsTopicsCreated, lateRequests, ownerless, thread);
+                    if (!ownerless.withhold(request, lacksPartitions, askAgain)) {
                         answerWhenThereIsRoom(request, entries, thread);
                     }
                 }))

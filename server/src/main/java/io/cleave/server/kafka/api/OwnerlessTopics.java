@@ -1,32 +1,47 @@
 package io.cleave.server.kafka.api;
 
 import io.cleave.server.kafka.wire.KafkaRequest;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
- * Who may be told that a topic's owner is away. Only the owner knows the topic's partitions, so the answer lists none. Kafka's Java
- * consumer and librdkafka's take that for a topic that has gone: the group rebalances, and loses the positions that it hasn't committed.
- * They keep what they knew if the connection is closed instead. Other clients are told, so that their other topics aren't held up.
+ * Withholds one connection's Metadata answers while nothing is known of one of their topics. Such an answer would list no partitions,
+ * which a consumer takes for a topic that has gone: its group rebalances, and loses the positions that it hasn't committed. Without an
+ * answer every client keeps what it knew. For one thread.
  */
 public final class OwnerlessTopics {
-    public static final String REASON = "a topic that it asked about has no owner just now";
+    /** Longer than a failover, and shorter than the 5 s that kcat waits. */
+    static final Duration PATIENCE = Duration.ofSeconds(4);
 
-    /** A producer without idempotence sends nothing but Metadata until it knows a leader. */
-    private static final String DEFAULT_PRODUCER_ID = "producer-";
+    /** Half of the queries that a connection may have open, so that its fetches go on. */
+    private static final int MAX_HELD = 4;
 
-    private OwnerlessTopics() {}
-
-    public static boolean mayBeShownTo(KafkaRequest request, boolean wantsTopicsCreated) {
-        if (request.client().seemsLibrdkafkaConsumer(wantsTopicsCreated)) {
-            return false;
-        }
-        return !request.client().mayBeJavaConsumer() || request.clientId().startsWith(DEFAULT_PRODUCER_ID);
-    }
+    private final Set<KafkaRequest> held = new HashSet<>();
 
     /**
-     * A Java producer asks for its id on its bootstrap connection, which it then gives up. If it is told to try again, it does
-     * so on the connection that it goes on to use for metadata, which is then known to be a producer's.
+     * Returns false if the caller is to send the answer. Otherwise the request has been ended, or is being tried again.
+     *
+     * @param lacksPartitions whether the answer has such a topic
+     * @param askAgain makes a new answer, which it takes a moment to do, and brings it here
      */
-    static boolean mustAskForItsIdAgain(KafkaRequest request) {
-        return request.revealsJavaProducer() && !request.clientId().startsWith(DEFAULT_PRODUCER_ID);
+    public boolean withhold(KafkaRequest request, boolean lacksPartitions, Runnable askAgain) {
+        held.remove(request);
+        if (!lacksPartitions || request.tags().ringVersion().isPresent() || request.client().isNoConsumer()) {
+            return false;
+        }
+        boolean mustHold = request.client().givesUpOnMetadataAfterHangUps();
+        if (request.hasLostItsClient()) {
+            request.answerNothing();
+        } else if (!mustHold && System.nanoTime() - request.arrivedAtNanos() >= PATIENCE.toNanos()) {
+            request.hangUp("a topic that it asked about has no owner just now");
+        } else if (mustHold && held.size() >= MAX_HELD) {
+            // Its answers needn't come in order, and it repeats a request that has timed out.
+            request.answerNothing();
+        } else {
+            held.add(request);
+            askAgain.run();
+        }
+        return true;
     }
 }

@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.clients;
 
+import io.cleave.core.Release;
+import io.cleave.common.Tags;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 
@@ -12,9 +14,13 @@ public final class Client {
     enum Software {
         JAVA,
         LIBRDKAFKA,
+        CLEAVE,
         OTHER;
 
         static Software named(String name) {
+            if (name.equals(Release.SOFTWARE_NAME)) {
+                return CLEAVE;
+            }
             if (name.equals("apache-kafka-java")) {
                 return JAVA;
             }
@@ -83,6 +89,19 @@ public final class Client {
 
     // Metadata
 
+    /**
+     * True only where that is certain. The connection is Cleave's own, or it has carried a producer's request from a library that
+     * gives each producer connections of its own.
+     */
+    public boolean isNoConsumer() {
+        return shown.software == Software.CLEAVE || (shown.producer && (isJava() || isLibrdkafka()));
+    }
+
+    /** After three of them its consumer waits for the next periodic refresh, which is minutes away. */
+    public boolean givesUpOnMetadataAfterHangUps() {
+        return isLibrdkafka();
+    }
+
     /** It goes on dialling its group's last coordinator, even a dead one, unless metadata gives that a new address. */
     public boolean needsEvictedNodesListed() {
         return hasSaramasVersion() || hasSaramasId();
@@ -120,16 +139,6 @@ public final class Client {
     /** Whether it has called itself Kafka's Java client, and has sent no request that only producers send. */
     public boolean mayBeJavaConsumer() {
         return isJava() && !shown.producer;
-    }
-
-    /** @param wantsTopicsCreated whether its request does, as librdkafka's producers' do by default and its consumers' don't */
-    public boolean seemsLibrdkafkaConsumer(boolean wantsTopicsCreated) {
-        return isLibrdkafka() && !shown.producer && (shown.consumer || !wantsTopicsCreated);
-    }
-
-    /** Whether it is Kafka's Java client, on a connection that it may have used to find the cluster. */
-    public boolean mayBeJavaBootstrapping() {
-        return isJava() && !shown.namedThisNode;
     }
 
     private boolean isJava() {

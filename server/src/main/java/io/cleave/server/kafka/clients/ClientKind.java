@@ -20,27 +20,22 @@ public final class ClientKind {
 
     volatile Client.Software software = Client.Software.OTHER;
     volatile boolean producer;
-    volatile boolean consumer;
     volatile boolean onlyAdministers = true;
     volatile OptionalLong reconnectedAtNanos = OptionalLong.empty();
 
-    volatile boolean namedThisNode;
     private final Client client = new Client(this, ApiKeys.API_VERSIONS, (short) 0, () -> "");
     private boolean hasAsked;
     private int firstCorrelationId = 1;
 
-    /** What it has called itself in ApiVersions. */
+    /** What it has called itself in ApiVersions. Cleave's own connections do so only in the first of several. */
     public void noteSoftware(String name) {
-        software = Client.Software.named(name);
+        if (!name.isEmpty()) {
+ software = Client.Software.named(name);
+}
     }
 
     public void noteLogin() {
         firstCorrelationId += REQUESTS_OF_A_LOGIN;
-    }
-
-    /** Only a client that has had metadata can do that. */
-    public void noteThatItNamedThisNode() {
-        namedThisNode = true;
     }
 
     /** For questions that no particular request bears on. */
@@ -48,8 +43,7 @@ public final class ClientKind {
         return client;
     }
 
-    /** Returns whether this is the first request that only a producer sends. */
-    public boolean note(ApiKeys request, int correlationId, long nowNanos) {
+    public void note(ApiKeys request, int correlationId, long nowNanos) {
         // librdkafka numbers its requests to a group's coordinator from 1, and counts on when it reconnects, even to
         // another node.
         if (!hasAsked && correlationId > firstCorrelationId) {
@@ -59,13 +53,8 @@ public final class ClientKind {
         if (onlyAdministers && NOT_FOR_ADMINS.contains(request)) {
             onlyAdministers = false;
         }
-        if (request == ApiKeys.FETCH || request == ApiKeys.FIND_COORDINATOR || request == ApiKeys.LIST_OFFSETS) {
-            consumer = true;
+        if (!producer && (request == ApiKeys.PRODUCE || request == ApiKeys.INIT_PRODUCER_ID)) {
+            producer = true;
         }
-        if (producer || (request != ApiKeys.PRODUCE && request != ApiKeys.INIT_PRODUCER_ID)) {
-            return false;
-        }
-        producer = true;
-        return true;
     }
 }

@@ -114,7 +114,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     /** The client has said that it means this node. */
     void confirmNode() {
         wrongNode.confirm();
-        clientKind.noteThatItNamedThisNode();
     }
 
     Inbox inbox() {
@@ -225,8 +224,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         greeting.requested(request.api());
         open.start(slot, request.api());
         ForgottenRequests.watch(request, slot, channel.eventLoop());
-        slot.revealsJavaProducer = clientKind.note(request.api().key(), frame.getInt(4), slot.admittedAtNanos)
-                && clientKind.client().mayBeJavaBootstrapping();
+        clientKind.note(request.api().key(), frame.getInt(4), slot.admittedAtNanos);
         RequestAccess access = request.access();
         request.guarded(access.isOpen() ? () -> handler.handle(request) : () -> access.refuse(request));
     }

@@ -116,11 +116,6 @@ public final class KafkaRequest {
         return !connection.isOpen();
     }
 
-    /** Whether this is the first sign of a Java producer, on a connection that it may have used to find the cluster. */
-    public boolean revealsJavaProducer() {
-        return slot.revealsJavaProducer;
-    }
-
     public String clientHost() {
         return connection.remoteHost();
     }

@@ -25,9 +25,6 @@ final class OpenRequests {
         /** Whether the connection closes after this response. */
         boolean last;
 
-        /** As {@code ClientKind.note} found. */
-        boolean revealsJavaProducer;
-
         @Nullable
         ByteBuf response;
 
@@ -158,21 +155,20 @@ final class OpenRequests {
     /**
      * Removes the oldest request, if it has its response.
      *
-     * @param appendsPassMetadata whether an append counts as the oldest if only Metadata requests are ahead of it. Those can wait
-     *     for seconds for another topic's heir.
+     * @param mayPassMetadata whether a request counts as the oldest if only Metadata requests are ahead of it. Those can wait
+     *     for as long as another topic has no owner.
      */
     @Nullable
-    Slot takeAnswered(boolean appendsPassMetadata) {
-        boolean passing = false;
-        for (Iterator<Slot> slots = started.iterator(); slots.hasNext(); passing = true) {
+    Slot takeAnswered(boolean mayPassMetadata) {
+        for (Iterator<Slot> slots = started.iterator(); slots.hasNext(); ) {
             Slot slot = slots.next();
-            if (slot.response != null && !(passing && slot.query)) {
+            if (slot.response != null) {
                 slots.remove();
                 bytes -= slot.cost;
                 queries -= slot.query ? 1 : 0;
                 return slot;
             }
-            if (!appendsPassMetadata || !slot.metadata) {
+            if (!mayPassMetadata || !slot.metadata) {
                 break;
             }
         }

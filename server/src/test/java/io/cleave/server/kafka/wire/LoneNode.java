@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.wire;
 
+import io.cleave.server.kafka.api.OwnerlessTopics;
 import io.cleave.core.Clock;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.Node;
@@ -186,7 +187,7 @@ final class LoneNode implements ConnectionHandler, Clock {
                                 ringUpdates,
                                 new RingWaits(Duration.ZERO),
                                 budgets.responses())
-                        .handle(request, new LateRequestGuard(new PauseDetector(System.nanoTime())), thread);
+                        .handle(request, new LateRequestGuard(new PauseDetector(System.nanoTime())), new OwnerlessTopics(), thread);
             case CREATE_TOPICS ->
                 new TopicAdminApi(new TopicCreator(directory), controller, new TopicAuthorizer(directory), () -> TABLE)
                         .create(request, thread);
