@@ -1,8 +1,5 @@
 package io.cleave.gateway;
 
-import org.apache.kafka.common.protocol.Errors;
-import java.util.Collections;
-import java.util.Set;
 import io.cleave.client.internal.net.ClientLoop;
 import io.cleave.client.internal.transport.Guest;
 import io.cleave.gateway.api.DeleteRecordsCall;
@@ -35,11 +32,12 @@ import io.cleave.server.kafka.wire.Ordering;
 import io.cleave.server.kafka.wire.Retirable;
 import io.cleave.server.process.PauseDetector;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -47,6 +45,7 @@ import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Decides where each request of one client's connection goes. A new Kafka API gets its case in {@link #routeOf}. */
@@ -58,7 +57,8 @@ final class ClientSession implements ConnectionHandler {
     private static final RetryPolicy AUTO_CREATION = RetryPolicy.atMostOnce(Duration.ofSeconds(5));
 
     /** A node can say more of a topic whose owner is away if the request would create it. */
-    private static final Set<Errors> MAY_NEED_CREATION = Set.of(Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.LEADER_NOT_AVAILABLE);
+    private static final Set<Errors> MAY_NEED_CREATION =
+            Set.of(Errors.UNKNOWN_TOPIC_OR_PARTITION, Errors.LEADER_NOT_AVAILABLE);
 
     private static final short FIRST_METADATA_WITH_OPTIONAL_CREATION = 4;
 
@@ -339,8 +339,7 @@ final class ClientSession implements ConnectionHandler {
     }
 
     /** A small request about topics with many partitions has a huge response, and it is too late to wait for memory. */
-    private void passMetadata(
-            Upstream upstream, KafkaRequest request, BooleanSupplier wasPaused, RawMessage response) {
+    private void passMetadata(Upstream upstream, KafkaRequest request, BooleanSupplier wasPaused, RawMessage response) {
         long unpaidBytes = response.body().remaining()
                 - (long) METADATA_GROWTH * request.body().remaining();
         if (unpaidBytes > SMALL_RESPONSE_BYTES && upstream.isOutOfResponseMemory()) {

@@ -103,6 +103,8 @@ class OwnerlessTopicsTest {
 
     private static Errors askForId(ClientEnd client) {
         client.send(new InitProducerIdRequestData().setTransactionalId(null), VERSION);
-        return Errors.forCode(client.receive(new InitProducerIdResponseData(), VERSION).orElseThrow().errorCode());
+        return Errors.forCode(client.receive(new InitProducerIdResponseData(), VERSION)
+                .orElseThrow()
+                .errorCode());
     }
 }

@@ -1,12 +1,12 @@
 package io.cleave.gateway.api;
 
-import java.util.EnumSet;
-import java.util.Set;
 import io.cleave.core.ring.Address;
 import io.cleave.gateway.forward.RawMessage;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.DescribeClusterResponseData.DescribeClusterBroker;

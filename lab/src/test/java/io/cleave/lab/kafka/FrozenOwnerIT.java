@@ -1,13 +1,11 @@
 package io.cleave.lab.kafka;
 
-import org.apache.kafka.common.message.ApiVersionsResponseData;
-import org.apache.kafka.common.message.ApiVersionsRequestData;
-import io.cleave.core.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.cleave.client.CleaveClient;
+import io.cleave.core.Release;
 import io.cleave.lab.client.CheckedWriter;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
@@ -21,6 +19,8 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -113,7 +113,9 @@ class FrozenOwnerIT {
             try (RawClient other =
                     new RawClient(stock.cluster().kafkaAddresses().get((owner + 1) % 4))) {
                 // It calls itself a gateway, which is told when nobody can say. A stock client would be disconnected.
-                other.call(new ApiVersionsRequestData().setClientSoftwareName(Release.SOFTWARE_NAME), new ApiVersionsResponseData());
+                other.call(
+                        new ApiVersionsRequestData().setClientSoftwareName(Release.SOFTWARE_NAME),
+                        new ApiVersionsResponseData());
                 // Never "no such topic": either the heir has answered, or nobody can say.
                 assertThat(errorOfTopic(other)).isIn(Errors.NONE, Errors.LEADER_NOT_AVAILABLE);
                 await().atMost(Stock.TIMEOUT).until(() -> errorOfTopic(other) == Errors.NONE);

@@ -1,34 +1,26 @@
 package io.cleave.lab.kafka;
 
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.Order;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterAll;
-import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
-import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
-import org.apache.kafka.common.Uuid;
-import org.apache.kafka.clients.admin.NewTopic;
-import org.apache.kafka.clients.admin.Admin;
-import java.util.stream.IntStream;
-import java.util.function.ToIntFunction;
-import java.util.ArrayList;
-import java.time.Duration;
-import io.cleave.server.admin.api.PartitionView;
-import io.cleave.core.ring.PartitionRef;
-import io.cleave.core.ring.HashRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.ring.Address;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.PartitionRef;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.server.admin.api.PartitionView;
 import io.cleave.server.config.Setting;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -36,8 +28,16 @@ import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,8 +61,11 @@ class OwnerlessMetadataIT {
 
     OwnerlessMetadataIT(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
         stock = new Stock(LocalCluster.start(
-            folder, ClusterSpec.ofNodes(4).withMachines(4).withStoreMembers(1).with(Setting.NODE_TIMEOUT, "10m")));
-        doors = List.of(stock.cluster().kafkaAddresses().get(AWAY + 1), stock.cluster().startGateway().address());
+                folder,
+                ClusterSpec.ofNodes(4).withMachines(4).withStoreMembers(1).with(Setting.NODE_TIMEOUT, "10m")));
+        doors = List.of(
+                stock.cluster().kafkaAddresses().get(AWAY + 1),
+                stock.cluster().startGateway().address());
         List<PartitionView> ring = stock.cluster().admin().partitions();
         narrow = topicOn(ring, AWAY, "narrow");
         wide = topicOn(ring, AWAY, "wide");
@@ -72,7 +75,10 @@ class OwnerlessMetadataIT {
     @BeforeAll
     void freezeAnOwner() throws Exception {
         try (Admin admin = stock.admin()) {
-            var created = admin.createTopics(List.of(new NewTopic(narrow, 1, (short) 3), new NewTopic(wide, WIDTH, (short) 3), new NewTopic(healthy, 1, (short) 3)));
+            var created = admin.createTopics(List.of(
+                    new NewTopic(narrow, 1, (short) 3),
+                    new NewTopic(wide, WIDTH, (short) 3),
+                    new NewTopic(healthy, 1, (short) 3)));
             created.all().get();
             wideId = created.topicId(wide).get();
         }
@@ -137,7 +143,9 @@ class OwnerlessMetadataIT {
                 MetadataResponseTopic topic = ask(client, narrow, true);
 
                 assertThat(topic.errorCode()).isZero();
-                assertThat(topic.partitions()).extracting(MetadataResponsePartition::leaderId).containsExactly(-1);
+                assertThat(topic.partitions())
+                        .extracting(MetadataResponsePartition::leaderId)
+                        .containsExactly(-1);
             }
         }
     }
@@ -145,7 +153,17 @@ class OwnerlessMetadataIT {
     @Test
     void aNewProducerWithItsOwnIdWritesItsHealthyTopic() throws Exception {
         for (Address door : doors) {
-            var producer = stock.producer(Map.of("bootstrap.servers", door.toString(), "client.id", "billing", "enable.idempotence", false, "request.timeout.ms", 5000, "socket.connection.setup.timeout.ms", 1000));
+            var producer = stock.producer(Map.of(
+                    "bootstrap.servers",
+                    door.toString(),
+                    "client.id",
+                    "billing",
+                    "enable.idempotence",
+                    false,
+                    "request.timeout.ms",
+                    5000,
+                    "socket.connection.setup.timeout.ms",
+                    1000));
             try {
                 assertThat(producer.send(new ProducerRecord<>(narrow, "waits"))).isNotDone();
                 assertThat(producer.send(new ProducerRecord<>(healthy, "one"))).succeedsWithin(Stock.TIMEOUT);
@@ -169,7 +187,8 @@ class OwnerlessMetadataIT {
             stock.cluster().node(AWAY).resume();
 
             for (RawClient held : List.of(direct, indirect)) {
-                MetadataResponseTopic topic = held.receive(new MetadataResponseData()).topics().find(narrow);
+                MetadataResponseTopic topic =
+                        held.receive(new MetadataResponseData()).topics().find(narrow);
                 assertThat(topic.topicId()).isNotEqualTo(Uuid.ZERO_UUID);
                 assertThat(topic.partitions()).hasSize(1);
             }
@@ -199,11 +218,16 @@ class OwnerlessMetadataIT {
         return client;
     }
 
-    private static MetadataResponseTopic ask(RawClient client, String topic, boolean wantsItCreated) throws IOException {
-        return client.call(question(topic, wantsItCreated), new MetadataResponseData()).topics().find(topic);
+    private static MetadataResponseTopic ask(RawClient client, String topic, boolean wantsItCreated)
+            throws IOException {
+        return client.call(question(topic, wantsItCreated), new MetadataResponseData())
+                .topics()
+                .find(topic);
     }
 
     private static MetadataRequestData question(String topic, boolean wantsItCreated) {
-        return new MetadataRequestData().setAllowAutoTopicCreation(wantsItCreated).setTopics(List.of(new MetadataRequestTopic().setName(topic)));
+        return new MetadataRequestData()
+                .setAllowAutoTopicCreation(wantsItCreated)
+                .setTopics(List.of(new MetadataRequestTopic().setName(topic)));
     }
 }

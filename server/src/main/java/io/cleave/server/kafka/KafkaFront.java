@@ -1,6 +1,5 @@
 package io.cleave.server.kafka;
 
-import io.cleave.server.kafka.api.OwnerlessTopics;
 import io.cleave.common.SystemClock;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.log.Logs;
@@ -20,6 +19,7 @@ import io.cleave.server.kafka.admin.AdminApis;
 import io.cleave.server.kafka.api.CoordinatorApis;
 import io.cleave.server.kafka.api.ListOffsetsApi;
 import io.cleave.server.kafka.api.MetadataApi;
+import io.cleave.server.kafka.api.OwnerlessTopics;
 import io.cleave.server.kafka.api.RingWaits;
 import io.cleave.server.kafka.api.TopicListApi;
 import io.cleave.server.kafka.common.RingUpdates;

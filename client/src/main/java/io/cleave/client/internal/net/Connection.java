@@ -1,11 +1,10 @@
 package io.cleave.client.internal.net;
 
-import io.cleave.core.Release;
-import io.cleave.common.Tags;
 import io.cleave.client.internal.transport.Guest;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.common.ThrottleTimes;
 import io.cleave.core.Invariant;
+import io.cleave.core.Release;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.RingUpdate;
 import io.netty.bootstrap.Bootstrap;

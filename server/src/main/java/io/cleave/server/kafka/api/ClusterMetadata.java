@@ -55,7 +55,11 @@ public final class ClusterMetadata {
      */
     record Entry(@Nullable String name, Uuid id, int partitions, Errors error) {
         static Entry of(TopicInfo topic) {
-            return new Entry(topic.name(), topic.life() == TopicId.ANY_LIFE ? Uuid.ZERO_UUID : TopicIds.toUuid(topic.id()), topic.partitions(), Errors.NONE);
+            return new Entry(
+                    topic.name(),
+                    topic.life() == TopicId.ANY_LIFE ? Uuid.ZERO_UUID : TopicIds.toUuid(topic.id()),
+                    topic.partitions(),
+                    Errors.NONE);
         }
 
         static Entry refused(PartitionRef asked, Errors error) {
@@ -76,7 +80,9 @@ public final class ClusterMetadata {
                     .setName(topic.name())
                     .setTopicId(topic.id())
                     .setErrorCode(topic.error().code());
-            if (topic.error() == Errors.NONE && topic.name() != null && topic.id().equals(Uuid.ZERO_UUID)) {
+            if (topic.error() == Errors.NONE
+                    && topic.name() != null
+                    && topic.id().equals(Uuid.ZERO_UUID)) {
                 described.setPartitions(List.of(outOfReach(table.routeOf(TopicNames.hash(topic.name())))));
             } else if (topic.error() == Errors.NONE) {
                 described.setPartitions(partitionsOf(topic.id().getMostSignificantBits(), topic.partitions()));

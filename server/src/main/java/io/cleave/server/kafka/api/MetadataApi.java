@@ -21,7 +21,6 @@ import io.cleave.server.kafka.common.TopicIds;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.LateRequestGuard;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -74,7 +73,8 @@ public final class MetadataApi {
         this.responses = responses;
     }
 
-    public void handle(KafkaRequest request, LateRequestGuard lateRequests, OwnerlessTopics ownerless, Executor thread) {
+    public void handle(
+            KafkaRequest request, LateRequestGuard lateRequests, OwnerlessTopics ownerless, Executor thread) {
         MetadataRequestData asked = request.parse(new MetadataRequestData());
         if (asked.topics() == null || (request.version() == 0 && asked.topics().isEmpty())) {
             lists.listAll(request);
@@ -95,7 +95,13 @@ public final class MetadataApi {
         lookUp(request, topics, asked.allowAutoTopicCreation(), lateRequests, ownerless, thread);
     }
 
-    private void lookUp(KafkaRequest request, Set<PartitionRef> topics, boolean wantsTopicsCreated, LateRequestGuard lateRequests, OwnerlessTopics ownerless, Executor thread) {
+    private void lookUp(
+            KafkaRequest request,
+            Set<PartitionRef> topics,
+            boolean wantsTopicsCreated,
+            LateRequestGuard lateRequests,
+            OwnerlessTopics ownerless,
+            Executor thread) {
         // A client that still wants a missing topic asks again.
         boolean mayCreate = wantsTopicsCreated && !lateRequests.mayBeLate(request);
         List<TopicOrder> orders = new ArrayList<>();
@@ -118,8 +124,10 @@ public final class MetadataApi {
                     for (int i = 0; i < orders.size(); i++) {
                         entries.add(entryOf(request, orders.get(i).partition(), results.get(i), wantsTopicsCreated));
                     }
-                    boolean lacksPartitions = entries.stream().anyMatch(topic -> topic.error() == Errors.LEADER_NOT_AVAILABLE);
-                    Runnable askAgain = () -> lookUp(request, topics, wantsTopicsCreated, lateRequests, ownerless, thread);
+                    boolean lacksPartitions =
+                            entries.stream().anyMatch(topic -> topic.error() == Errors.LEADER_NOT_AVAILABLE);
+                    Runnable askAgain =
+                            () -> lookUp(request, topics, wantsTopicsCreated, lateRequests, ownerless, thread);
                     if (!ownerless.withhold(request, lacksPartitions, askAgain)) {
                         answerWhenThereIsRoom(request, entries, thread);
                     }

@@ -27,7 +27,9 @@ public final class OwnerlessTopics {
      */
     public boolean withhold(KafkaRequest request, boolean lacksPartitions, Runnable askAgain) {
         held.remove(request);
-        if (!lacksPartitions || request.tags().ringVersion().isPresent() || request.client().isNoConsumer()) {
+        if (!lacksPartitions
+                || request.tags().ringVersion().isPresent()
+                || request.client().isNoConsumer()) {
             return false;
         }
         boolean mustHold = request.client().givesUpOnMetadataAfterHangUps();

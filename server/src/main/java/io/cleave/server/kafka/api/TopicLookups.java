@@ -41,7 +41,8 @@ final class TopicLookups {
 
     /** @param orders each checks or creates a partition 0 */
     CompletableFuture<List<TopicResult>> submit(List<TopicOrder> orders, Requester requester, Executor thread) {
-        boolean isHopeless = !away.isEmpty() && orders.stream().anyMatch(order -> away.contains(ownerOf(order.partition())));
+        boolean isHopeless =
+                !away.isEmpty() && orders.stream().anyMatch(order -> away.contains(ownerOf(order.partition())));
         long deadlineNanos = System.nanoTime() + (isHopeless ? 0 : FAILOVER_WAIT.toNanos());
         return directory
                 .submitThroughFailover(orders, deadlineNanos, requester)
@@ -65,18 +66,27 @@ final class TopicLookups {
             return CompletableFuture.completedFuture(results);
         }
         return directory
-                .submitThroughFailover(questions.values().stream().flatMap(List::stream).toList(), System.nanoTime())
-                .thenApplyAsync(answers -> {
-                    int next = 0;
-                    for (var asked : questions.entrySet()) {
-                        TopicOrder order = orders.get(asked.getKey());
-                        List<TopicResult> own = answers.subList(next, next + asked.getValue().size());
-                        next += own.size();
-                        Siblings.conclude(order.partition(), order.action() == TopicAction.CREATE, own, tables.get())
-                                .ifPresent(topic -> results.set(asked.getKey(), TopicResult.of(Outcome.OK, topic)));
-                    }
-                    return results;
-                }, thread);
+                .submitThroughFailover(
+                        questions.values().stream().flatMap(List::stream).toList(), System.nanoTime())
+                .thenApplyAsync(
+                        answers -> {
+                            int next = 0;
+                            for (var asked : questions.entrySet()) {
+                                TopicOrder order = orders.get(asked.getKey());
+                                List<TopicResult> own = answers.subList(
+                                        next, next + asked.getValue().size());
+                                next += own.size();
+                                Siblings.conclude(
+                                                order.partition(),
+                                                order.action() == TopicAction.CREATE,
+                                                own,
+                                                tables.get())
+                                        .ifPresent(topic ->
+                                                results.set(asked.getKey(), TopicResult.of(Outcome.OK, topic)));
+                            }
+                            return results;
+                        },
+                        thread);
     }
 
     private void watch(int node, PartitionRef first) {

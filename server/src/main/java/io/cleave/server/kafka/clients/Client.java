@@ -1,7 +1,6 @@
 package io.cleave.server.kafka.clients;
 
 import io.cleave.core.Release;
-import io.cleave.common.Tags;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 

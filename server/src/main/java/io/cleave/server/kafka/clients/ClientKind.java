@@ -30,8 +30,8 @@ public final class ClientKind {
     /** What it has called itself in ApiVersions. Cleave's own connections do so only in the first of several. */
     public void noteSoftware(String name) {
         if (!name.isEmpty()) {
- software = Client.Software.named(name);
-}
+            software = Client.Software.named(name);
+        }
     }
 
     public void noteLogin() {

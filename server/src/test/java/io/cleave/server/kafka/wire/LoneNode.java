@@ -1,6 +1,5 @@
 package io.cleave.server.kafka.wire;
 
-import io.cleave.server.kafka.api.OwnerlessTopics;
 import io.cleave.core.Clock;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.Node;
@@ -28,6 +27,7 @@ import io.cleave.server.kafka.admin.AdminApis;
 import io.cleave.server.kafka.api.CoordinatorApis;
 import io.cleave.server.kafka.api.ListOffsetsApi;
 import io.cleave.server.kafka.api.MetadataApi;
+import io.cleave.server.kafka.api.OwnerlessTopics;
 import io.cleave.server.kafka.api.RingWaits;
 import io.cleave.server.kafka.api.TopicListApi;
 import io.cleave.server.kafka.common.RingUpdates;
@@ -187,7 +187,11 @@ final class LoneNode implements ConnectionHandler, Clock {
                                 ringUpdates,
                                 new RingWaits(Duration.ZERO),
                                 budgets.responses())
-                        .handle(request, new LateRequestGuard(new PauseDetector(System.nanoTime())), new OwnerlessTopics(), thread);
+                        .handle(
+                                request,
+                                new LateRequestGuard(new PauseDetector(System.nanoTime())),
+                                new OwnerlessTopics(),
+                                thread);
             case CREATE_TOPICS ->
                 new TopicAdminApi(new TopicCreator(directory), controller, new TopicAuthorizer(directory), () -> TABLE)
                         .create(request, thread);
