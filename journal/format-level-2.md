@@ -41,7 +41,7 @@ We didn't measure that, and kept the fields where they were. For the same reason
 A folder is named after its commit, and `formats/record` refuses to write one twice. `formats/current` no longer has a data folder: one that is recorded by the code under test proves only that the code reads itself, which every restart test shows.
 
 The first recording killed all three nodes, and its archive turned out to have three empty indexes. A bookie writes its index out only now and then, so that archive would never have noticed a change in the index's files. One node is now
-stopped in an orderly way during the recording. The archive is about 170 KB, and `DataFolderIT` went from 5 s to 28 s.
+stopped in an orderly way during the recording. The archive is about 180 KB, and `DataFolderIT` went from 5 s to 28 s.
 
 ## The upgrade of a real cluster
 
