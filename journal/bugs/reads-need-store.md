@@ -15,6 +15,8 @@ the other live nodes, since repair may have moved the ledger.
 full restart every node reads every chain. We haven't measured that in a large cluster. A store that fails within moments of a node's start or of a
 hand-over can still catch the node before it has read them.
 
+**Since then** the nodes [share the chains out](../sharing-chains.md), and lend them to each other.
+
 **The tests.** `LogsContract.aLogThatWasNeverReadIsReadWhileTheStoreIsAway` and `AwayStoreTest`.
 
 **What was run.** Those tests with and without the fix, and the tester's script with and without its control.

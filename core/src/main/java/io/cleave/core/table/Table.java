@@ -141,6 +141,11 @@ public final class Table {
         return state.evicted();
     }
 
+    /** Whether no node has joined, been evicted, been buried or begun to drain between the two. */
+    public boolean hasSameNodesAs(Table other) {
+        return members().equals(other.members()) && evicted().equals(other.evicted());
+    }
+
     public boolean isLive(Incarnation incarnation) {
         Member member = members.get(incarnation.node());
         return member != null && member.live() && member.incarnation().equals(incarnation);

@@ -13,6 +13,7 @@ import io.cleave.server.store.verify.OwnLedgers;
 import io.cleave.server.util.ConfigException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
@@ -56,8 +57,17 @@ public interface LogEngine extends AutoCloseable {
 
     /** Blocks to ask a store, which needn't be trusted yet, whether a ledger ever joined a log there. */
     static LongPredicate ledgersIn(StoreSession store) {
-        return ledgerId ->
-                ChainStore.ofUncheckedStore(store).knowsLedger(ledgerId).join();
+        List<Long> listed = new CopyOnWriteArrayList<>();
+        return ledgerId -> {
+            ChainStore chains = ChainStore.ofUncheckedStore(store);
+            if (!listed.isEmpty() && chains.knowsLedger(ledgerId, listed).join()) {
+                return true;
+            }
+            List<Long> now = chains.logIds().join();
+            listed.clear();
+            listed.addAll(now);
+            return chains.knowsLedger(ledgerId, now).join();
+        };
     }
 
     /**

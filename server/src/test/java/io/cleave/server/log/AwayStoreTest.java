@@ -25,8 +25,7 @@ class AwayStoreTest {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
             AtomicReference<Table> table = new AtomicReference<>(cluster.members.table());
             ChainStore chains = cluster.newChains();
-            ChainFollower follower =
-                    ChainFollower.start(0, table::get, chains, Scheduler.SYSTEM, ChainFollower.Preparation.NONE);
+            ChainFollower follower = ChainFollower.start(0, table::get, chains, Scheduler.SYSTEM);
             cluster.<AutoCloseable>closedAtEnd(follower::stop);
             eventually().until(follower::hasCaughtUp);
             WrittenLog log = cluster.write(1).save(1);

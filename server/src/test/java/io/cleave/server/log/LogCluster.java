@@ -117,6 +117,10 @@ public final class LogCluster implements AutoCloseable {
         }
     }
 
+    public void storeNextTableVersion() throws Exception {
+        session.current().setData(session.root() + "/table", new byte[0], -1);
+    }
+
     /** As in a store from before the log began. */
     public void forgetChainOf(WrittenLog log) throws Exception {
         session.current().delete(session.root() + "/logs/" + log.id, -1);

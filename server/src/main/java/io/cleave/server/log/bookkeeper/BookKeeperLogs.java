@@ -199,7 +199,7 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
     /** Keeps this node ready to read the newest so many ledgers without either store, until {@link #close()}. */
     public ChainFollower startFollowingChains(int self, int ledgers) {
         Scheduler scheduler = Scheduler.SYSTEM;
-        ChainFollower started = ChainFollower.start(
+        ChainFollower started = ChainFollower.startOnEveryChain(
                 self, tables, chains, scheduler, all -> handles.keepNewest(all, ledgers, scheduler));
         follower = started;
         return started;

@@ -187,15 +187,22 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         starts.learn(known);
     }
 
-    /** From now on records are read in bulk, and this node's bookie serves others so. Returns where their messages go. */
+    /** From now on records are read in bulk and chains borrowed, and this node serves others so. Returns where their messages go. */
     public BiConsumer<Address, Records> startBulkReads(BookieHost bookie, Network network) {
         RecordServer server = new RecordServer(bookie.records(), network, budget);
         BulkReader client = new BulkReader(chains, tables, network, reader, reading.loop());
         recordServer = server;
         bulkReader = client;
+        chains.borrowed().connect(network, tables);
         return (from, message) -> {
             if (message instanceof Records.Wanted wanted) {
                 server.receive(from, wanted);
+            } else if (message instanceof Records.ChainWanted wanted) {
+                ChainFollower following = follower;
+                chains.borrowed()
+                        .lend(from, wanted.logId(), following == null ? 0 : following.currentAt(wanted.logId()));
+            } else if (message instanceof Records.ChainFound found) {
+                chains.borrowed().receive(found);
             } else {
                 client.receive((Records.Found) message);
             }
@@ -231,8 +238,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     /** Keeps this node ready to read any log while the store is away, until {@link #close()}. */
     public ChainFollower startFollowingChains() {
-        ChainFollower started = ChainFollower.start(
-                config.number(Setting.NODE_ID), tables, chains, scheduler, ChainFollower.Preparation.NONE);
+        ChainFollower started = ChainFollower.start(config.number(Setting.NODE_ID), tables, chains, scheduler);
         follower = started;
         return started;
     }

@@ -32,7 +32,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /** Cleave's own storage: every node runs a bookie, and the nodes keep each other's logs. */
 public final class BuiltinEngine implements LogEngine {
@@ -78,10 +77,7 @@ public final class BuiltinEngine implements LogEngine {
     @Override
     public List<OwnLedgers.Held> newestLedgersOnDisk() {
         try {
-            return disk.join().ledgers().stream()
-                    .collect(Collectors.toMap(Ledger::writer, id -> id, Math::max))
-                    .values()
-                    .stream()
+            return RecentLedgers.on(disk.join()).stream()
                     .map(id -> new OwnLedgers.Held(id, Ledger.tableVersion(id)))
                     .toList();
         } catch (IOException e) {

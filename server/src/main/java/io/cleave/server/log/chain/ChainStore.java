@@ -55,6 +55,7 @@ public final class ChainStore {
     private final UnansweredWrites unanswered = new UnansweredWrites();
     private final AtomicReference<Removals> removals = new AtomicReference<>(new Removals(RemovedLogs.NONE, 0));
     private final Doubts doubts = new Doubts();
+    private final BorrowedChains borrowed;
 
     public ChainStore(StoreSession store) {
         this(ZooKeeperZnodes.onceTrusted(store), Scheduler.SYSTEM);
@@ -70,6 +71,7 @@ public final class ChainStore {
         this.store = store;
         layout = new Layout(store.root());
         folder = layout.logs();
+        borrowed = new BorrowedChains(this, scheduler);
     }
 
     /** Possibly out of date, and empty if the chain was never read. */
@@ -81,6 +83,15 @@ public final class ChainStore {
     /** Possibly out of date. */
     public RemovedLogs removed() {
         return removals().logs();
+    }
+
+    public BorrowedChains borrowed() {
+        return borrowed;
+    }
+
+    /** Empty unless it has been read or written. */
+    Optional<Stored> stored(long logId) {
+        return Optional.ofNullable(newest.get(logId)).filter(stored -> stored.version() != ABSENT);
     }
 
     Set<Long> rememberedLogIds() {
@@ -167,14 +178,14 @@ public final class ChainStore {
         return logIds(store);
     }
 
-    /** Whether the ledger has ever joined a log, whatever has become of it since. */
-    public CompletableFuture<Boolean> knowsLedger(long ledgerId) {
+    /** Whether the ledger has ever joined a log, whatever has become of it since. An old list can only say no too often. */
+    public CompletableFuture<Boolean> knowsLedger(long ledgerId, List<Long> logIds) {
         long latestLog = new Incarnation(Ledger.writer(ledgerId), Ledger.tableVersion(ledgerId)).logId();
-        return logIds().thenCompose(ids -> ids.stream()
-                        .filter(id -> id <= latestLog && Incarnation.ofLog(id).node() == Ledger.writer(ledgerId))
-                        .max(Long::compare)
-                        .map(this::read)
-                        .orElse(CompletableFuture.completedFuture(Chain.UNWRITTEN)))
+        return logIds.stream()
+                .filter(id -> id <= latestLog && Incarnation.ofLog(id).node() == Ledger.writer(ledgerId))
+                .max(Long::compare)
+                .map(this::read)
+                .orElse(CompletableFuture.completedFuture(Chain.UNWRITTEN))
                 .thenCompose(chain -> chain.lastLedgerId() >= ledgerId
                         ? CompletableFuture.completedFuture(true)
                         : fetchRemovals().thenApply(known -> known.logs().hasLedger(ledgerId)));

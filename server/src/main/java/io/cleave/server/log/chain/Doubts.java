@@ -1,26 +1,42 @@
 package io.cleave.server.log.chain;
 
+import java.util.HashSet;
+import java.util.Set;
+
 /**
  * Counts the times that a node took topics from an owner who may have seen later chains than it has. A doubt is settled
- * by reading every chain after it was raised. Safe for any thread.
+ * for a log by reading its chain after the doubt was raised. Safe for any thread.
  */
 final class Doubts {
+    private final Set<Long> settledLogs = new HashSet<>();
     private long raised;
-    private long settled;
+    private long settledForAll;
 
     synchronized void raise() {
         raised++;
+        settledLogs.clear();
     }
 
     synchronized long raised() {
         return raised;
     }
 
-    synchronized void settleFirst(long count) {
-        settled = Math.max(settled, count);
+    /** @param raisedBefore how many had been raised when the read began */
+    synchronized void settle(long logId, long raisedBefore) {
+        if (raisedBefore == raised && anyOpen()) {
+            settledLogs.add(logId);
+        }
+    }
+
+    synchronized void settleForAll(long raisedBefore) {
+        settledForAll = Math.max(settledForAll, raisedBefore);
+    }
+
+    synchronized boolean isOpen(long logId) {
+        return anyOpen() && !settledLogs.contains(logId);
     }
 
     synchronized boolean anyOpen() {
-        return settled < raised;
+        return settledForAll < raised;
     }
 }

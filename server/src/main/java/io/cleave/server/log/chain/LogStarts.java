@@ -60,17 +60,44 @@ public final class LogStarts {
 
     /**
      * Without the store it goes by what it last knew, which at worst sends a reader to records that have just gone. It
-     * fails instead if a former owner may have known more.
+     * fails instead if a former owner may have known more, unless a peer has read the chain since that owner's end.
      */
     public CompletableFuture<Long> firstKept(long logId) {
         CompletableFuture<Chain> read =
                 recentReads.getUnchecked(new Read(logId, chains.doubts().raised()));
-        if (chains.doubts().anyOpen()) {
-            return read.thenApply(chain -> latestKnown(logId));
+        boolean away = scheduler.nanos() - awayUntilNanos < 0;
+        if (chains.doubts().isOpen(logId)) {
+            return away && chains.borrowed().isCurrent(logId)
+                    ? CompletableFuture.completedFuture(borrowedStart(logId))
+                    : read.thenApply(chain -> latestKnown(logId))
+                            .exceptionallyCompose(failure -> settleByPeers(logId, failure));
         }
-        return scheduler.nanos() - awayUntilNanos < 0
-                ? CompletableFuture.completedFuture(latestKnown(logId))
-                : read.handle((chain, failure) -> latestKnown(logId));
+        return away
+                ? withoutTheStore(logId)
+                : read.thenApply(chain -> latestKnown(logId)).exceptionallyCompose(failure -> withoutTheStore(logId));
+    }
+
+    private CompletableFuture<Long> withoutTheStore(long logId) {
+        return chains.borrowed().newest(logId).equals(Chain.UNWRITTEN)
+                ? chains.borrowed().ask(logId).thenApply(asked -> borrowedStart(logId))
+                : CompletableFuture.completedFuture(borrowedStart(logId));
+    }
+
+    private CompletableFuture<Long> settleByPeers(long logId, Throwable storeFailure) {
+        return chains.borrowed()
+                .ask(logId)
+                .thenCompose(asked -> chains.borrowed().isCurrent(logId) || latestKnown(logId) == GONE
+                        ? CompletableFuture.completedFuture(borrowedStart(logId))
+                        : CompletableFuture.failedFuture(storeFailure));
+    }
+
+    /** It is noted as told, so that it outlasts the loan and goes with a hand-over. */
+    private long borrowedStart(long logId) {
+        long start = chains.borrowed().newest(logId).firstKept();
+        if (start > latestKnown(logId)) {
+            toldStarts.merge(logId, start, Math::max);
+        }
+        return latestKnown(logId);
     }
 
     /** For a log that has been closed, so that its writer answers nobody any more, before its topics are served here. */
@@ -120,9 +147,11 @@ public final class LogStarts {
     }
 
     private CompletableFuture<Chain> read(Read asked) {
-        return scheduler
-                .withTimeout(chains.read(asked.logId()), TIMEOUT_MILLIS)
-                .whenComplete((chain, failure) ->
-                        awayUntilNanos = scheduler.nanos() + (failure == null ? 0 : REMEMBERED_FOR.toNanos()));
+        return scheduler.withTimeout(chains.read(asked.logId()), TIMEOUT_MILLIS).whenComplete((chain, failure) -> {
+            awayUntilNanos = scheduler.nanos() + (failure == null ? 0 : REMEMBERED_FOR.toNanos());
+            if (failure == null) {
+                chains.doubts().settle(asked.logId(), asked.doubtsRaised());
+            }
+        });
     }
 }

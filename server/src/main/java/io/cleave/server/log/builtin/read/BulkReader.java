@@ -147,7 +147,7 @@ public final class BulkReader {
 
     private void route(Read read, long now) {
         long entry = EntryIds.entryOf(read.id);
-        List<Ledger> ledgers = chains.remembered(read.logId).holding(entry);
+        List<Ledger> ledgers = chains.borrowed().newest(read.logId).holding(entry);
         Line line = ledgers.isEmpty() || read.tries++ == Ledger.COPIES ? null : lineFor(ledgers.get(0), entry, now);
         if (line == null) {
             readSingly(read);

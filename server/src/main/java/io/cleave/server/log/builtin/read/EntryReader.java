@@ -172,7 +172,7 @@ public final class EntryReader {
     /** Only the chain can say that an entry has expired. That no bookie has it proves nothing. */
     private void beginRound(Read read) {
         long entry = EntryIds.entryOf(read.key.id());
-        if (entry < chains.remembered(read.key.logId()).firstKept()) {
+        if (entry < chains.borrowed().newest(read.key.logId()).firstKept()) {
             finish(read).completeExceptionally(new Expired(read.key.logId(), entry));
         } else {
             findSources(read);
@@ -184,7 +184,7 @@ public final class EntryReader {
         long entry = EntryIds.entryOf(read.key.id());
         List<Source> doubtful = new ArrayList<>();
         List<Source> slow = new ArrayList<>();
-        for (Ledger ledger : chains.remembered(read.key.logId()).holding(entry)) {
+        for (Ledger ledger : chains.borrowed().newest(read.key.logId()).holding(entry)) {
             for (int i = 0; i < ledger.copies().size(); i++) {
                 Copy copy = ledger.copyToRead(entry, i);
                 Source source = new Source(ledger.id(), copy.node());
@@ -237,7 +237,7 @@ public final class EntryReader {
         }
         read.nextRoundAt = read.deadline;
         long logId = read.key.logId();
-        CompletableFuture<Chain> refresh = refreshing.computeIfAbsent(logId, chains::read);
+        CompletableFuture<Chain> refresh = refreshing.computeIfAbsent(logId, chains.borrowed()::readOrBorrow);
         refresh.whenCompleteAsync(
                 (chain, failure) -> {
                     refreshing.remove(logId, refresh);
@@ -383,7 +383,7 @@ public final class EntryReader {
 
     private IOException unreachable(Key key) {
         long entry = EntryIds.entryOf(key.id());
-        List<Integer> nodes = chains.remembered(key.logId()).holding(entry).stream()
+        List<Integer> nodes = chains.borrowed().newest(key.logId()).holding(entry).stream()
                 .flatMap(ledger -> ledger.nodes().stream())
                 .toList();
         return new IOException("can't read entry %d of log %s: %s"

@@ -38,6 +38,9 @@ public final class Repairer implements AutoCloseable {
     private static final Duration IDLE = Duration.ofMillis(500);
     private static final long RESCAN_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+    /** Every node rescans when one comes or goes, and the store has to answer them all. */
+    private static final long RESCAN_NANOS_PER_MEMBER = TimeUnit.MILLISECONDS.toNanos(10);
+
     private static final int CLAIM_ATTEMPTS = 10;
 
     private record Job(long logId, Ledger ledger, RepairPlan.Step step) {}
@@ -139,18 +142,17 @@ public final class Repairer implements AutoCloseable {
 
     /** While many nodes come and go, as in a full restart, the store and the bookies are better left to failover. */
     private boolean isChurning(Table table) {
-        boolean changed = !haveSameNodes(table, lastSeen);
+        boolean changed = !table.hasSameNodesAs(lastSeen);
         lastSeen = table;
         return changed && scheduler.nanos() - scannedAt < RESCAN_NANOS;
     }
 
-    private static boolean haveSameNodes(Table one, Table other) {
-        return one.members().equals(other.members()) && one.evicted().equals(other.evicted());
-    }
-
     /** Other nodes change these chains mostly when they close them, which shows in the table. */
     private void rescanIfDue(Table table) throws InterruptedException, ExecutionException, TimeoutException {
-        if (haveSameNodes(table, scannedWith) && scheduler.nanos() - scannedAt < RESCAN_NANOS) {
+        long gapNanos = table.hasSameNodesAs(scannedWith)
+                ? RESCAN_NANOS
+                : Math.min(RESCAN_NANOS, scannedWith.members().size() * RESCAN_NANOS_PER_MEMBER);
+        if (scheduler.nanos() - scannedAt < gapNanos) {
             return;
         }
         List<Integer> live =

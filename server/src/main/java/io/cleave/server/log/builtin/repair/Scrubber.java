@@ -44,6 +44,7 @@ public final class Scrubber implements AutoCloseable {
     private final AtomicLong bytesDone = new AtomicLong();
     private final Scheduler scheduler;
     private final Random random;
+    private final ScrubAgenda agenda;
     private Scheduler.Task task = () -> {};
     private long unpaidBytes;
     private long unpaidEntries;
@@ -58,6 +59,7 @@ public final class Scrubber implements AutoCloseable {
         this.scheduler = scheduler;
         random = scheduler.newRandom();
         this.self = self;
+        agenda = new ScrubAgenda(self, scheduler);
         this.tables = tables;
         this.chains = chains;
         this.bookie = host.bookie();
@@ -81,10 +83,12 @@ public final class Scrubber implements AutoCloseable {
     /** Blocks. Goes through every copy that is due. */
     public void round() throws InterruptedException, ExecutionException, TimeoutException {
         Map<Long, Chain> byLog = new TreeMap<>();
-        for (long logId : scheduler.await(chains.logIds())) {
-            byLog.put(logId, scheduler.await(chains.read(logId)));
+        for (long logId : agenda.logsToRead(scheduler.await(chains.logIds()))) {
+            Chain chain = scheduler.await(chains.read(logId));
+            agenda.note(logId, chain);
+            byLog.put(logId, chain);
         }
-        pacer.need(ScrubPlan.entriesPerSecond(self, byLog));
+        pacer.need(agenda.entriesPerSecond());
         for (ScrubPlan.Due copy : ScrubPlan.due(self, byLog)) {
             Optional<Ledger> ledger = scheduler.await(chains.read(copy.logId())).ledger(copy.ledgerId());
             if (ledger.isPresent() && isBelievedSound(ledger.get())) {

@@ -10,12 +10,15 @@ import io.cleave.server.log.builtin.disk.Stretch;
 import io.cleave.server.log.chain.ChainLookup;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.log.chain.Rotation;
 import io.cleave.server.log.retention.Sweeper;
 import io.cleave.server.log.time.Scheduler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +39,7 @@ public final class DiskSweeper implements Sweeper {
     private final DistrustingBookie bookie;
     private final Entries store;
     private final Scheduler scheduler;
+    private final Rotation rotation;
 
     /** The number of the file that is being written, or is about to be. 0 until the first has been finished. */
     private long currentFile;
@@ -45,6 +49,7 @@ public final class DiskSweeper implements Sweeper {
     public DiskSweeper(int node, ChainStore chains, LocalBookie host, Scheduler scheduler) {
         this.node = node;
         this.scheduler = scheduler;
+        rotation = new Rotation(scheduler);
         fileBegunAtNanos = scheduler.nanos();
 
         this.chains = chains;
@@ -58,11 +63,11 @@ public final class DiskSweeper implements Sweeper {
         Retention retention = table.retention();
         finishFileIfOlderThan(retention.grain());
         ChainLookup lookup = new ChainLookup(logIds, chains, scheduler);
-        forgetExpiredLedgers(lookup);
+        forgetExpiredLedgers(retention.limitsSize() ? store.ledgers() : worthAskingAbout(retention, lookup), lookup);
         if (retention.limitsSize()) {
             new SizeLimiter(node, table, chains, lookup, bookie, scheduler)
                     .dropOldest(keptStretches(retention, lookup));
-            forgetExpiredLedgers(lookup);
+            forgetExpiredLedgers(store.ledgers(), lookup);
             deleteEmptiedFiles(retention, lookup);
         }
         for (Map.Entry<FileId, Set<Long>> file :
@@ -73,9 +78,25 @@ public final class DiskSweeper implements Sweeper {
         }
     }
 
-    private void forgetExpiredLedgers(ChainLookup lookup)
+    /**
+     * In time a disk holds ledgers of nearly every log. Only those in old files can free any room, so the others' chains
+     * take turns to be read. A ledger that is left out just stays for longer.
+     */
+    private Set<Long> worthAskingAbout(Retention retention, ChainLookup lookup) throws IOException {
+        Set<Long> ledgers = new LinkedHashSet<>(store.ledgers());
+        Set<Long> logs = new HashSet<>(rotation.next(
+                ledgers.stream().flatMap(id -> lookup.logOf(id).stream()).toList(), Rotation.FEW));
+        for (Set<Long> inOldFile : store.filesUntouchedFor(retention.age()).values()) {
+            inOldFile.forEach(id -> lookup.logOf(id).ifPresent(logs::add));
+        }
+        ledgers.removeIf(
+                id -> lookup.logOf(id).filter(log -> !logs.contains(log)).isPresent());
+        return ledgers;
+    }
+
+    private void forgetExpiredLedgers(Set<Long> ledgerIds, ChainLookup lookup)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
-        for (long ledgerId : store.ledgers()) {
+        for (long ledgerId : ledgerIds) {
             if (lookup.hasExpired(ledgerId)) {
                 bookie.delete(ledgerId);
             }
