@@ -69,8 +69,8 @@ public final class Placement {
                 == count;
     }
 
-    /** Among equals it avoids the writer's own machine and bookie, which fail just when the log must be recovered. */
-    public List<Integer> choose(Member writer, Random random) {
+    /** Among equals it avoids the writer's own machine and bookie, which fail just when the log must be recovered. Then it goes by the preference. */
+    public List<Integer> choose(Member writer, Comparator<Member> preference, Random random) {
         List<Member> candidates = new ArrayList<>(table.members());
         Collections.shuffle(candidates, random);
         List<Member> chosen = new ArrayList<>();
@@ -79,7 +79,8 @@ public final class Placement {
                     candidates,
                     Comparator.<Member>comparingInt(member -> costOfAdding(member, chosen))
                             .thenComparing(member -> sameMachine(member, writer))
-                            .thenComparing(member -> member.id() == writer.id()));
+                            .thenComparing(member -> member.id() == writer.id())
+                            .thenComparing(preference));
             candidates.remove(best);
             chosen.add(best);
         }

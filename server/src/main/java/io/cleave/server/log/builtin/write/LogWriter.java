@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class LogWriter implements Logs.Writer {
     private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
-    private static final long TICK_MILLIS = 100;
+    static final long TICK_MILLIS = 100;
 
     private final long logId;
     private final Logs.Listener listener;
@@ -194,6 +194,7 @@ public final class LogWriter implements Logs.Writer {
         }
         bookies.loop().schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
         long now = bookies.loop().nanos();
+        policy.looking(now);
         if (current != null) {
             watchDisks(current, now);
         }

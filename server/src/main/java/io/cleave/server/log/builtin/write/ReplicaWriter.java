@@ -14,6 +14,7 @@ final class ReplicaWriter {
 
     private final int windowBytes;
     private final Set<Long> confirmedEarly = new HashSet<>();
+    private final RecentPeak waits = new RecentPeak();
     private long confirmed;
     private long whole;
     private long next;
@@ -58,6 +59,11 @@ final class ReplicaWriter {
         return isStuck(now) ? now - waitingSince : 0;
     }
 
+    /** The longest that the bookie has lately taken to store something, or 0 if it has stored nothing. */
+    long recentWaitNanos(long now) {
+        return waits.nanosAt(now);
+    }
+
     boolean maySend(long now) {
         return !paused && (failing ? inFlight == 0 && now - failedAt >= RETRY_NANOS : bytesInFlight < windowBytes);
     }
@@ -83,6 +89,7 @@ final class ReplicaWriter {
 
     void stored(long entry, int bytes, long now) {
         answered(bytes);
+        waits.note(now - waitingSince, now);
         failing = false;
         waiting = inFlight > 0;
         waitingSince = now;

@@ -6,6 +6,7 @@ import io.cleave.core.table.Table;
 import io.cleave.server.log.chain.Copy;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.Placement;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,14 @@ public final class RollPolicy {
 
     private static final long CALM_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+    /** A bookie is left only if it is this much slower than the writer itself and the best of its bookies have lately been. */
+    private static final int SLOWER_THAN_THE_REST = 4;
+
+    /** By then the coordinator has evicted the nodes that stayed away after a full restart. */
+    private static final long YOUNG_NANOS = TimeUnit.SECONDS.toNanos(90);
+
+    private static final Comparator<Member> NO_PREFERENCE = (one, other) -> 0;
+
     record Roll(Ledger next, String reason) {}
 
     private final Incarnation writer;
@@ -38,6 +47,10 @@ public final class RollPolicy {
     private final Random random;
     private final Map<Integer, Long> lastStuckAt = new HashMap<>();
     private final FullDisks fullDisks;
+    private final RecentPeak slowness = new RecentPeak();
+    private boolean hasLooked;
+    private long beganAt;
+    private long lookedAt;
     private int ledgersInChain;
     private boolean endWanted;
     private long damagedLedgerId = Ledger.UNKNOWN;
@@ -53,6 +66,17 @@ public final class RollPolicy {
         this.leastMembers = Math.min(Ledger.COPIES, foundingNodes);
         this.random = random;
         fullDisks = new FullDisks(writer.node());
+    }
+
+    /** To be called at each of the writer's ticks. While it was held up, it couldn't hear any bookie's answer. */
+    void looking(long now) {
+        if (hasLooked) {
+            slowness.note(now - lookedAt - TimeUnit.MILLISECONDS.toNanos(LogWriter.TICK_MILLIS), now);
+        } else {
+            beganAt = now;
+        }
+        hasLooked = true;
+        lookedAt = now;
     }
 
     FullDisks fullDisks() {
@@ -77,14 +101,17 @@ public final class RollPolicy {
         if (!mayJoin(table)) {
             return Optional.empty();
         }
-        return roll(table, choose(table, new Placement(table, node -> Placement.Health.FINE)), "the log is new");
+        return roll(
+                table,
+                choose(table, new Placement(table, node -> Placement.Health.FINE), NO_PREFERENCE),
+                "the log is new");
     }
 
     Optional<Roll> next(Table table, WriteQuorum current, long bytes, long ageNanos, long now) {
         if (!mayJoin(table)) {
             return Optional.empty();
         }
-        Set<Integer> stuck = noteStuck(current, now);
+        Set<Integer> stuck = noteStuck(current, ageNanos, now);
         List<Integer> ensemble = current.ledger().nodes();
         Placement placement =
                 new Placement(table, node -> stuck.contains(node) ? Placement.Health.STUCK : healthOf(node, ensemble));
@@ -94,17 +121,29 @@ public final class RollPolicy {
         if (need.isEmpty() && cost == 0) {
             return Optional.empty();
         }
-        List<Integer> best = choose(table, placement);
+        List<Integer> best = choose(table, placement, stuck.isEmpty() ? NO_PREFERENCE : likelyToAnswer(current));
         if (need.isEmpty() && placement.cost(best, self) >= cost) {
             return Optional.empty();
         }
-        if (!stuck.isEmpty()) {
+        if (ensemble.stream().anyMatch(lastStuckAt::containsKey)) {
+            troubledAt = now;
             timeoutNanos = Math.min(MAX_TIMEOUT_NANOS, 2 * timeoutNanos);
         }
         return roll(
                 table,
                 best,
                 need.orElse(stuck.isEmpty() ? "there are better bookies" : "nodes " + stuck + " don't keep up"));
+    }
+
+    /**
+     * The bookies that work are kept, since each new one may be slow too. And after a full restart the table lists every
+     * node as live, so a young log goes to those that have joined with its node or since.
+     */
+    private Comparator<Member> likelyToAnswer(WriteQuorum current) {
+        List<Integer> ensemble = current.ledger().nodes();
+        boolean young = lookedAt - beganAt < YOUNG_NANOS;
+        return Comparator.comparing((Member member) -> !ensemble.contains(member.id()))
+                .thenComparing(member -> young && member.incarnation().joinedAt() < writer.joinedAt());
     }
 
     private Placement.Health healthOf(int node, List<Integer> ensemble) {
@@ -125,19 +164,27 @@ public final class RollPolicy {
                 && (table.version() > lastVersion || (table.version() == lastVersion && serial < Ledger.SERIALS));
     }
 
-    private Set<Integer> noteStuck(WriteQuorum current, long now) {
+    private Set<Integer> noteStuck(WriteQuorum current, long ageNanos, long now) {
         lastStuckAt.values().removeIf(then -> now - then > SHUN_NANOS);
+        current.replicas().stream()
+                .mapToLong(replica -> replica.recentWaitNanos(now))
+                .filter(nanos -> nanos > 0)
+                .min()
+                .ifPresent(best -> slowness.note(best, now));
+        long patience =
+                Math.min(MAX_TIMEOUT_NANOS, Math.max(timeoutNanos, SLOWER_THAN_THE_REST * slowness.nanosAt(now)));
+        boolean mindsHoles = ageNanos >= patience - ReplicaWriter.STUCK_NANOS;
         Set<Integer> stuck = new TreeSet<>();
         for (int place = 0; place < current.replicas().size(); place++) {
             ReplicaWriter replica = current.replicas().get(place);
             int node = current.ledger().copies().get(place).node();
-            if (replica.stuckForNanos(now) >= timeoutNanos) {
+            if (replica.stuckForNanos(now) >= patience) {
                 stuck.add(node);
             }
             if (replica.isStuck(now)) {
                 troubledAt = now;
             }
-            if (stuck.contains(node) || replica.hasHole()) {
+            if (stuck.contains(node) || (mindsHoles && replica.hasHole())) {
                 lastStuckAt.put(node, now);
             } else {
                 lastStuckAt.remove(node);
@@ -175,8 +222,8 @@ public final class RollPolicy {
         });
     }
 
-    private List<Integer> choose(Table table, Placement placement) {
-        return placement.choose(Objects.requireNonNull(table.member(writer.node())), random);
+    private List<Integer> choose(Table table, Placement placement, Comparator<Member> preference) {
+        return placement.choose(Objects.requireNonNull(table.member(writer.node())), preference, random);
     }
 
     private Optional<Roll> roll(Table table, List<Integer> ensemble, String reason) {
