@@ -37,7 +37,7 @@ public final class RollPolicy {
     /** By then the coordinator has evicted the nodes that stayed away after a full restart. */
     private static final long YOUNG_NANOS = TimeUnit.SECONDS.toNanos(90);
 
-    private static final Comparator<Member> NO_PREFERENCE = (one, other) -> 0;
+    private static final Comparator<Member> NO_PREFERENCE = Comparator.comparingInt(member -> 0);
 
     record Roll(Ledger next, String reason) {}
 
