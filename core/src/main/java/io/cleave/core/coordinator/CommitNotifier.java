@@ -1,5 +1,7 @@
 package io.cleave.core.coordinator;
 
+import io.cleave.core.coordinator.state.Decision;
+import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.protocol.Control.LookAt;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
@@ -11,7 +13,6 @@ import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
@@ -43,10 +44,12 @@ final class CommitNotifier {
         remind(member.info().peer(), member.incarnation(), table);
     }
 
-    void landed(Commit commit, Table before, Table after) {
+    void landed(Decision decision, Table before, TableIndex index) {
+        Commit commit = decision.commit();
+        Table after = index.table();
         Set<Integer> parties = new LinkedHashSet<>();
         boolean everybody = false;
-        for (Change change : commit.changes()) {
+        for (Change change : decision.spelledOut()) {
             if (change instanceof Change.PutMember put) {
                 parties.add(put.member().id());
                 // Everybody's log wants to know of a new bookie, but the next heartbeat is soon enough for that.
@@ -65,7 +68,7 @@ final class CommitNotifier {
             }
         }
         parties.forEach(node -> concerning.put(node, commit.version()));
-        if (everybody || (!after.evicted().equals(before.evicted()) && !isFailoverAhead(after))) {
+        if (everybody || (!after.evicted().equals(before.evicted()) && !isFailoverAhead(index))) {
             concerningAll = commit.version();
             after.members().stream().filter(Member::live).forEach(member -> parties.add(member.id()));
         }
@@ -76,9 +79,9 @@ final class CommitNotifier {
      * Everybody will be told when its heirs are named. Hundreds of nodes that fetched the eviction first would keep this
      * process from closing the log, so they hear of that with their next heartbeats.
      */
-    private static boolean isFailoverAhead(Table table) {
-        Set<Incarnation> evicted = new HashSet<>(table.evicted());
-        return table.partitions().stream().anyMatch(partition -> evicted.contains(partition.owner()));
+    private static boolean isFailoverAhead(TableIndex index) {
+        return index.table().evicted().stream()
+                .anyMatch(dead -> !index.ownedBy(dead).isEmpty());
     }
 
     private static void addParties(Partition partition, Set<Integer> parties) {

@@ -32,6 +32,7 @@ import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.coordinator.state.Decision;
 import io.cleave.core.coordinator.state.HeatHistory;
 import io.cleave.core.coordinator.state.Overview;
+import io.cleave.core.coordinator.state.Pacing;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.coordinator.state.TermClock;
@@ -50,8 +51,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The lease holder's decisions, for one term. One thread drives it:
@@ -66,9 +69,15 @@ import java.util.random.RandomGenerator;
  *
  * <p>Nothing comes of a decision until it lands, so a write that certainly didn't needs no call: just decide again.
  * Inputs may arrive while a write is under way, but {@link #decide} must wait until its fate is known.
+ *
+ * <p>A turn costs what has changed. Whatever visits every node or partition is spaced out by a {@link Pacing}.
  */
 public final class Coordinator {
     private static final long CALL_THE_UNHEARD_EVERY_MS = 250;
+    private static final long LONGEST_ADMISSION_GAP_MS = 1500;
+
+    /** Nodes that were admitted together are ready together, so a shorter gap makes few more commits. */
+    private static final long LONGEST_INHERITANCE_GAP_MS = 500;
 
     private final Clock clock;
     private final RandomGenerator random;
@@ -99,7 +108,15 @@ public final class Coordinator {
     private final CommitNotifier notifier;
     private final CommitBatching admissions;
     private final CommitBatching inheritances;
-    private TableIndex index;
+    private final TableIndex index;
+    private final Pacing nodeChecks;
+    private final Pacing joinChecks;
+
+    /** Whether the nodes have been checked since the last turn that found nothing to do about them. */
+    private boolean nodesChecked = true;
+
+    private @Nullable Overview overview;
+    private long overviewExpiresAtNanos;
     private long calledAt = -CALL_THE_UNHEARD_EVERY_MS;
 
     /**
@@ -130,7 +147,7 @@ public final class Coordinator {
         closings = new LogClosings(time, logs, thread);
         heirPlanner = new HeirPlanner(time, failureDetector, hotNodes, loads, network, logs);
         followers = new FollowerPlanner(settings, time, failureDetector, loads, network);
-        failover = new Failover(settings, failureDetector, loads, closings, heirPlanner);
+        failover = new Failover(settings, time, failureDetector, loads, closings, heirPlanner);
         progress = new SplitProgress(time);
         adoptions = new AdoptionTracker(settings, time, failureDetector, progress);
         steps = new SplitSteps(settings, failureDetector, loads, progress, adoptions);
@@ -143,10 +160,12 @@ public final class Coordinator {
         heat = new HeatHistory(clock, time, loads);
         latencies = new LatencyHistory(clock);
         notifier = new CommitNotifier(hotNodes::shortestTimeoutMs, network, table);
-        admissions = new CommitBatching(time, failureDetector);
-        inheritances = new CommitBatching(time, failureDetector);
+        admissions = new CommitBatching(time, failureDetector, LONGEST_ADMISSION_GAP_MS);
+        inheritances = new CommitBatching(time, failureDetector, LONGEST_INHERITANCE_GAP_MS);
+        nodeChecks = new Pacing(time);
+        joinChecks = new Pacing(time);
         index = new TableIndex(table);
-        followTable();
+        followTable(new TableIndex.Edits(List.of(), List.copyOf(index.unsettled())));
     }
 
     /** Takes Join, Heartbeat, Leaving, Surveyed, Standby, Revoked and Symptoms, and ignores the rest. */
@@ -213,17 +232,21 @@ public final class Coordinator {
     public void tick() {
         long passedMs = time.tick();
         surge.tick(loads);
-        failureDetector.tick();
-        hotNodes.tick(index);
+        if (nodeChecks.isDue()) {
+            nodeChecks.visited(index.table().members().size());
+            nodesChecked = true;
+            failureDetector.tick();
+            hotNodes.tick(index);
+            heirPlanner.tick(index);
+            rebalancer.tick(index);
+        }
         closings.tick();
         formats.tick();
-        heirPlanner.tick(index);
         followers.tick(index);
-        rebalancer.tick(index);
         policyRunner.tick(index);
         heat.tick(index.table());
         latencies.tick();
-        if (!failureDetector.inGrace()) {
+        if (!failureDetector.holdsDeadlines()) {
             progress.passed(passedMs);
             adoptions.passed(passedMs);
         }
@@ -238,36 +261,43 @@ public final class Coordinator {
      * Requests that need no write are answered on the way.
      */
     public Optional<Decision> decide() {
-        CommitDraft draft = new CommitDraft(index.table(), clock.wallMillis());
+        CommitDraft draft = new CommitDraft(index, clock.wallMillis());
         List<Runnable> byUrgency = List.of(
-                () -> membership.evict(overdue(), draft, index),
-                () -> admissions.ifDue(draft, index.table(), () -> membership.admit(draft, index.table())),
-                () -> inheritances.ifDue(draft, index.table(), () -> failover.bequeath(draft, index)),
+                ifNodesChecked(() -> membership.evict(overdue(), draft, index)),
+                () -> admissions.ifDue(
+                        draft, index.table(), membership.applicants() >= failureDetector.unfit(), () -> admit(draft)),
+                () -> inheritances.ifDue(
+                        draft,
+                        index.table(),
+                        failureDetector.unfit() == 0 && closings.areAllClosed(),
+                        () -> failover.bequeath(draft, index)),
                 () -> steps.step(draft, index),
-                () -> initialAssignment.deal(draft, index),
+                ifNodesChecked(() -> initialAssignment.deal(draft, index)),
                 () -> adoptions.settle(draft, index),
-                () -> shutdowns.dismiss(draft, index),
+                ifNodesChecked(() -> shutdowns.dismiss(draft, index)),
                 () -> revocations.revoke(draft, index.table()),
                 () -> requests.weigh(draft, index),
                 () -> adoptions.unstick(draft, index),
                 () -> progress.record(draft),
-                () -> rebalanceUnlessAsked(draft));
+                ifNodesChecked(() -> rebalanceUnlessAsked(draft)));
         for (Runnable concern : byUrgency) {
             concern.run();
             if (!draft.isEmpty()) {
                 return Optional.of(draft.toDecision(random.nextLong()));
             }
         }
+        nodesChecked = false;
         return Optional.empty();
     }
 
     public void landed(Decision decision) {
-        TableIndex before = index;
-        Invariant.check(decision.commit().version() == before.table().version() + 1, "a decision landed out of turn");
-        notifier.landed(decision.commit(), before.table(), decision.after());
-        index = new TableIndex(decision.after());
-        loads.landed(decision.commit(), before, index);
-        followTable();
+        Table before = index.table();
+        Invariant.check(decision.commit().version() == before.version() + 1, "a decision landed out of turn");
+        TableIndex.Edits edits = index.editsOf(decision);
+        loads.landed(edits, index);
+        index.advance(decision.after(), edits);
+        notifier.landed(decision, before, index);
+        followTable(edits);
         decision.onLanding().forEach(Runnable::run);
     }
 
@@ -285,7 +315,22 @@ public final class Coordinator {
         requests.resign();
     }
 
+    /**
+     * Always of the newest table. All who ask share one copy of the rest, which is up to a third of a second old at 1,000 nodes.
+     * Any thread may read it.
+     */
     public Overview overview() {
+        Table table = index.table();
+        if (overview == null || overview.table() != table || clock.nanos() - overviewExpiresAtNanos >= 0) {
+            overview = copyState();
+            long restMs = Pacing.restMsAfter(
+                    table.members().size() + table.partitions().size());
+            overviewExpiresAtNanos = clock.nanos() + TimeUnit.MILLISECONDS.toNanos(restMs);
+        }
+        return overview;
+    }
+
+    private Overview copyState() {
         List<String> waitingFor = new ArrayList<>(membership.waitingFor(index.table()));
         waitingFor.addAll(initialAssignment.waitingFor(index));
         waitingFor.addAll(failover.waitingFor(index));
@@ -316,13 +361,24 @@ public final class Coordinator {
         return overdue;
     }
 
-    private void followTable() {
+    private Runnable ifNodesChecked(Runnable concern) {
+        return nodesChecked ? concern : () -> {};
+    }
+
+    private void admit(CommitDraft draft) {
+        if (joinChecks.isDue()) {
+            joinChecks.visited(membership.applicants());
+            membership.admit(draft, index.table());
+        }
+    }
+
+    private void followTable(TableIndex.Edits edits) {
         failureDetector.follow(index.table());
         isolationDetector.follow(index.table());
         membership.follow(index.table());
         closings.follow(index.table());
         progress.follow(index);
-        adoptions.follow(index);
+        adoptions.follow(edits);
         latencies.follow(index.table());
     }
 

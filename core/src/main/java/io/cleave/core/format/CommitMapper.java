@@ -49,6 +49,12 @@ final class CommitMapper {
             proto.setBury(toProto(bury));
         } else if (change instanceof Change.PutPartition putPartition) {
             proto.setPutPartition(toProto(putPartition));
+        } else if (change instanceof Change.PassAll pass) {
+            proto.getPassAllBuilder()
+                    .setOwner(TableMapper.toProto(pass.owner()))
+                    .setHeir(TableMapper.toProto(pass.heir()));
+        } else if (change instanceof Change.SettleAll settle) {
+            proto.getSettleAllBuilder().setOwner(TableMapper.toProto(settle.owner()));
         } else if (change instanceof Change.PutSplit putSplit) {
             proto.setPutSplit(toProto(putSplit));
         } else if (change instanceof Change.PutPolicy putPolicy) {
@@ -74,6 +80,12 @@ final class CommitMapper {
             case PUT_MEMBER -> fromProto(proto.getPutMember());
             case BURY -> fromProto(proto.getBury());
             case PUT_PARTITION -> fromProto(proto.getPutPartition());
+            case PASS_ALL ->
+                new Change.PassAll(
+                        TableMapper.fromProto(proto.getPassAll().getOwner()),
+                        TableMapper.fromProto(proto.getPassAll().getHeir()));
+            case SETTLE_ALL ->
+                new Change.SettleAll(TableMapper.fromProto(proto.getSettleAll().getOwner()));
             case PUT_SPLIT -> fromProto(proto.getPutSplit());
             case PUT_RETENTION -> new Change.PutRetention(TableMapper.fromProto(proto.getPutRetention()));
             case PUT_TOKEN -> new Change.PutToken(TokenMapper.fromProto(proto.getPutToken()));

@@ -3,6 +3,7 @@ package io.cleave.core.ring;
 import io.cleave.core.Invariant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
 
@@ -59,7 +60,7 @@ public record HashRange(long first, long last) {
 
     /** A hash as people see it: its distance from the ring's start, so that the ring reads 0000… to ffff…. */
     public static String format(long hash) {
-        return "%016x".formatted(hash - Long.MIN_VALUE);
+        return HexFormat.of().toHexDigits(hash - Long.MIN_VALUE);
     }
 
     public static long parse(String formatted) {

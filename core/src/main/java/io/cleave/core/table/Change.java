@@ -24,6 +24,12 @@ public sealed interface Change {
     /** Adds a partition, and removes those that it overlaps. The whole commit must leave no gap. */
     record PutPartition(Partition partition) implements Change {}
 
+    /** Stands for passing each of an incarnation's partitions to one heir. From format level 2 on. */
+    record PassAll(Incarnation owner, Incarnation heir) implements Change {}
+
+    /** Stands for settling each of an owner's partitions that has a lineage. From format level 2 on. */
+    record SettleAll(Incarnation owner) implements Change {}
+
     /** Opens, advances or ends a split. */
     record PutSplit(Split split) implements Change {}
 

@@ -66,8 +66,18 @@ public final class Table {
 
     /** The next version. Throws {@link IllegalStateException} if the commit breaks a rule of the table. */
     public Table apply(Commit commit) {
-        Snapshot next = new TableEditor(this, commit).edit();
+        return apply(commit, changesOf(commit));
+    }
+
+    /** For a caller with an index of the owners, which has {@link #changesOf} the commit already. */
+    public Table apply(Commit commit, List<Change> spelledOut) {
+        Snapshot next = new TableEditor(this, commit, spelledOut).edit();
         return new Table(next, next.members() == members() ? members : byId(next.members()));
+    }
+
+    /** What the next commit does to this table, with a {@link Change.PutPartition} for each partition that it changes. */
+    public List<Change> changesOf(Commit next) {
+        return OwnerChanges.spellOut(next, this);
     }
 
     public Snapshot snapshot() {

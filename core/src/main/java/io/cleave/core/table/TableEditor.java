@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Applies one commit to a table, and checks the rules that no coordinator may break.
@@ -24,8 +26,9 @@ final class TableEditor {
 
     private final Table before;
     private final Commit commit;
+    private final List<Change> changes;
     private final List<Member> members;
-    private final List<Incarnation> evicted;
+    private final Set<Incarnation> evicted;
     private final List<Partition> partitions;
     private final Map<Long, Split> splits = new LinkedHashMap<>();
     private final Map<Integer, List<HashRange>> lostByNode = new LinkedHashMap<>();
@@ -40,11 +43,12 @@ final class TableEditor {
     private List<Token> tokens;
     private PastOrders pastOrders;
 
-    TableEditor(Table before, Commit commit) {
+    TableEditor(Table before, Commit commit, List<Change> changes) {
+        this.changes = changes;
         this.before = before;
         this.commit = commit;
         before.splits().forEach(split -> splits.put(split.id(), split));
-        evicted = new ArrayList<>(before.evicted());
+        evicted = new LinkedHashSet<>(before.evicted());
         boolean editsRing = has(Change.Seed.class) || has(Change.PutPartition.class);
         members = has(Change.PutMember.class) ? new ArrayList<>(before.members()) : before.members();
         partitions = editsRing ? new ArrayList<>(before.partitions()) : before.partitions();
@@ -64,7 +68,7 @@ final class TableEditor {
         Invariant.check(commit.version() == before.version() + 1, "a table version was skipped or repeated");
         Invariant.check(commit.fence() >= before.leader().fence(), "the fence went backwards");
         Invariant.check(commit.ringVersion() >= before.ringVersion(), "the ring version went backwards");
-        commit.changes().forEach(this::apply);
+        changes.forEach(this::apply);
         checkCoverage();
         forgetOldSplits(false, ENDED_SPLITS_KEPT);
         forgetOldSplits(true, ENDED_REBALANCES_KEPT);
@@ -96,13 +100,13 @@ final class TableEditor {
     }
 
     private boolean has(Class<? extends Change> kind) {
-        return commit.changes().stream().anyMatch(kind::isInstance);
+        return changes.stream().anyMatch(kind::isInstance);
     }
 
     /** A partition displaces those that it overlaps, so any gap borders on one that the commit has put. */
     private void checkCoverage() {
         Invariant.check(!partitions.isEmpty(), "the ring is empty");
-        for (Change change : commit.changes()) {
+        for (Change change : changes) {
             if (change instanceof Change.PutPartition put) {
                 int index = indexOf(put.partition().range().first());
                 HashRange.checkSeams(partitions, Partition::range, Math.max(0, index));
@@ -191,8 +195,12 @@ final class TableEditor {
         while (to < partitions.size() && partitions.get(to).range().overlaps(partition.range())) {
             to++;
         }
-        partitions.subList(from, to).clear();
-        partitions.add(from, partition);
+        if (to == from + 1) {
+            partitions.set(from, partition);
+        } else {
+            partitions.subList(from, to).clear();
+            partitions.add(from, partition);
+        }
         nextId = Math.max(nextId, partition.id() + 1);
     }
 

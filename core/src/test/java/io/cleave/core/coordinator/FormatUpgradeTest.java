@@ -8,6 +8,7 @@ import io.cleave.core.coordinator.admin.FormatUpgrade;
 import io.cleave.core.coordinator.request.RefusedException;
 import io.cleave.core.coordinator.state.CommitDraft;
 import io.cleave.core.coordinator.state.FormatSupport;
+import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.ring.Address;
@@ -119,7 +120,7 @@ class FormatUpgradeTest implements Clock {
     }
 
     private void raise(int level) {
-        CommitDraft draft = new CommitDraft(table, 0);
+        CommitDraft draft = new CommitDraft(new TableIndex(table), 0);
         upgrade.raise(level, draft, table);
         if (!draft.isEmpty()) {
             table = draft.toDecision(0).after();

@@ -28,6 +28,7 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Child;
 import io.cleave.core.table.Commit;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Leader;
 import io.cleave.core.table.Member;
@@ -49,8 +50,10 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A real coordinator among scripted nodes, on a clock that the test advances. Node n is on machine n % 3. */
@@ -122,11 +125,33 @@ final class ScriptedCluster implements Clock {
     Coordinator coordinator;
     private long nowMs;
 
+    /** Runs all that the coordinator's thread does, for a test that measures it. */
+    Executor thread = Runnable::run;
+
+    long messagesSent;
+    private final CoordinatorSettings settings;
+    private List<Partition> indexedRing = List.of();
+    private Map<Incarnation, List<Partition>> byOwner = Map.of();
+
     /** Six nodes with four partitions each, after the term's grace. */
     ScriptedCluster() {
-        commit(new Change.Seed("test", 24), 1);
+        this(IntStream.range(0, SETTINGS.foundingNodes()).mapToObj(Actor::new).toList(), 24, FormatLevel.FIRST);
+    }
+
+    /** @param founders in order of id, from 0 */
+    ScriptedCluster(List<Actor> founders, int partitions, int formatLevel) {
+        settings = new CoordinatorSettings(
+                SETTINGS.nodeTimeout(),
+                SETTINGS.grace(),
+                SETTINGS.splitDeadline(),
+                founders.size(),
+                SETTINGS.hotAbove());
+        commit(new Change.Seed("test", partitions), 1);
+        if (formatLevel > FormatLevel.FIRST) {
+            commit(new Change.RaiseFormatLevel(formatLevel), 1);
+        }
         coordinator = newTerm();
-        IntStream.range(0, SETTINGS.foundingNodes()).forEach(id -> nodes.add(new Actor(id)));
+        nodes.addAll(founders);
         run(3000);
     }
 
@@ -143,14 +168,16 @@ final class ScriptedCluster implements Clock {
     void run(long ms) {
         for (long end = nowMs + ms; nowMs < end; ) {
             nowMs += STEP_MS;
-            coordinator.tick();
+            thread.execute(coordinator::tick);
             nodes.stream()
                     .filter(node -> !node.silent && nowMs % node.heartbeatMs == 0)
                     .forEach(this::speak);
             while (!inbox.isEmpty()) {
-                inbox.remove().run();
+                thread.execute(inbox.remove());
             }
-            coordinator.decide().filter(decision -> storeAccepts).ifPresent(this::land);
+            List<Decision> decided = new ArrayList<>();
+            thread.execute(() -> coordinator.decide().ifPresent(decided::add));
+            decided.stream().filter(decision -> storeAccepts).forEach(this::land);
         }
     }
 
@@ -272,7 +299,7 @@ final class ScriptedCluster implements Clock {
         Address here = new Address("coordinator", 0);
         commit(new Change.Lead(new Leader(table.leader().fence() + 1, "coordinator", here, here)), table.ringVersion());
         return new Coordinator(
-                SETTINGS, table, this, new Random(table.version()), this::deliver, new Bookies(), inbox::add);
+                settings, table, this, new Random(table.version()), this::deliver, new Bookies(), inbox::add);
     }
 
     void commit(Change change, long ringVersion) {
@@ -286,14 +313,17 @@ final class ScriptedCluster implements Clock {
             if (is.id() == was.id()
                     && !is.owner().equals(was.owner())
                     && !was.owner().equals(Incarnation.NONE)) {
-                assertThat(closedLogs)
-                        .as("logs closed before a failover")
-                        .contains(was.owner().logId());
+                assertThat(closedLogs.contains(was.owner().logId()))
+                        .as("%s's log is closed before its failover", was.owner())
+                        .isTrue();
             }
         }
         commits.add(decision.commit());
         table = table.apply(decision.commit());
-        coordinator.landed(decision);
+        assertThat(decision.after().partitions().equals(table.partitions()))
+                .as("a node makes the same ring of the commit")
+                .isTrue();
+        thread.execute(() -> coordinator.landed(decision));
     }
 
     private void speak(Actor node) {
@@ -302,20 +332,24 @@ final class ScriptedCluster implements Clock {
         }
         Member member = table.member(node.info.id());
         if (member == null || member.run() != node.run) {
-            coordinator.receive(
-                    node.info.peer(),
-                    new Join(node.info, node.run, member == null ? Incarnation.NONE : member.incarnation()));
+            say(node, new Join(node.info, node.run, member == null ? Incarnation.NONE : member.incarnation()));
         } else if (member.live()) {
-            coordinator.receive(node.info.peer(), heartbeat(node, member.incarnation()));
+            say(node, heartbeat(node, member.incarnation()));
         } else {
             node.run++;
         }
     }
 
+    private void say(Actor node, Control message) {
+        thread.execute(() -> coordinator.receive(node.info.peer(), message));
+    }
+
     Heartbeat heartbeat(Actor node, Incarnation self) {
-        List<Partition> owned = table.partitions().stream()
-                .filter(partition -> partition.owner().equals(self))
-                .toList();
+        if (indexedRing != table.partitions()) {
+            indexedRing = table.partitions();
+            byOwner = indexedRing.stream().collect(Collectors.groupingBy(Partition::owner));
+        }
+        List<Partition> owned = byOwner.getOrDefault(self, List.of());
         return new Heartbeat(
                 self,
                 table.version(),
@@ -364,6 +398,7 @@ final class ScriptedCluster implements Clock {
     }
 
     private void deliver(Address to, Message message) {
+        messagesSent++;
         if (to.port() < 0 || nodes.get(to.port()).silent) {
             return;
         }

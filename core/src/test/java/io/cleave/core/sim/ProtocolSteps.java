@@ -35,7 +35,8 @@ final class ProtocolSteps {
 
     ProtocolSteps(Cluster cluster) {
         this.cluster = cluster;
-        cluster.store.observe((before, commit) -> commit.changes().forEach(change -> committed(before, change)));
+        cluster.store.observe(
+                (before, commit) -> before.changesOf(commit).forEach(change -> committed(before, change)));
         cluster.store.observe((before, commit) -> noticeEarlyEviction(commit));
         cluster.wire.tap(this::sent);
         cluster.logs.onAppend(writer -> announce(ProtocolStep.LOG_WRITTEN, List.of(writer)));

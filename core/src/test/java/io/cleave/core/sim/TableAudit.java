@@ -35,7 +35,7 @@ public final class TableAudit {
         world.require(after.ringVersion() <= before.ringVersion() + 1, () -> "a ring version skipped: " + commit);
         world.require(
                 before.version() == 0 || before.clusterId().equals(after.clusterId()), () -> "seeded twice: " + commit);
-        for (Change change : commit.changes()) {
+        for (Change change : before.changesOf(commit)) {
             if (change instanceof Change.Bury bury) {
                 requireClosed(bury.incarnation(), "buried");
             } else if (change instanceof Change.PutPartition put) {

@@ -8,13 +8,17 @@ import io.cleave.lab.history.LabClock;
 import io.cleave.lab.history.RunRecord.SeenCommit;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -55,6 +59,10 @@ final class Ownership {
 
     private final NavigableMap<Long, Stretch> stretches = new TreeMap<>();
     private final Map<Integer, Incarnation> live = new HashMap<>();
+
+    /** By the first hash of each stretch, the partition that it lies in now. */
+    private final Map<Long, Partition> partitions = new TreeMap<>();
+
     private final long skew;
 
     Ownership(List<SeenCommit> commits, long skew) {
@@ -89,21 +97,45 @@ final class Ownership {
                 .map(Change.PutMember::member)
                 .forEach(member ->
                         live.put(member.info().id(), member.live() ? member.incarnation() : Incarnation.NONE));
-        changesOf(seen, Change.PutPartition.class)
+        for (Partition partition : partitionsPutBy(seen)) {
+            SortedMap<Long, Stretch> within = stretches.subMap(
+                    partition.range().first(), true, partition.range().last(), true);
+            for (Stretch stretch : within.values()) {
+                route(stretch, partition, seen);
+                partitions.put(stretch.range().first(), partition);
+            }
+        }
+        Set<Incarnation> buried =
+                changesOf(seen, Change.Bury.class).map(Change.Bury::incarnation).collect(Collectors.toSet());
+        if (!buried.isEmpty()) {
+            stretches.values().stream()
+                    .flatMap(stretch -> stretch.grants().stream())
+                    .filter(grant -> grant.isOpen() && buried.contains(grant.holder))
+                    .forEach(grant -> grant.end(seen));
+        }
+    }
+
+    /** Changes that name only an owner are worked out here again, so that a mistake in the server's reading of them shows. */
+    private List<Partition> partitionsPutBy(SeenCommit seen) {
+        List<Partition> put = changesOf(seen, Change.PutPartition.class)
                 .map(Change.PutPartition::partition)
-                .forEach(partition -> stretches
-                        .subMap(
-                                partition.range().first(),
-                                true,
-                                partition.range().last(),
-                                true)
-                        .values()
-                        .forEach(stretch -> route(stretch, partition, seen)));
-        changesOf(seen, Change.Bury.class)
-                .forEach(bury -> stretches.values().stream()
-                        .flatMap(stretch -> stretch.grants().stream())
-                        .filter(grant -> grant.isOpen() && grant.holder.equals(bury.incarnation()))
-                        .forEach(grant -> grant.end(seen)));
+                .collect(Collectors.toCollection(ArrayList::new));
+        Map<Incarnation, Incarnation> heirs = changesOf(seen, Change.PassAll.class)
+                .collect(Collectors.toMap(Change.PassAll::owner, Change.PassAll::heir));
+        Set<Incarnation> settling = changesOf(seen, Change.SettleAll.class)
+                .map(Change.SettleAll::owner)
+                .collect(Collectors.toSet());
+        if (!heirs.isEmpty() || !settling.isEmpty()) {
+            for (Partition was : new LinkedHashSet<>(partitions.values())) {
+                Incarnation heir = heirs.get(was.owner());
+                if (heir != null) {
+                    put.add(was.passedTo(heir, seen.commit().ringVersion()));
+                } else if (settling.contains(was.owner())) {
+                    put.add(was.settled());
+                }
+            }
+        }
+        return put;
     }
 
     private void route(Stretch stretch, Partition partition, SeenCommit seen) {

@@ -89,6 +89,21 @@ class TableChecksTest {
         assertThat(failOver().append(0, 1, 210, 215).readBack(0).violations()).containsExactly(WRONG_OWNER);
     }
 
+    @Test
+    void followsPartitionsThatPassAllAtOnce() {
+        run.commit(100, member(ONE, false)).ringVersion++;
+        run.commit(200, new Change.PassAll(ONE, THREE)).commit(300, new Change.SettleAll(THREE));
+        run.append(0, 3, 210, 215).append(1, 3, 310, 315);
+        assertThat(run.readBack(0, 1).violations()).isEmpty();
+    }
+
+    @Test
+    void findsAnOwnerAcknowledgingAfterAllItsPartitionsHavePassed() {
+        run.commit(100, member(ONE, false)).ringVersion++;
+        run.commit(200, new Change.PassAll(ONE, THREE)).append(0, 1, 210, 215);
+        assertThat(run.readBack(0).violations()).containsExactly(WRONG_OWNER);
+    }
+
     private Script failOver() {
         run.commit(100, member(ONE, false)).ringVersion++;
         return run.commit(200, put(HashRange.ALL, THREE, 2, new Tenure(ONE, 1)));

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.core.coordinator.state.CommitDraft;
+import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.rollback.TableMark;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Table;
@@ -189,7 +190,9 @@ class TableWriterTest {
         for (long version = 2; version <= 20; version++) {
             Commit commit = version % 5 == 0
                     ? Commits.lead(version, fence)
-                    : new CommitDraft(table, 0).toDecision(-version << 40).commit();
+                    : new CommitDraft(new TableIndex(table), 0)
+                            .toDecision(-version << 40)
+                            .commit();
             commit = new Commit(version, 1, fence, commit.id(), 0, "test", "a test", commit.changes());
             new TableWriter(session).write(commit);
             table = table.apply(commit);

@@ -159,7 +159,7 @@ public final class PendingRequests {
     /** Succeeds only if things already stand as it asks. */
     private OperatorAnswer grantIfItStands(
             Waiting waiting, CommitDraft draft, TableIndex index, RefusedException otherwise) {
-        CommitDraft discarded = new CommitDraft(index.table(), draft.wallMillis());
+        CommitDraft discarded = new CommitDraft(index, draft.wallMillis());
         OperatorAnswer answer = grant(waiting, discarded, index);
         if (!discarded.isEmpty()) {
             throw otherwise;

@@ -177,23 +177,14 @@ public final class Rebalancer {
             return;
         }
         Member to = destination.get();
-        Member from = Collections.max(free, Comparator.comparingInt(member -> count(member, index)));
-        if (count(from, index) > share && count(to, index) < share) {
-            // The heaviest that doesn't just carry the heat elsewhere, or else the lightest.
-            double room = (placement.weightOf(from) - placement.weightOf(to)) / 2;
-            Comparator<Partition> byWeight = Comparator.comparingDouble(loads::weightOf);
-            List<Partition> fitting = movable(from, index)
-                    .filter(partition -> placement.hasRoom(to, loads.heapBytesOf(partition)))
-                    .toList();
-            if (fitting.isEmpty()) {
-                // It would be chosen again and again, and keep the others from being filled.
-                full.put(to.incarnation(), time.now());
-            }
-            fitting.stream()
-                    .filter(partition -> loads.weightOf(partition) <= room)
-                    .max(byWeight)
-                    .or(() -> fitting.stream().min(byWeight))
-                    .ifPresent(partition -> open(partition, to, "to even out the nodes", draft, index.table()));
+        Optional<Partition> chosen = count(to, index) < share
+                ? new Refill(to, free, share, index, placement, loads).choose()
+                : Optional.empty();
+        if (chosen.isPresent()) {
+            open(chosen.get(), to, "to even out the nodes", draft, index.table());
+        } else if (free.stream().anyMatch(from -> count(from, index) > share)) {
+            // It would be chosen again and again, and keep the others from being filled.
+            full.put(to.incarnation(), time.now());
         }
     }
 

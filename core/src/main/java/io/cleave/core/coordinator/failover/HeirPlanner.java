@@ -172,8 +172,8 @@ public final class HeirPlanner {
                 shares.computeIfAbsent(heir, unused -> new ArrayList<>()).add(partition.range());
             }
         }
-        for (Partition partition : index.unsettled()) {
-            if (partition.isGivenBy(suspect) && failureDetector.isHeard(partition.owner())) {
+        for (Partition partition : index.givenBy(suspect)) {
+            if (failureDetector.isHeard(partition.owner())) {
                 shares.computeIfAbsent(index.memberOf(partition.owner()), unused -> new ArrayList<>())
                         .add(partition.range());
             }

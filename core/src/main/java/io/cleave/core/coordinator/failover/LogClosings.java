@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.failover;
 
+import io.cleave.core.coordinator.state.Pacing;
 import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.log.LogEnds;
 import io.cleave.core.table.Incarnation;
@@ -10,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -35,13 +37,16 @@ public final class LogClosings {
         }
     }
 
+    private final Pacing pacing;
     private final TermClock time;
     private final LogEnds logs;
     private final Executor thread;
     private final Map<Incarnation, Closing> closings = new LinkedHashMap<>();
+    private final Set<Closing> unfinished = new HashSet<>();
 
     public LogClosings(TermClock time, LogEnds logs, Executor thread) {
         this.time = time;
+        pacing = new Pacing(time);
         this.logs = logs;
         this.thread = thread;
     }
@@ -49,11 +54,20 @@ public final class LogClosings {
     public void follow(Table table) {
         closings.keySet().retainAll(new HashSet<>(table.evicted()));
         table.evicted().forEach(evicted -> closings.computeIfAbsent(evicted, key -> new Closing(time.now())));
-        tick();
+        unfinished.clear();
+        closings.values().stream().filter(closing -> !closing.closed).forEach(unfinished::add);
+        attemptOverdue();
+    }
+
+    public void tick() {
+        if (pacing.isDue()) {
+            attemptOverdue();
+        }
     }
 
     /** The longest overdue go first, so that logs which can't be closed yet don't keep the others waiting. */
-    public void tick() {
+    private void attemptOverdue() {
+        pacing.visited(closings.size());
         long underWay = closings.values().stream()
                 .filter(closing -> closing.underWay && closing.nextAttemptAt > time.now())
                 .count();
@@ -63,6 +77,10 @@ public final class LogClosings {
                 .limit(Math.max(0, AT_ONCE - underWay))
                 .toList()
                 .forEach(entry -> attempt(entry.getKey(), entry.getValue()));
+    }
+
+    public boolean areAllClosed() {
+        return unfinished.isEmpty();
     }
 
     boolean isClosed(Incarnation evicted) {
@@ -99,6 +117,7 @@ public final class LogClosings {
         if (failure == null) {
             closing.tookMs = closing.closed ? closing.tookMs : time.since(closing.evictedAt);
             closing.closed = true;
+            unfinished.remove(closing);
             closing.underWay = false;
         } else if (attempt == closing.attempt) {
             Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;

@@ -10,28 +10,31 @@ import io.cleave.core.table.Table;
  * square of the cluster's size. Outside a grace nothing is held back, since a failover may be waiting.
  */
 public final class CommitBatching {
-    private static final long GAP_MS_PER_MEMBER = 1;
-    private static final long LONGEST_GAP_MS = 500;
+    private static final double GAP_MS_PER_MEMBER = 2.5;
 
     private final TermClock time;
     private final FailureDetector failureDetector;
+    private final long longestGapMs;
     private long nextAt;
 
-    public CommitBatching(TermClock time, FailureDetector failureDetector) {
+    public CommitBatching(TermClock time, FailureDetector failureDetector, long longestGapMs) {
+        this.longestGapMs = longestGapMs;
         this.time = time;
         this.failureDetector = failureDetector;
     }
 
-    /** Runs a concern that adds to the draft, unless its last commit was too recent. */
-    public void ifDue(CommitDraft draft, Table table, Runnable concern) {
-        if (failureDetector.inGrace() && time.now() < nextAt) {
+    /**
+     * Runs a concern that adds to the draft, unless its last commit was too recent and more company can be expected.
+     */
+    public void ifDue(CommitDraft draft, Table table, boolean nobodyElseComes, Runnable concern) {
+        if (failureDetector.inGrace() && time.now() < nextAt && !nobodyElseComes) {
             return;
         }
         concern.run();
         // A full commit has left changes behind, which needn't wait for more.
         if (!draft.isEmpty() && !draft.isFull()) {
-            long gapMs =
-                    Math.min(LONGEST_GAP_MS, GAP_MS_PER_MEMBER * table.members().size());
+            long gapMs = Math.min(
+                    longestGapMs, (long) (GAP_MS_PER_MEMBER * table.members().size()));
             draft.onLanding(() -> nextAt = time.now() + gapMs);
         }
     }

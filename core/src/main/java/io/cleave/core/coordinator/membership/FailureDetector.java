@@ -11,6 +11,8 @@ import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.TopicMemory;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -72,8 +74,11 @@ public final class FailureDetector {
     private final MachineHealth machineHealth;
     private final SurgeDetector surge;
     private final Map<Integer, Watch> watches = new TreeMap<>();
+    private final Map<Address, List<Watch>> byPeer = new HashMap<>();
     private final Set<Incarnation> stuck = new HashSet<>();
+    private List<Member> watched = List.of();
     private long severalMachines;
+    private long unfit;
 
     /** Whether the only reason for the grace is that the term has just begun. */
     private boolean openingGrace = true;
@@ -92,6 +97,10 @@ public final class FailureDetector {
 
     public void follow(Table table) {
         stuck.removeIf(incarnation -> !table.mayReplay(incarnation));
+        if (table.members() == watched) {
+            return;
+        }
+        watched = table.members();
         boolean restarts = false;
         for (Member member : table.members()) {
             Watch old = watches.get(member.id());
@@ -100,10 +109,18 @@ public final class FailureDetector {
             } else if (old == null || !old.incarnation.equals(member.incarnation())) {
                 Watch fresh = new Watch(member, time.now());
                 fresh.restartedAt = old == null ? NEVER : time.now();
-                restarts |= old != null;
+                if (old != null) {
+                    restarts = true;
+                    grace.returned(member.id(), watched.size());
+                }
                 watches.put(member.id(), fresh);
             }
         }
+        byPeer.clear();
+        watches.values()
+                .forEach(watch -> byPeer.computeIfAbsent(watch.peer, peer -> new ArrayList<>())
+                        .add(watch));
+        countUnfit();
         long machines = machinesWhere(watch -> true);
         severalMachines = Math.max(machines >= MACHINES_THAT_SPARE_TWO ? 3 : 2, machines / 10);
         if (restarts && onSeveralMachines(watch -> isQuiet(watch) || time.since(watch.restartedAt) < 2 * timeoutMs)) {
@@ -143,10 +160,8 @@ public final class FailureDetector {
     }
 
     public void heard(Address from, Symptoms symptoms) {
-        for (Watch watch : watches.values()) {
-            if (watch.peer.equals(from)) {
-                watch.cutFromStoreAt = symptoms.cutFromStore() ? time.now() : NEVER;
-            }
+        for (Watch watch : byPeer.getOrDefault(from, List.of())) {
+            watch.cutFromStoreAt = symptoms.cutFromStore() ? time.now() : NEVER;
         }
     }
 
@@ -177,8 +192,8 @@ public final class FailureDetector {
 
     /** A node that is being stopped is expected to vanish, and if it wasn't seen off, the whole cluster is stopping. */
     public void vanished(Address peer) {
-        for (Watch watch : watches.values()) {
-            if (watch.peer.equals(peer) && !watch.leaving && watch.vanishedAt == NEVER) {
+        for (Watch watch : byPeer.getOrDefault(peer, List.of())) {
+            if (!watch.leaving && watch.vanishedAt == NEVER) {
                 watch.vanishedAt = time.now();
                 machineHealth.processVanished(watch.machine);
             }
@@ -187,25 +202,38 @@ public final class FailureDetector {
 
     public void tick() {
         machineHealth.tick();
+        countUnfit();
         if (onSeveralMachines(watch -> silence(watch) > timeoutMs && silence(watch) < timeoutMs + graceMs)) {
             // It outlasts the silence a little, because connections don't all come back at the same moment.
             grace.lastAtLeast(timeoutMs);
             openingGrace = false;
         } else if (openingGrace && grace.isOn() && hasFoundOnlyOneLoss()) {
             grace.lastAtMost(0);
-        } else if (grace.isOn() && watches.values().stream().allMatch(this::isFit)) {
+        } else if (grace.isOn() && unfit == 0) {
             grace.lastAtMost(timeoutMs);
         }
         long stalled = watches.values().stream().filter(this::isStalled).count();
-        if (stalled > 0
-                && stalled >= watches.values().stream().filter(this::isFit).count()) {
+        if (stalled > 0 && stalled >= watches.size() - unfit) {
             // The bookies are at fault, and an heir's log would do no better.
             watches.values().forEach(watch -> watch.logWorkedAt = time.now());
         }
     }
 
+    /** How many live members weren't fit at the last tick or commit. */
+    public long unfit() {
+        return unfit;
+    }
+
+    private void countUnfit() {
+        unfit = watches.values().stream().filter(watch -> !isFit(watch)).count();
+    }
+
     public boolean inGrace() {
         return grace.isOn();
+    }
+
+    public boolean holdsDeadlines() {
+        return grace.holdsDeadlines();
     }
 
     /** Who should be evicted now, and why. */
@@ -217,13 +245,16 @@ public final class FailureDetector {
         boolean mayBeShared = onSeveralMachines(this::isQuiet);
         Map<Incarnation, String> overdue = new LinkedHashMap<>();
         for (Watch watch : watches.values()) {
-            boolean excused = ((mayBeShared || mayBeSlow(watch)) && silence(watch) < 3 * timeoutMs / 2)
-                    || (mayBeWarmingUp(watch) && silence(watch) < 2 * timeoutMs);
-            if (isOverdue(watch) && !excused) {
+            if (isOverdue(watch) && !isExcused(watch, mayBeShared)) {
                 overdue.put(watch.incarnation, complaint(watch));
             }
         }
         return overdue;
+    }
+
+    private boolean isExcused(Watch watch, boolean mayBeShared) {
+        return (silence(watch) < 3 * timeoutMs / 2 && (mayBeShared || mayBeSlow(watch)))
+                || (silence(watch) < 2 * timeoutMs && mayBeWarmingUp(watch));
     }
 
     /** Those halfway to an eviction, unless so many are quiet that a grace is likelier. */

@@ -41,7 +41,7 @@ public final class GracefulShutdowns {
             Incarnation leaver = member.incarnation();
             if (failureDetector.isLeaving(leaver)
                     && index.ownedBy(leaver).isEmpty()
-                    && index.unsettled().stream().noneMatch(partition -> partition.isGivenBy(leaver))) {
+                    && index.givenBy(leaver).isEmpty()) {
                 draft.evict(member, "it is stopping, and has handed everything over");
             }
         }

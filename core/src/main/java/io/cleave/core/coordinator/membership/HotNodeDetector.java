@@ -1,6 +1,7 @@
 package io.cleave.core.coordinator.membership;
 
 import io.cleave.core.coordinator.state.CoordinatorSettings;
+import io.cleave.core.coordinator.state.Pacing;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.coordinator.state.TermClock;
@@ -131,7 +132,11 @@ public final class HotNodeDetector {
         hot.keySet().removeIf(node -> !index.table().isLive(node));
         accused.values().removeIf(heardAt -> time.since(heardAt) > FALSE_ALARM_WITHIN_TIMEOUTS * usualTimeoutMs);
         lostMachines.removeIf(machine -> silenceOf(machine) > FALSE_ALARM_WITHIN_TIMEOUTS * usualTimeoutMs);
-        if (settings.hotAbove() > 0 && time.since(searchedAt) >= FIND_HOT_EVERY_MS) {
+        if (settings.hotAbove() > 0
+                && time.since(searchedAt)
+                        >= Math.max(
+                                FIND_HOT_EVERY_MS,
+                                Pacing.restMsAfter(index.table().partitions().size()))) {
             searchedAt = time.now();
             findHot(index);
         }
@@ -245,8 +250,8 @@ public final class HotNodeDetector {
         for (Partition partition : index.ownedBy(node)) {
             rate += loads.rateOf(partition);
         }
-        for (Partition partition : index.unsettled()) {
-            rate += partition.isGivenBy(node) ? loads.rateOf(partition) : 0;
+        for (Partition partition : index.givenBy(node)) {
+            rate += loads.rateOf(partition);
         }
         for (Split split : index.openSplits()) {
             for (Child child : split.moving()) {

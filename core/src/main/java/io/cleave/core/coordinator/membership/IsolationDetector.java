@@ -34,6 +34,7 @@ public final class IsolationDetector {
         long machines = table.members().stream()
                 .map(member -> member.info().machine())
                 .distinct()
+                .limit(3)
                 .count();
         oneMachineIsEnough = machines < 3;
         hasMembers = machines > 0;

@@ -154,6 +154,11 @@ public final class Membership {
         });
     }
 
+    /** How many nodes {@link #admit} looks at. */
+    public int applicants() {
+        return asking.size();
+    }
+
     public List<String> waitingFor(Table table) {
         return asking.values().stream()
                 .flatMap(application -> obstacle(application.info(), table).stream())

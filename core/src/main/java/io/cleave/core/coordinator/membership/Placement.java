@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -28,24 +29,30 @@ public final class Placement {
     /** For a single one, at a node that has begun to use its reserve. */
     private static final double MARGIN_FOR_ONE_GUESS = 1.5;
 
+    private static final class Burden {
+        double weight;
+        long heapBytes;
+
+        /** The part of those that is guessed. */
+        long guessedBytes;
+    }
+
     private final FailureDetector failureDetector;
     private final PartitionLoads loads;
+    private final TableIndex index;
     private final List<Member> fit;
-    private final Map<Incarnation, Double> weights = new HashMap<>();
-    private final Map<Incarnation, Long> heapBytes = new HashMap<>();
 
-    /** The part of those that is guessed. */
-    private final Map<Incarnation, Long> guessedBytes = new HashMap<>();
+    /** Added up when it is first asked for, since a node that gets its own partitions back is compared with nobody. */
+    private final Map<Incarnation, Burden> burdens = new HashMap<>();
 
     public Placement(TableIndex index, FailureDetector failureDetector, PartitionLoads loads) {
         this.failureDetector = failureDetector;
         this.loads = loads;
+        this.index = index;
         fit = index.table().members().stream()
                 .filter(member -> failureDetector.isFit(member.incarnation()))
                 .toList();
-        for (Member member : fit) {
-            index.ownedBy(member.incarnation()).forEach(partition -> give(member, partition));
-        }
+
         for (Split split : index.openSplits()) {
             if (split.phase() == Phase.INTENT) {
                 for (Child child : split.moving()) {
@@ -59,7 +66,7 @@ public final class Placement {
     }
 
     public double weightOf(Member member) {
-        return weights.getOrDefault(member.incarnation(), 0.0);
+        return burdenOf(member.incarnation()).weight;
     }
 
     public void give(Member member, double weight, long bytes) {
@@ -67,17 +74,13 @@ public final class Placement {
     }
 
     public void give(Member member, Partition partition) {
-        long bytes = loads.heapBytesOf(partition);
-        give(member, loads.weightOf(partition), bytes);
-        if (!loads.isMeasured(partition)) {
-            guessedBytes.merge(member.incarnation(), bytes, Long::sum);
-        }
+        add(burdenOf(member.incarnation()), partition);
     }
 
     /** Where memory is short, a node gets one partition of unknown size at a time, and the next once it has measured that. */
     public boolean canInherit(Member member, Partition partition) {
         long bytes = loads.heapBytesOf(partition);
-        long guessed = guessedBytes.getOrDefault(member.incarnation(), 0L);
+        long guessed = burdenOf(member.incarnation()).guessedBytes;
         if (loads.isMeasured(partition)) {
             return hasRoomWithReserve(member, bytes);
         }
@@ -105,10 +108,9 @@ public final class Placement {
 
     private List<Member> lightestFirst(List<Member> candidates) {
         boolean allRetiring = candidates.stream().allMatch(failureDetector::isRetiring);
-        return candidates.stream()
-                .filter(member -> allRetiring || !failureDetector.isRetiring(member))
-                .sorted(Comparator.comparingDouble(this::weightOf))
-                .toList();
+        return lowestFirst(
+                candidates.stream().filter(member -> allRetiring || !failureDetector.isRetiring(member)),
+                this::weightOf);
     }
 
     /**
@@ -123,11 +125,11 @@ public final class Placement {
         List<Member> withStore = fit.stream()
                 .filter(member -> !failureDetector.lacksStore(member.incarnation()))
                 .toList();
-        return lightestFirst(withStore.isEmpty() ? fit : withStore).stream()
-                .sorted(Comparator.comparingDouble(member -> (weightOf(member)
+        return lowestFirst(
+                lightestFirst(withStore.isEmpty() ? fit : withStore).stream(),
+                member -> (weightOf(member)
                                 + meanByMachine.getOrDefault(member.info().machine(), 0.0))
-                        / Math.max(MIN_IDLE_SHARE, 1 - busyShareOf(member))))
-                .toList();
+                        / Math.max(MIN_IDLE_SHARE, 1 - busyShareOf(member)));
     }
 
     /**
@@ -176,11 +178,36 @@ public final class Placement {
     }
 
     private long heapBytesOf(Member member) {
-        return heapBytes.getOrDefault(member.incarnation(), 0L);
+        return burdenOf(member.incarnation()).heapBytes;
     }
 
     private void add(Incarnation to, double weight, long bytes) {
-        weights.merge(to, weight, Double::sum);
-        heapBytes.merge(to, bytes, Long::sum);
+        Burden burden = burdenOf(to);
+        burden.weight += weight;
+        burden.heapBytes += bytes;
+    }
+
+    private void add(Burden burden, Partition partition) {
+        long bytes = loads.heapBytesOf(partition);
+        burden.weight += loads.weightOf(partition);
+        burden.heapBytes += bytes;
+        burden.guessedBytes += loads.isMeasured(partition) ? 0 : bytes;
+    }
+
+    private Burden burdenOf(Incarnation node) {
+        return burdens.computeIfAbsent(node, absent -> {
+            Burden burden = new Burden();
+            index.ownedBy(node).forEach(partition -> add(burden, partition));
+            return burden;
+        });
+    }
+
+    /** Works each score out once, and not for every comparison. */
+    private static List<Member> lowestFirst(Stream<Member> members, ToDoubleFunction<Member> score) {
+        record Scored(Member member, double score) {}
+        return members.map(member -> new Scored(member, score.applyAsDouble(member)))
+                .sorted(Comparator.comparingDouble(Scored::score))
+                .map(Scored::member)
+                .toList();
     }
 }

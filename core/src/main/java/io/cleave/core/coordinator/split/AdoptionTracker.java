@@ -3,6 +3,7 @@ package io.cleave.core.coordinator.split;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.state.CommitDraft;
 import io.cleave.core.coordinator.state.CoordinatorSettings;
+import io.cleave.core.coordinator.state.Pacing;
 import io.cleave.core.coordinator.state.SplitEdits;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.coordinator.state.TermClock;
@@ -18,10 +19,12 @@ import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import io.cleave.core.table.Tenure;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -32,7 +35,9 @@ public final class AdoptionTracker {
     /** The new owner already serves, so this is only bookkeeping, and one write can do for many. */
     private static final long GATHER_MS = 50;
     /** After a restart thousands are on their way, and every node applies each commit. */
-    private static final long LONGEST_GATHER_MS = 500;
+    private static final long LONGEST_GATHER_MS = 1500;
+    /** When many are on their way, an owner's first adoptions wait this long for its last, since one small change does for all. */
+    private static final int STRAGGLERS_IN_GATHERS = 4;
 
     /** Reading a dead node's log can take long in a busy cluster, and an eviction would only start it again. */
     private static final int RECOVERY_IN_DEADLINES = 4;
@@ -70,7 +75,15 @@ public final class AdoptionTracker {
     private final TermClock time;
     private final FailureDetector failureDetector;
     private final SplitProgress progress;
-    private Map<Long, Wait> waits = Map.of();
+    private final Map<Long, Wait> waits = new LinkedHashMap<>();
+
+    /** Those of the waits that have had their report, the earliest first. */
+    private final Set<Wait> adopted = new LinkedHashSet<>();
+
+    private final Pacing pacing;
+    private long uncountedMs;
+    private boolean mayBeStuck;
+    private long gatheringSince;
 
     public AdoptionTracker(
             CoordinatorSettings settings, TermClock time, FailureDetector failureDetector, SplitProgress progress) {
@@ -78,20 +91,32 @@ public final class AdoptionTracker {
         this.cutOffMs = CUT_OFF_IN_TIMEOUTS * settings.nodeTimeout().toMillis();
         this.failingReadsMs = FAILING_READS_IN_TIMEOUTS * settings.nodeTimeout().toMillis();
         this.time = time;
+        pacing = new Pacing(time);
         this.failureDetector = failureDetector;
         this.progress = progress;
     }
 
-    public void follow(TableIndex index) {
-        Map<Long, Wait> next = new LinkedHashMap<>();
-        for (Partition partition : index.unsettled()) {
-            Wait known = waits.get(partition.id());
-            next.put(partition.id(), known != null && known.partition.equals(partition) ? known : new Wait(partition));
+    public void follow(TableIndex.Edits edits) {
+        edits.removed().forEach(partition -> adopted.remove(waits.remove(partition.id())));
+        for (Partition partition : edits.added()) {
+            if (!partition.isSettled()) {
+                waits.put(partition.id(), new Wait(partition));
+            }
         }
-        waits = next;
     }
 
     public void passed(long ms) {
+        uncountedMs += ms;
+        if (pacing.isDue()) {
+            countTime();
+        }
+    }
+
+    private void countTime() {
+        long ms = uncountedMs;
+        uncountedMs = 0;
+        mayBeStuck = true;
+        pacing.visited(waits.size());
         boolean anyHasStore = !waits.isEmpty() && failureDetector.anyFitWithStore();
         for (Wait wait : waits.values()) {
             wait.waitedMs += ms;
@@ -125,6 +150,8 @@ public final class AdoptionTracker {
                     && wait.partition.epoch() == adoption.epoch()) {
                 wait.adoption = adoption;
                 wait.adoptedAt = time.now();
+                gatheringSince = adopted.isEmpty() ? time.now() : gatheringSince;
+                adopted.add(wait);
                 movingIn(wait.partition, index).ifPresent(progress::advanced);
             }
         }
@@ -132,30 +159,57 @@ public final class AdoptionTracker {
 
     public void settle(CommitDraft draft, TableIndex index) {
         long gatherMs = Math.max(GATHER_MS, Math.min(LONGEST_GATHER_MS, waits.size() / 2));
-        if (waits.values().stream()
-                .noneMatch(wait -> wait.adoption != null && time.since(wait.adoptedAt) >= gatherMs)) {
+        if (adopted.isEmpty() || time.since(gatheringSince) < gatherMs) {
             return;
         }
+        Map<Incarnation, List<Wait>> byOwner = new LinkedHashMap<>();
+        adopted.forEach(wait -> byOwner.computeIfAbsent(wait.partition.owner(), owner -> new ArrayList<>())
+                .add(wait));
+        long patienceMs = draft.canChangeWholeOwners() && gatherMs > GATHER_MS ? STRAGGLERS_IN_GATHERS * gatherMs : 0;
+        List<Wait> settled = new ArrayList<>();
+        byOwner.forEach((owner, reported) -> settled.addAll(settle(owner, reported, patienceMs, draft, index)));
         Map<Long, Split> advanced = new TreeMap<>();
-        int settled = 0;
-        for (Wait wait : waits.values()) {
-            Adoption adoption = wait.adoption;
-            if (adoption != null && !draft.isFull()) {
-                draft.add(new Change.PutPartition(wait.partition.settled()));
-                settled++;
-                movingIn(wait.partition, index)
-                        .ifPresent(split -> advanced.put(
-                                split.id(),
-                                SplitEdits.withPause(
-                                        advanced.getOrDefault(split.id(), split), adoption.pauseMicros())));
-            }
+        for (Wait wait : settled) {
+            long pauseMicros = Objects.requireNonNull(wait.adoption).pauseMicros();
+            movingIn(wait.partition, index)
+                    .ifPresent(split -> advanced.put(
+                            split.id(), SplitEdits.withPause(advanced.getOrDefault(split.id(), split), pauseMicros)));
         }
         advanced.values().forEach(draft::put);
-        draft.because(Commit.NOTED + "the adoption of " + settled + " partitions");
+        // A full commit has left adoptions behind, which needn't wait for more.
+        gatheringSince = draft.isFull() ? gatheringSince : time.now();
+        if (!settled.isEmpty()) {
+            draft.because(Commit.NOTED + "the adoption of " + settled.size() + " partitions");
+        }
+    }
+
+    /** Returns those that it has drafted. A split is never kept waiting for the owner's other partitions. */
+    private List<Wait> settle(
+            Incarnation owner, List<Wait> reported, long patienceMs, CommitDraft draft, TableIndex index) {
+        boolean complete = index.ownedBy(owner).stream()
+                        .filter(partition -> !partition.isSettled())
+                        .count()
+                == reported.size();
+        if (complete && reported.size() > 1 && draft.canChangeWholeOwners() && !draft.isFull()) {
+            draft.settleAll(owner);
+            return reported;
+        }
+        boolean due = complete || time.since(reported.get(0).adoptedAt) >= patienceMs;
+        List<Wait> settled = new ArrayList<>();
+        for (Wait wait : reported) {
+            if (!draft.isFull() && (due || index.busyWith(wait.partition.id()) != null)) {
+                draft.add(new Change.PutPartition(wait.partition.settled()));
+                settled.add(wait);
+            }
+        }
+        return settled;
     }
 
     /** Doesn't wait for a split's deadline if the two ends can't talk, and covers hand-overs that have no deadline. */
     public void unstick(CommitDraft draft, TableIndex index) {
+        if (!mayBeStuck) {
+            return;
+        }
         List<Partition> stuck = waits.values().stream()
                 .filter(wait -> wait.adoption == null
                         && (isCutOff(wait)
@@ -166,6 +220,7 @@ public final class AdoptionTracker {
                 .limit(1)
                 .toList();
         evictStuck(stuck, draft, index);
+        mayBeStuck = !draft.isEmpty();
     }
 
     /**

@@ -2,8 +2,10 @@ package io.cleave.core.coordinator.state;
 
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
+import io.cleave.core.table.OwnerChanges;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
@@ -16,8 +18,12 @@ public final class CommitDraft {
     /** Keeps a write far below the store's limit, however many nodes fail or return at once. */
     private static final int ENOUGH_CHANGES = 512;
 
+    /** A change that only names incarnations takes about 20 bytes, so that a thousand nodes' fit in one write. */
+    private static final int SMALL_CHANGES_FOR_ONE = 8;
+
     private static final int REASONS_KEPT = 4;
 
+    private final TableIndex index;
     private final Table table;
     private final long wallMillis;
     private final List<Change> changes = new ArrayList<>();
@@ -25,9 +31,11 @@ public final class CommitDraft {
     private final List<Runnable> onLanding = new ArrayList<>();
     private String who;
     private boolean changesRing;
+    private int smallChanges;
 
-    public CommitDraft(Table table, long wallMillis) {
-        this.table = table;
+    public CommitDraft(TableIndex index, long wallMillis) {
+        this.index = index;
+        this.table = index.table();
         this.wallMillis = wallMillis;
         this.who = table.leader().name();
     }
@@ -45,7 +53,7 @@ public final class CommitDraft {
     }
 
     public boolean isFull() {
-        return changes.size() >= ENOUGH_CHANGES;
+        return changes.size() - smallChanges + smallChanges / SMALL_CHANGES_FOR_ONE >= ENOUGH_CHANGES;
     }
 
     public void add(Change change) {
@@ -64,6 +72,24 @@ public final class CommitDraft {
 
     public void pass(Partition partition, Incarnation owner) {
         route(partition.passedTo(owner, table.ringVersion() + 1));
+    }
+
+    /** Whether {@link #passAll} and {@link #settleAll} may be written. */
+    public boolean canChangeWholeOwners() {
+        return table.formatLevel() >= FormatLevel.SECOND;
+    }
+
+    public void passAll(Incarnation owner, Incarnation heir) {
+        changesRing = true;
+        addSmall(new Change.PassAll(owner, heir));
+    }
+
+    public void settleAll(Incarnation owner) {
+        addSmall(new Change.SettleAll(owner));
+    }
+
+    public void bury(Incarnation dead) {
+        addSmall(new Change.Bury(dead));
     }
 
     public void evict(Member member, String why) {
@@ -89,6 +115,12 @@ public final class CommitDraft {
                 + (reasons.size() > REASONS_KEPT ? "; and " + (reasons.size() - REASONS_KEPT) + " more" : "");
         long ringVersion = table.ringVersion() + (changesRing ? 1 : 0);
         Commit commit = new Commit(version(), ringVersion, table.leader().fence(), id, wallMillis, who, why, changes);
-        return new Decision(commit, table.apply(commit), List.copyOf(onLanding));
+        List<Change> spelledOut = OwnerChanges.spellOut(commit, index::ownedBy);
+        return new Decision(commit, spelledOut, table.apply(commit, spelledOut), List.copyOf(onLanding));
+    }
+
+    private void addSmall(Change change) {
+        smallChanges++;
+        add(change);
     }
 }

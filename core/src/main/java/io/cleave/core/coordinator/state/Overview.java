@@ -23,6 +23,9 @@ public record Overview(
         Reasoning policy,
         List<FormatSupport> formats,
         long falseSuspicions) {
+    /** People are shown no more of {@code waitingFor} than this. */
+    public static final int WAITS_NAMED = 8;
+
     /** What the policy made of the cluster when it last looked, and, oldest first, what it has done in this term. */
     public record Reasoning(List<String> reasons, List<Deed> deeds) {}
 

@@ -3,9 +3,7 @@ package io.cleave.core.coordinator.state;
 import io.cleave.core.protocol.Control.Heartbeat;
 import io.cleave.core.protocol.Control.PartitionLoad;
 import io.cleave.core.protocol.Control.TopicLoad;
-import io.cleave.core.table.Change;
 import io.cleave.core.table.Child;
-import io.cleave.core.table.Commit;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
@@ -13,9 +11,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Each partition's last measured load. It outlives the owner that measured it, which is when it matters most. */
 public final class PartitionLoads {
@@ -35,6 +35,7 @@ public final class PartitionLoads {
     private long measuredTopics;
     private double measuredShare;
     private double measuredWeight;
+    private double measuredRate;
 
     public void heard(Heartbeat heartbeat, TableIndex index) {
         for (PartitionLoad load : heartbeat.loads()) {
@@ -42,44 +43,50 @@ public final class PartitionLoads {
             if (partition != null
                     && partition.owner().equals(heartbeat.from())
                     && !justChanged.remove(partition.id())) {
-                measuredHeapBytes += load.heapBytes() - of(partition).heapBytes();
-                measuredTopics += load.topics() - of(partition).topics();
-                PartitionLoad old = byPartition.put(partition.id(), load);
-                measuredShare += old == null ? partition.range().share() : 0;
-                measuredWeight += weight(load) - (old == null ? 0 : weight(old));
+                put(partition, load);
             }
         }
     }
 
     /**
      * Until its owner has measured it, a child carries what was planned, and a merged partition the sum of its parts.
+     * Call it before the index advances.
      */
-    public void landed(Commit commit, TableIndex before, TableIndex after) {
-        for (Change change : commit.changes()) {
-            if (change instanceof Change.PutPartition put) {
-                Partition partition = put.partition();
-                Partition was = before.partition(partition.id());
-                if (was == null) {
-                    byPartition.put(partition.id(), estimate(partition, before));
-                }
-                if (byPartition.containsKey(partition.id()) && (was == null || was.epoch() != partition.epoch())) {
-                    justChanged.add(partition.id());
-                }
+    public void landed(TableIndex.Edits edits, TableIndex before) {
+        Map<Partition, PartitionLoad> fresh = new LinkedHashMap<>();
+        Set<Long> staying = new HashSet<>();
+        for (Partition partition : edits.added()) {
+            staying.add(partition.id());
+            Partition was = before.partition(partition.id());
+            if (was == null) {
+                fresh.put(partition, estimate(partition, before));
+            }
+            if (was == null || (isMeasured(was) && was.epoch() != partition.epoch())) {
+                justChanged.add(partition.id());
             }
         }
-        byPartition.keySet().removeIf(id -> after.partition(id) == null);
-        justChanged.retainAll(byPartition.keySet());
-        measuredHeapBytes = byPartition.values().stream()
-                .mapToLong(PartitionLoad::heapBytes)
-                .sum();
-        measuredTopics =
-                byPartition.values().stream().mapToLong(PartitionLoad::topics).sum();
-        measuredShare = byPartition.keySet().stream()
-                .mapToDouble(id -> after.existing(id).range().share())
-                .sum();
-        measuredWeight = byPartition.values().stream()
-                .mapToDouble(PartitionLoads::weight)
-                .sum();
+        for (Partition partition : edits.removed()) {
+            if (!staying.contains(partition.id())) {
+                count(partition, byPartition.remove(partition.id()), -1);
+                justChanged.remove(partition.id());
+            }
+        }
+        fresh.forEach(this::put);
+    }
+
+    private void put(Partition partition, PartitionLoad load) {
+        count(partition, byPartition.put(partition.id(), load), -1);
+        count(partition, load, 1);
+    }
+
+    private void count(Partition partition, @Nullable PartitionLoad load, int sign) {
+        if (load != null) {
+            measuredHeapBytes += sign * load.heapBytes();
+            measuredTopics += sign * load.topics();
+            measuredShare += sign * partition.range().share();
+            measuredWeight += sign * weight(load);
+            measuredRate += sign * load.appendsPerSecond();
+        }
     }
 
     private PartitionLoad estimate(Partition fresh, TableIndex before) {
@@ -169,9 +176,7 @@ public final class PartitionLoads {
     }
 
     public double totalRate() {
-        return byPartition.values().stream()
-                .mapToDouble(PartitionLoad::appendsPerSecond)
-                .sum();
+        return measuredRate;
     }
 
     public boolean coversAll(Table table) {
