@@ -13,10 +13,10 @@ import java.util.Optional;
  * alert and {@code cleave status} can't disagree.
  *
  * @param confirmed whether the store has said that this process still holds the lease
- * @param copies empty if the store doesn't answer
+ * @param copies empty if the store doesn't answer, or the count takes too long
  */
 record ClusterHealth(
-        Overview overview,
+        Views views,
         boolean confirmed,
         Optional<CopyReport> copies,
         List<MemberHealth> storeMembers,
@@ -27,7 +27,7 @@ record ClusterHealth(
         Optional<Overview> confirmed = leaseHolder.overviewIfConfirmed();
         Overview overview = confirmed.orElseGet(leaseHolder::overviewFromMemory);
         return new ClusterHealth(
-                overview,
+                leaseHolder.viewsOf(overview),
                 confirmed.isPresent(),
                 leaseHolder.countCopies(overview),
                 candidate.storeMembers(),
@@ -42,9 +42,10 @@ record ClusterHealth(
     }
 
     StatusView status() {
-        StatusView status = new Views(overview).status();
+        StatusView status = views.status();
         return (confirmed ? status : status.unconfirmed())
-                .withProblems(copies.map(CopyReport::problems).orElse(List.of(LeaseHolder.UNCOUNTED)))
+                .withProblems(copies.map(CopyReport::problems)
+                        .orElse(List.of(confirmed ? LeaseHolder.STILL_COUNTING : LeaseHolder.UNCOUNTED)))
                 .withProblems(storeObstacle.stream().toList())
                 .withProblems(MemberHealth.problems(storeMembers))
                 .withProblems(HealthDiagnosis.ofSymptoms(symptoms));

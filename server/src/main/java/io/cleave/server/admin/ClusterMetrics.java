@@ -34,7 +34,7 @@ final class ClusterMetrics {
     }
 
     private void cluster(ClusterHealth health) {
-        Table table = health.overview().table();
+        Table table = health.views().overview().table();
         StatusView status = health.status();
         samples.add(Metric.SERVING, status.serving());
         samples.add(Metric.PROBLEMS, status.problems().size());
@@ -42,10 +42,10 @@ final class ClusterMetrics {
         samples.add(Metric.RETENTION_SECONDS, table.retention().ageMs() / 1000);
         samples.add(Metric.RETENTION_MAX_BYTES, table.retention().maxBytes());
         samples.add(Metric.LOGS_CLOSING, table.evicted().size());
-        samples.add(Metric.FALSE_SUSPICIONS, health.overview().falseSuspicions());
+        samples.add(Metric.FALSE_SUSPICIONS, health.views().overview().falseSuspicions());
         samples.add(Metric.POLICY_SPLIT_ABOVE_APPENDS_PER_SECOND, table.policy().splitAbove());
-        samples.add(Metric.STORE_ANSWERS, health.copies().isPresent());
-        partitions(new Views(health.overview()).partitions());
+        samples.add(Metric.STORE_ANSWERS, health.confirmed() || health.copies().isPresent());
+        partitions(health.views().partitions());
         splits(table);
         samples.add(Metric.COORDINATORS_MISSING, health.symptoms().coordinatorsMissing());
         status.nodes().forEach(this::node);

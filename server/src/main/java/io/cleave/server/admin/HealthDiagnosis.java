@@ -51,7 +51,7 @@ final class HealthDiagnosis {
         name("node", refusingAppends(), "appends are refused, because too few disks have room; reads go on", problems);
         name("node", withDisk(DiskUsage.Level.FULL), "disk full, so it takes no new copies" + DISK_REMEDY, problems);
         name("node", withDisk(DiskUsage.Level.LOW), "disk nearly full" + DISK_REMEDY, problems);
-        overview.waitingFor().stream().limit(NAMED).forEach(problems::add);
+        overview.waitingFor().stream().limit(Overview.WAITS_NAMED).forEach(problems::add);
         name(
                 "node",
                 nodes(node -> !node.live() && !node.draining()),

@@ -51,6 +51,9 @@ final class LeaseHolder {
     static final String UNCOUNTED =
             "the store doesn't answer. Until a quorum of it is back appends go on, but nothing fails over or splits, and copies can't be counted";
 
+    static final String STILL_COUNTING =
+            "the logs' copies are still being counted, which takes a new lease holder a few seconds in a large cluster";
+
     /** This process doesn't hold the lease. */
     static final class Elsewhere extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -61,6 +64,7 @@ final class LeaseHolder {
     }
 
     private final Candidate candidate;
+    private @Nullable Views lastViews;
     private final @Nullable SSLSocketFactory tls;
 
     LeaseHolder(Candidate candidate, Optional<Keys> keys) {
@@ -70,6 +74,14 @@ final class LeaseHolder {
 
     Overview overview() {
         return confirmed(TIMEOUT, (coordinator, reply) -> reply.complete(coordinator.overview()));
+    }
+
+    /** The coordinator gives many callers the same overview, and they share what is worked out from it too. */
+    synchronized Views viewsOf(Overview overview) {
+        if (lastViews == null || lastViews.overview() != overview) {
+            lastViews = new Views(overview);
+        }
+        return lastViews;
     }
 
     /** Empty if the store doesn't say whether this process still holds the lease. */
@@ -130,7 +142,7 @@ final class LeaseHolder {
     }
 
     CopyReport copies() {
-        return countCopies(overview()).orElseThrow(() -> AdminException.unavailable(UNCOUNTED));
+        return countCopies(overview()).orElseThrow(() -> AdminException.unavailable(STILL_COUNTING));
     }
 
     ExpiryForecast forecastExpiry(Duration age) {

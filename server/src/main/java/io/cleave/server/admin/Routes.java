@@ -65,7 +65,7 @@ public final class Routes implements HttpService {
         json("GET /v1/locate", call -> views().locate(call.parameter("topic").orElse("")));
         json("GET /v1/topics", new TopicPages(candidate)::page);
         json("GET /v1/groups", this::groups);
-        json("GET /v1/history", call -> new History(candidate).newest(call));
+        json("GET /v1/history", new History(candidate)::newest);
         json("GET /v1/splits", call -> views().splits());
         json("GET /v1/splits/{id}", call -> views().split(call.id()));
         order("POST /v1/splits", Orders::split);
@@ -161,11 +161,11 @@ public final class Routes implements HttpService {
     }
 
     private Views views() {
-        return new Views(leaseHolder.overview());
+        return leaseHolder.viewsOf(leaseHolder.overview());
     }
 
     private Views viewsAfterOrder() {
-        return new Views(leaseHolder.overviewAfterChange());
+        return leaseHolder.viewsOf(leaseHolder.overviewAfterChange());
     }
 
     private Http.Reply live() {

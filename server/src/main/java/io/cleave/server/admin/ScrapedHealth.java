@@ -72,7 +72,7 @@ final class ScrapedHealth {
         try {
             Overview overview = leaseHolder.overviewFromMemory();
             return Optional.of(new ClusterHealth(
-                    overview,
+                    leaseHolder.viewsOf(overview),
                     earlier.confirmed(),
                     earlier.copies(),
                     candidate.storeMembers(),

@@ -1,5 +1,6 @@
 package io.cleave.server.admin;
 
+import com.google.common.base.Suppliers;
 import io.cleave.core.coordinator.state.Overview;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Control.PartitionLoad;
@@ -27,10 +28,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Turns the lease holder's overview into the API's records. */
+/** Turns the lease holder's overview into the API's records, on the callers' threads. The costly ones are made once. */
 final class Views {
     private static final PartitionLoad UNMEASURED = new PartitionLoad(0, 0, 0, 0, 0, new Control.TopicLoad("", 0));
     private static final Overview.NodeReport UNHEARD =
@@ -39,6 +41,8 @@ final class Views {
     private final Overview overview;
     private final Table table;
     private final Set<Long> copying;
+    private final Supplier<List<PartitionView>> allPartitions = Suppliers.memoize(this::listPartitions);
+    private final Supplier<StatusView> status = Suppliers.memoize(this::diagnose);
 
     Views(Overview overview) {
         this.overview = overview;
@@ -46,7 +50,15 @@ final class Views {
         this.copying = table.openSplits().stream().map(Split::parent).collect(Collectors.toSet());
     }
 
+    Overview overview() {
+        return overview;
+    }
+
     StatusView status() {
+        return status.get();
+    }
+
+    private StatusView diagnose() {
         List<PartitionView> partitions = partitions();
         Map<Integer, List<PartitionView>> byOwner =
                 partitions.stream().collect(Collectors.groupingBy(PartitionView::owner));
@@ -75,6 +87,10 @@ final class Views {
     }
 
     List<PartitionView> partitions() {
+        return allPartitions.get();
+    }
+
+    private List<PartitionView> listPartitions() {
         return table.partitions().stream().map(this::partition).toList();
     }
 

@@ -33,6 +33,7 @@ final class CommitWriter implements AutoCloseable {
     private final ExecutorService writing = Executors.newSingleThreadExecutor(task -> new Thread(task, "table-writer"));
     private final ExecutorService archiving =
             Executors.newSingleThreadExecutor(task -> new Thread(task, "table-snapshots"));
+    private final ExecutorService checking = Executors.newSingleThreadExecutor(task -> new Thread(task, "fence-check"));
     private Future<?> snapshot = CompletableFuture.completedFuture(null);
     private long nextSnapshot;
 
@@ -79,20 +80,22 @@ final class CommitWriter implements AutoCloseable {
         return verdict;
     }
 
-    /** It waits its turn behind a commit that is under way, so whoever hears of that commit hears of it first. */
+    /** It waits its turn behind a commit that is under way, so whoever hears of that commit hears of it first.
+     * A later commit doesn't wait for it. */
     CompletableFuture<Standing> checkFence() {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    try {
-                        if (canCheckFence()) {
-                            return writer.isHighest(fence) ? Standing.HOLDS_THE_LEASE : Standing.REPLACED;
-                        }
-                    } catch (StoreException unanswered) {
-                        LOG.debug("the check of fence {} got no answer", fence, unanswered);
-                    }
-                    return Standing.UNKNOWN;
-                },
-                writing);
+        return CompletableFuture.runAsync(() -> {}, writing)
+                .thenApplyAsync(
+                        itsTurn -> {
+                            try {
+                                if (canCheckFence()) {
+                                    return writer.isHighest(fence) ? Standing.HOLDS_THE_LEASE : Standing.REPLACED;
+                                }
+                            } catch (StoreException unanswered) {
+                                LOG.debug("the check of fence {} got no answer", fence, unanswered);
+                            }
+                            return Standing.UNKNOWN;
+                        },
+                        checking);
     }
 
     boolean canCheckFence() {
@@ -129,6 +132,7 @@ final class CommitWriter implements AutoCloseable {
     @Override
     public void close() {
         writing.shutdownNow();
+        checking.shutdownNow();
         archiving.shutdownNow();
     }
 }

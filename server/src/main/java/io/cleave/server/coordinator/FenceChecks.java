@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 
 /**
  * Tells each asker the result of a check that began after it asked. One check is under way at a time, and serves all who
- * asked during the one before, so a commit never waits for more than one. Only for the coordinator's thread.
+ * asked during the one before. Only for the coordinator's thread.
  */
 final class FenceChecks {
     private static final int MAX_WAITING = 1024;

@@ -11,13 +11,13 @@ import java.util.concurrent.CompletableFuture;
 /** The logs as a lease holder needs them: it closes evicted nodes' logs, and answers operators' questions. */
 public interface CoordinatorLogs extends LogEnds, AutoCloseable {
     /**
-     * Reads every chain from the store, so it is for an operator's question rather than for a tight loop.
+     * Reads only the chains that have changed since the last call, and callers share that work.
      *
      * @param laggingByWriter for each node, what its {@code Logs.Writer.laggingNodes} says
      */
     CompletableFuture<CopyReport> copies(Map<Integer, List<Integer>> laggingByWriter);
 
-    /** Says how much is of this age already. Like {@link #copies}, it reads every chain. */
+    /** Says how much is of this age already.  */
     CompletableFuture<ExpiryForecast> forecastExpiry(Duration age);
 
     /** Of the ledgers on the nodes' own disks. It reads every chain, and asks the bookies of the open ledgers. */

@@ -203,6 +203,11 @@ public final class AdminClient {
         return List.of(get("/v1/history?limit=" + limit + "&all=" + all, CommitView[].class));
     }
 
+    /** One GET of any path at one coordinator, as a browser or Prometheus sends it. */
+    public Http.Reply fetch(Address endpoint, String path) throws IOException {
+        return Http.send(tls, endpoint, "GET", path, headers, NO_BODY, timeout);
+    }
+
     private static SSLSocketFactory trusting(Path authority) {
         try {
             SSLContext context = SSLContext.getInstance("TLS");

@@ -16,6 +16,7 @@ import io.cleave.server.log.chain.ChainFollower;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.LogStarts;
+import io.cleave.server.log.chain.WatchedChains;
 import io.cleave.server.log.retention.CopyReport;
 import io.cleave.server.log.retention.Expirer;
 import io.cleave.server.log.retention.ExpiryForecast;
@@ -54,6 +55,7 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
     private final ChainReader reader;
     private final LogCloser closer;
     private final CopyCounter copyCounter;
+    private final WatchedChains everyChain;
     private final LogStarts starts;
     private final InstanceCheck instance;
     private volatile Consumer<ConfigException> onWrongCluster = wrong -> {};
@@ -76,6 +78,7 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
         closer = new LogCloser(chains, tables, this::recover);
         starts = new LogStarts(chains, Scheduler.SYSTEM);
         copyCounter = new CopyCounter(reading);
+        everyChain = new WatchedChains(chains);
         instance = new InstanceCheck(chains, writing, wrong -> onWrongCluster.accept(wrong));
     }
 
@@ -253,7 +256,8 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
     }
 
     private CompletableFuture<List<Ledger>> allLedgers() {
-        return chains.readAll()
+        return everyChain
+                .all()
                 .thenApply(all ->
                         all.stream().flatMap(chain -> chain.ledgers().stream()).toList());
     }

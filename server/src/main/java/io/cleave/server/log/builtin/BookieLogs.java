@@ -46,6 +46,7 @@ import io.cleave.server.log.chain.DiskReplacement;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.LogStarts;
 import io.cleave.server.log.chain.Placement;
+import io.cleave.server.log.chain.WatchedChains;
 import io.cleave.server.log.retention.CopyReport;
 import io.cleave.server.log.retention.Expirer;
 import io.cleave.server.log.retention.ExpiryForecast;
@@ -79,6 +80,8 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private final LogCloser closer;
     private final LatencyTotal writeLatency = new LatencyTotal();
     private final LogStarts starts;
+    private final WatchedChains everyChain;
+    private final CopyCensus census;
     private volatile @Nullable LogWriter newestWriter;
     private volatile @Nullable Repairer repairer;
     private volatile @Nullable RetentionWorker retentionWorker;
@@ -122,6 +125,8 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         starts = new LogStarts(chains, scheduler);
         reader = new EntryReader(chains, reading, budget.readsInFlight());
         closer = new LogCloser(chains, tables, reading);
+        everyChain = new WatchedChains(chains);
+        census = new CopyCensus(everyChain, tables, scheduler::compute);
     }
 
     @Override
@@ -284,28 +289,13 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         samples.add(Metric.SCRUBBED_BYTES_TOTAL, scrubbing == null ? 0 : scrubbing.bytesDone());
     }
 
-    /** Reads every chain from the store, so it is for an operator's question rather than for a tight loop. */
     public CompletableFuture<CopyReport> copies() {
         return copies(Map.of());
     }
 
-    /** @param laggingByWriter for each node, whose copies of its open ledger lack entries. No chain says that */
     @Override
     public CompletableFuture<CopyReport> copies(Map<Integer, List<Integer>> laggingByWriter) {
-        return allLedgers()
-                .thenApply(all -> CopyReport.of(
-                        all.stream()
-                                .map(ledger -> ledger.isOpen() ? withoutLagging(ledger, laggingByWriter) : ledger)
-                                .toList(),
-                        tables.get()));
-    }
-
-    private static Ledger withoutLagging(Ledger open, Map<Integer, List<Integer>> laggingByWriter) {
-        Ledger left = open;
-        for (int node : laggingByWriter.getOrDefault(Ledger.writer(open.id()), List.of())) {
-            left = left.without(node);
-        }
-        return left;
+        return census.next(laggingByWriter);
     }
 
     @Override
@@ -405,7 +395,8 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     }
 
     private CompletableFuture<List<Ledger>> allLedgers() {
-        return chains.readAll()
+        return everyChain
+                .all()
                 .thenApply(all ->
                         all.stream().flatMap(chain -> chain.ledgers().stream()).toList());
     }

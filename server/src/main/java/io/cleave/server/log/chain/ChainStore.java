@@ -163,6 +163,17 @@ public final class ChainStore {
         });
     }
 
+    /** As {@link #read}, and the result can tell later whether the chain has been written since. */
+    CompletableFuture<WatchedChains.Seen> watch(long logId) {
+        return timed(store.watch(path(logId)))
+                .thenApply(found -> new WatchedChains.Seen(
+                        found.data()
+                                .map(data -> remember(logId, decode(data.bytes(), data.version()))
+                                        .chain())
+                                .orElse(Chain.REMOVED),
+                        found.isCurrent()));
+    }
+
     public CompletableFuture<List<Long>> logIds() {
         return logIds(store);
     }

@@ -3,6 +3,7 @@ package io.cleave.server.log.chain;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
 
@@ -13,6 +14,11 @@ import org.apache.zookeeper.Op;
 public interface Znodes {
     record Data(byte[] bytes, int version, long writeOrder) {}
 
+    /**
+     * @param isCurrent false once the node may have changed. It knows of every change that an answer to a later call could show
+     */
+    record Watched(Optional<Data> data, BooleanSupplier isCurrent) {}
+
     /** The path under which this cluster keeps everything. */
     String root();
 
@@ -21,6 +27,9 @@ public interface Znodes {
 
     /** Empty if there is no such node. */
     CompletableFuture<Optional<Data>> get(String path);
+
+    /** As {@link #get}, and has the store say when the node next changes. */
+    CompletableFuture<Watched> watch(String path);
 
     /** Names, in no order. Empty if there is no such node. */
     CompletableFuture<List<String>> children(String path);

@@ -6,13 +6,16 @@ import io.cleave.server.store.StoreTrust.Level;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
+import org.jspecify.annotations.Nullable;
 
 /** Turns ZooKeeper's callbacks into futures. Reads wait until the store is checked, and writes until it is confirmed. */
 final class ZooKeeperZnodes implements Znodes {
@@ -49,20 +52,39 @@ final class ZooKeeperZnodes implements Znodes {
 
     @Override
     public CompletableFuture<Optional<Data>> get(String node) {
-        return ask(
-                toRead,
-                (session, found) -> session.getData(
-                        node,
-                        false,
-                        (code, path, context, bytes, stat) -> {
-                            switch (Code.get(code)) {
-                                case OK ->
-                                    found.complete(Optional.of(new Data(bytes, stat.getVersion(), stat.getMzxid())));
-                                case NONODE -> found.complete(Optional.empty());
-                                default -> found.completeExceptionally(KeeperException.create(Code.get(code), path));
-                            }
-                        },
-                        null));
+        return ask(toRead, (session, found) -> read(session, node, null, found));
+    }
+
+    /** A watch outlasts a lost connection, and then fires for what it has missed, but it ends with its session. */
+    @Override
+    public CompletableFuture<Watched> watch(String node) {
+        AtomicReference<ZooKeeper> unchangedIn = new AtomicReference<>();
+        Watcher watcher = event -> {
+            if (event.getType() != Watcher.Event.EventType.None) {
+                unchangedIn.set(null);
+            }
+        };
+        return this.<Optional<Data>>ask(toRead, (session, found) -> {
+                    unchangedIn.set(session);
+                    read(session, node, watcher, found);
+                })
+                .thenApply(data -> new Watched(
+                        data, () -> data.isPresent() && sessions.get().equals(unchangedIn.get())));
+    }
+
+    private static void read(
+            ZooKeeper session, String node, @Nullable Watcher watcher, CompletableFuture<Optional<Data>> found) {
+        session.getData(
+                node,
+                watcher,
+                (code, path, context, bytes, stat) -> {
+                    switch (Code.get(code)) {
+                        case OK -> found.complete(Optional.of(new Data(bytes, stat.getVersion(), stat.getMzxid())));
+                        case NONODE -> found.complete(Optional.empty());
+                        default -> found.completeExceptionally(KeeperException.create(Code.get(code), path));
+                    }
+                },
+                null);
     }
 
     @Override

@@ -41,12 +41,17 @@ public record CopyReport(
         List<Ledger> lacking = ledgers.stream()
                 .filter(ledger -> RepairPlan.soundCopies(ledger, table) < wanted)
                 .toList();
-        List<Integer> awaited = new ArrayList<>();
+        List<Integer> awaited = lacking.stream()
+                .flatMap(ledger -> ledger.nodes().stream())
+                .distinct()
+                .map(table::member)
+                .filter(member -> member != null && !member.live())
+                .map(Member::id)
+                .sorted()
+                .toList();
         Map<Integer, Integer> draining = new TreeMap<>();
         for (Member member : table.members()) {
-            if (!member.live() && countOn(member, lacking) > 0) {
-                awaited.add(member.id());
-            }
+
             if (member.draining()) {
                 draining.put(member.id(), countOn(member, ledgers));
             }
@@ -64,6 +69,25 @@ public record CopyReport(
                         .orElse(wanted),
                 longestUnscrubbedMs(ledgers, table),
                 awaited,
+                draining,
+                List.of());
+    }
+
+    /** Of reports that {@link #of} has made of different ledgers, with the same members. There must be at least one. */
+    public static CopyReport sum(List<CopyReport> parts) {
+        Map<Integer, Integer> draining = new TreeMap<>();
+        parts.forEach(part -> part.draining.forEach((node, held) -> draining.merge(node, held, Integer::sum)));
+        return new CopyReport(
+                parts.stream().mapToInt(CopyReport::ledgers).sum(),
+                parts.stream().mapToInt(CopyReport::shortLedgers).sum(),
+                parts.stream().mapToLong(CopyReport::shortEntries).sum(),
+                parts.stream().mapToInt(CopyReport::fewestCopies).min().orElseThrow(),
+                parts.stream().mapToLong(CopyReport::longestUnscrubbedMs).max().orElseThrow(),
+                parts.stream()
+                        .flatMap(part -> part.awaited.stream())
+                        .distinct()
+                        .sorted()
+                        .toList(),
                 draining,
                 List.of());
     }

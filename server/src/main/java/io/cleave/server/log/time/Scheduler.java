@@ -37,5 +37,8 @@ public interface Scheduler extends Clock {
     /** Returns the same future, which will fail with a {@link TimeoutException} unless it is done by then. */
     <T> CompletableFuture<T> withTimeout(CompletableFuture<T> future, long millis);
 
+    /** Runs a long computation where no input waits for it. */
+    void compute(Runnable task);
+
     Random newRandom();
 }

@@ -1,9 +1,12 @@
 package io.cleave.server.log.time;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
@@ -11,6 +14,9 @@ import org.slf4j.LoggerFactory;
 
 /** Real threads and the machine's clocks. */
 public class SystemScheduler implements Scheduler {
+    private static final Executor COMPUTING =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("log-compute", true));
+
     private static final Logger LOG = LoggerFactory.getLogger(SystemScheduler.class);
     private static final long STOP_TIMEOUT_MILLIS = 5_000;
 
@@ -35,6 +41,11 @@ public class SystemScheduler implements Scheduler {
     @Override
     public <T> CompletableFuture<T> withTimeout(CompletableFuture<T> future, long millis) {
         return future.orTimeout(millis, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void compute(Runnable task) {
+        COMPUTING.execute(task);
     }
 
     @Override

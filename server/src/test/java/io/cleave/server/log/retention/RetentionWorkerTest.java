@@ -85,6 +85,11 @@ class RetentionWorkerTest {
         }
 
         @Override
+        public void compute(Runnable task) {
+            task.run();
+        }
+
+        @Override
         public Random newRandom() {
             throw new UnsupportedOperationException();
         }

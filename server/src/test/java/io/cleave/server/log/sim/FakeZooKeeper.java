@@ -157,6 +157,13 @@ final class FakeZooKeeper {
         }
 
         @Override
+        public CompletableFuture<Watched> watch(String path) {
+            return get(path)
+                    .thenApply(data -> new Watched(
+                            data, () -> data.isPresent() && data.get().equals(dataAt(path, zxid))));
+        }
+
+        @Override
         public CompletableFuture<List<String>> children(String path) {
             String prefix = path + "/";
             return call(

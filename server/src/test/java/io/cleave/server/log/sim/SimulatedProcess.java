@@ -114,6 +114,11 @@ final class SimulatedProcess implements Loop, Scheduler {
     }
 
     @Override
+    public void compute(Runnable task) {
+        task.run();
+    }
+
+    @Override
     public Random newRandom() {
         return new Random(world.random.nextLong());
     }
