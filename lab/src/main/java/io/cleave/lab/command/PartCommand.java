@@ -119,6 +119,9 @@ final class PartCommand extends PlainCommand {
     @Mixin
     EngineOption engine;
 
+    @Mixin
+    WatchersOption watchers;
+
     @Override
     int run() throws IOException, InterruptedException {
         Workload workload = Workload.read(file);
@@ -137,7 +140,8 @@ final class PartCommand extends PlainCommand {
                 (out != null ? out : folder).resolve(PartResult.FILE),
                 startAt * LabClock.SECOND,
                 duration("--linger", linger),
-                duration("--skew", skew));
+                duration("--skew", skew),
+                watchers.count());
         new PartRun(workload, terms, System.out::println).run();
         return 0;
     }

@@ -9,6 +9,7 @@ import io.cleave.lab.report.Figure;
 import io.cleave.lab.report.Report;
 import io.cleave.lab.run.LabRun;
 import io.cleave.lab.run.RunningCluster;
+import io.cleave.lab.run.Watchers;
 import io.cleave.lab.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -54,14 +55,19 @@ final class RunCommand extends PlainCommand {
     @Mixin
     EngineOption engine;
 
+    @Mixin
+    WatchersOption watchers;
+
     @Override
     int run() throws IOException, InterruptedException {
         Workload workload = Workload.read(file);
         Figure.checkLimitsOf(workload);
+        int watching = watchers.count();
         Path json = (report != null ? report : Path.of("lab-runs", workload.name() + ".json")).toAbsolutePath();
         if (RunningCluster.needsSandbox(workload) && !Sandbox.isInside()) {
             List<String> again = new ArrayList<>(
                     List.of("lab", "run", file.toString(), "--secure=" + secure, "--report", json.toString()));
+            again.add("--watchers=" + watching);
             settings.forEach((key, value) -> again.add("--setting=" + key + "=" + value));
             engine.given().ifPresent(kind -> again.add("--engine=" + kind.key()));
             return Sandbox.run(Cleave.class, again);
@@ -81,7 +87,10 @@ final class RunCommand extends PlainCommand {
         RunRecord record;
         ClusterSpec spec = engine.applyTo(ClusterSpec.of(workload.cluster()).withSettings(settings));
         try (RunningCluster stage = RunningCluster.start(
-                workload, secure ? spec.securedBy(folder.resolve("cluster/keys")) : spec, folder.resolve("cluster"))) {
+                        workload,
+                        secure ? spec.securedBy(folder.resolve("cluster/keys")) : spec,
+                        folder.resolve("cluster"));
+                Watchers unused = new Watchers(watching, stage, System.out::println)) {
             run = new LabRun(workload, stage, System.out::println, folder.resolve("history"));
             record = run.record();
         }

@@ -38,9 +38,17 @@ public final class PartRun {
      * @param startAt when the warm-up begins, by the {@link LabClock}
      * @param linger how long servers stay up after the traffic, for the read-back
      * @param skew how far apart two machines' clocks may be
+     * @param watchers how many {@link Watchers} the part that operates keeps up
      */
     public record Terms(
-            Fleet fleet, ClusterSpec spec, Path folder, Path result, long startAt, Duration linger, Duration skew) {}
+            Fleet fleet,
+            ClusterSpec spec,
+            Path folder,
+            Path result,
+            long startAt,
+            Duration linger,
+            Duration skew,
+            int watchers) {}
 
     private final Workload workload;
     private final Terms terms;
@@ -118,7 +126,8 @@ public final class PartRun {
         if (duty.operates() && fresh) {
             operator.applyPolicy(workload.cluster());
         }
-        try (Gauges gauges = new Gauges(stage.cluster(), progress, clockStart, trafficEnd, duty);
+        try (Watchers unused = new Watchers(duty.operates() ? terms.watchers() : 0, stage, progress);
+                Gauges gauges = new Gauges(stage.cluster(), progress, clockStart, trafficEnd, duty);
                 EventRunner runner = new EventRunner(workload, stage, operator, progress, clockStart, duty)) {
             runner.resume(earlier.events());
             helpers.scheduleWithFixedDelay(() -> keepDiary(stage, runner, operator, gauges), 1, 1, TimeUnit.SECONDS);
