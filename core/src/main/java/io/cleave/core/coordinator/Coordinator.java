@@ -246,7 +246,7 @@ public final class Coordinator {
         policyRunner.tick(index);
         heat.tick(index.table());
         latencies.tick();
-        if (!failureDetector.holdsDeadlines()) {
+        if (!failureDetector.inGrace()) {
             progress.passed(passedMs);
             adoptions.passed(passedMs);
         }

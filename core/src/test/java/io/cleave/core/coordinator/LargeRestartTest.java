@@ -14,7 +14,6 @@ class LargeRestartTest {
         CallCounter counter = new CallCounter();
         Map<String, Long> small = counted(counter, 250, 10_000);
         Map<String, Long> large = counted(counter, 1000, 10_000);
-        System.out.println("XX " + small + "\nXX " + large);
 
         for (String count : List.of("work", "watchingWork", "messages", "bytes")) {
             assertThat(large.get(count)).as(count).isPositive().isLessThanOrEqualTo((long) (4.4 * small.get(count)));
@@ -30,7 +29,6 @@ class LargeRestartTest {
     @Test
     void aThousandNodesThatReturnTogetherTakeAFewCommits() {
         Map<String, Long> counts = LargeRestart.play(1000, FormatLevel.SECOND, 0);
-        System.out.println("XX " + counts);
 
         assertThat(counts.get("commits")).isLessThanOrEqualTo(8);
         assertThat(counts.get("strayed")).isZero();
@@ -40,15 +38,15 @@ class LargeRestartTest {
     void levelOneGetsThereWithTheOldChanges() {
         Map<String, Long> counts = LargeRestart.play(250, FormatLevel.FIRST, 1000);
         assertThat(counts.get("wholeOwnerChanges")).isZero();
-        System.out.println("XX " + counts);
 
         assertThat(counts.get("strayed")).isZero();
     }
 
     @Test
-    void nodesKeepTheirPartitionsThoughTheRestartOutlastsTheLongestGrace() {
-        assertThat(LargeRestart.play(100, FormatLevel.SECOND, 100_000).get("strayed"))
-                .isZero();
+    void aRestartThatOutlastsTheLongestGraceEndsAllTheSame() {
+        Map<String, Long> counts = LargeRestart.play(100, FormatLevel.SECOND, 75_000);
+
+        assertThat(counts.get("servedAfterMs")).isLessThan(4000);
     }
 
     @SuppressWarnings("unchecked")

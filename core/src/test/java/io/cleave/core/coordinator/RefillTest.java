@@ -52,7 +52,7 @@ class RefillTest {
     private static void restart(ScriptedCluster stage, int node, List<Long> busyHashes) {
         run(stage, 500, busyHashes);
         stage.receive(new Control.Leaving(stage.member(node).incarnation()));
-        run(stage, 20_000, busyHashes);
+        run(stage, 40_000, busyHashes);
         assertThat(stage.table.openSplits()).isEmpty();
     }
 

@@ -7,7 +7,7 @@ import io.cleave.core.table.Table;
 /**
  * Spaces out one kind of commit while the cluster restarts, so that each carries the changes of many nodes. Every node
  * fetches an admission at once, and every client applies a new ring, so a commit for each returning node would cost the
- * square of the cluster's size. Outside a grace nothing is held back, since a failover may be waiting.
+ * square of the cluster's size. At other times nothing is held back, since a failover may be waiting.
  */
 public final class CommitBatching {
     private static final double GAP_MS_PER_MEMBER = 2.5;
@@ -27,7 +27,7 @@ public final class CommitBatching {
      * Runs a concern that adds to the draft, unless its last commit was too recent and more company can be expected.
      */
     public void ifDue(CommitDraft draft, Table table, boolean nobodyElseComes, Runnable concern) {
-        if (failureDetector.inGrace() && time.now() < nextAt && !nobodyElseComes) {
+        if (failureDetector.mayBeRestarting() && time.now() < nextAt && !nobodyElseComes) {
             return;
         }
         concern.run();

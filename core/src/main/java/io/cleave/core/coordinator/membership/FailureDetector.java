@@ -109,10 +109,7 @@ public final class FailureDetector {
             } else if (old == null || !old.incarnation.equals(member.incarnation())) {
                 Watch fresh = new Watch(member, time.now());
                 fresh.restartedAt = old == null ? NEVER : time.now();
-                if (old != null) {
-                    restarts = true;
-                    grace.returned(member.id(), watched.size());
-                }
+                restarts |= old != null;
                 watches.put(member.id(), fresh);
             }
         }
@@ -232,8 +229,9 @@ public final class FailureDetector {
         return grace.isOn();
     }
 
-    public boolean holdsDeadlines() {
-        return grace.holdsDeadlines();
+    /** A large cluster may take longer to start than the longest grace. */
+    boolean mayBeRestarting() {
+        return grace.isOn() || grace.isSpent();
     }
 
     /** Who should be evicted now, and why. */
