@@ -74,8 +74,9 @@ final class Refill {
     /** Of those that don't just carry the heat elsewhere, the heaviest, or else the lightest of all. */
     private Optional<Partition> bestOf(Member from) {
         double room = (placement.weightOf(from) - placement.weightOf(to)) / 2;
+        double roomForAppends = Math.max(0, rateOf(from) - rateOf(to)) / 2;
         return fitting(from)
-                .filter(partition -> loads.weightOf(partition) <= room)
+                .filter(partition -> loads.weightOf(partition) <= room && loads.rateOf(partition) <= roomForAppends)
                 .max(Comparator.comparing(this::wasItsOwn).thenComparingDouble(loads::weightOf))
                 .or(() -> fitting(from)
                         .min(Comparator.comparingDouble(loads::weightOf)
