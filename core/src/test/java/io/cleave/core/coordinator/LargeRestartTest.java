@@ -16,7 +16,8 @@ class LargeRestartTest {
         Map<String, Long> large = counted(counter, 1000, 10_000);
 
         for (String count : List.of("work", "watchingWork", "messages", "bytes")) {
-            assertThat(large.get(count)).as(count).isPositive().isLessThanOrEqualTo((long) (4.4 * small.get(count)));
+            assertThat(large.get(count)).as(count).isPositive().isLessThanOrEqualTo((long)
+                    (4.4 * small.getOrDefault(count, 0L)));
         }
         for (String count : List.of("commits", "emptyTurnWork", "repeatedStatusWork")) {
             assertThat(large.get(count)).as(count).isPositive().isLessThanOrEqualTo(small.get(count));
