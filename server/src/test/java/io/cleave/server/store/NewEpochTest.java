@@ -153,7 +153,8 @@ class NewEpochTest {
     @Test
     void aCommandThatWakesOnlyAfterASecondRunBeginsNoFurtherEpoch() {
         long longAgo = System.nanoTime() - Duration.ofHours(1).toNanos();
-        long version = new NewEpoch(tool, SKIPPED).acceptLoss(longAgo, table -> {}).version();
+        long version =
+                new NewEpoch(tool, SKIPPED).acceptLoss(longAgo, table -> {}).version();
 
         assertThatThrownBy(() -> new NewEpoch(tool, SKIPPED).acceptLoss(longAgo, table -> {}))
                 .hasMessageContaining("its result stands");

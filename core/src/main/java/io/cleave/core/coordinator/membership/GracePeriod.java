@@ -21,6 +21,11 @@ final class GracePeriod {
         return time.now() < until;
     }
 
+    /** Whether it has reached its limit, so that whatever prolonged it may still be going on. */
+    boolean isSpent() {
+        return time.now() < spentUntil;
+    }
+
     void lastAtLeast(long ms) {
         if (time.now() < spentUntil) {
             return;
