@@ -45,7 +45,7 @@ class CutOffNodesIT {
                 "the writer has a new log",
                 () -> writer.folder().logged("joined as").size() > 1);
         cluster.awaitServing();
-        await("it owns something", () -> cluster.admin().nodes().get(1).partitions() > 0);
+        await("it owns something", () -> cluster.admin().status().nodes().get(1).partitions() > 0);
         String topic = drill.topicOf(writer);
 
         try (CleaveClient client =
