@@ -11,7 +11,7 @@ the rejected designs that they held are gone.
 | the split | [the hand-over](hand-over.md), [the same under overload](overloaded-hand-over.md), [relays](relays.md), [choosing the cut](choosing-the-cut.md), [the hash of a name](name-hash.md), [fencing and intent records](fencing-and-intent-records.md), [spreading the table](gossip.md), [memory for peers](peer-memory.md), [splitting unasked](automatic-splits.md) |
 | the log | [its engine](engine.md), [stock BookKeeper as a second one](stock-bookkeeper.md), [a bookie's files](bookie-files.md), [the page cache](page-cache.md), [write amplification](write-amplification.md), [one log a node](one-log-a-node.md), [its layout](log-layout.md), [batching](batching.md) |
 | failures | [noticing them](failure-detection.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [a full restart](full-restart.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
-| bad disks | [bookies](distrusting-bookies.md), [store members](store-disks.md), [a store that goes back](store-rollback.md), [refusing a stock ZooKeeper](own-members-only.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [overload and new ledgers](roll-storms.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |
+| bad disks | [bookies](distrusting-bookies.md), [store members](store-disks.md), [a store that goes back](store-rollback.md), [refusing a stock ZooKeeper](own-members-only.md), [witnesses of a loss](witnesses-of-a-loss.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [overload and new ledgers](roll-storms.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |
 | forgetting | [retention](retention.md), [who may change it](changing-retention.md), [full disks](full-disks.md), [long chains](long-chains.md), [sharing the chains out](sharing-chains.md), [deleting topics](deleting-topics.md), [requests after a pause](requests-after-a-pause.md), [topic settings](topic-settings.md), [producers](producers.md) |
 | operating | [status, alerts and a quiet start](monitoring.md), [the console and the commands](console-and-commands.md) |
 | upgrades | [formats that can change](formats.md), [the second level and the frozen folders](format-level-2.md) |
@@ -29,10 +29,10 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | bug | status |
 | --- | --- |
 | [After a failover had ended, an idle librdkafka admin client's next call failed](bugs/admin-refused-after-failover.md) | partly fixed |
-| [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | partly fixed |
+| [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | a limit of the fault model |
 | [Clients of one token can keep each other's large requests waiting](bugs/clients-of-one-token-share-memory.md) | partly fixed |
 | [A commit for a deleted topic made its group skip a new topic's records](bugs/commit-reaches-new-topic.md) | partly fixed |
-| [Nodes that are cut off together go on acknowledging after an accepted loss](bugs/cut-off-nodes-outlive-their-epoch.md) | open |
+| [Nodes that are cut off together go on acknowledging after an accepted loss](bugs/cut-off-nodes-outlive-their-epoch.md) | fixed |
 | [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | open |
 | [A fork that was refused took over the original's ensemble after its next election](bugs/fork-takes-ensemble.md) | fixed |
 | [A topic's own retention stops while the disks are full](bugs/full-disks-stop-topic-retention.md) | open |
@@ -42,15 +42,15 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A list of groups that is asked of the nodes directly can be short](bugs/kb12-group-list-misses.md) | partly fixed |
 | [An older client writes to another cluster that has taken its cluster's address](bugs/kb14-another-cluster-at-the-address.md) | open |
 | [An exception in a task or a callback leaves work undone in silence](bugs/kb16-swallowed-exceptions.md) | partly fixed |
-| [With one of a log's three disks away, restarting a second makes its partitions wait](bugs/kb17-restart-waits-for-third-disk.md) | open |
+| [With one of a log's three disks away, restarting a second makes its partitions wait](bugs/kb17-restart-waits-for-third-disk.md) | a limit of the fault model |
 | [A very large group that is connected directly stalls after a split](bugs/kb20-large-group-stalls.md) | fixed |
 | [The memory reserve for failovers has holes](bugs/kb21-holes-in-the-reserve.md) | partly fixed |
 | [Appends wait for an owner that their client can't reach](bugs/kb25-unreachable-owner.md) | open |
 | [Ledgers don't age on a node that never runs for three minutes](bugs/kb26-short-runs-age-nothing.md) | partly fixed |
-| [On stock BookKeeper, one rolled-back bookie dropped acknowledged appends](bugs/kb3-rolled-back-stock-bookie.md) | partly fixed |
+| [On stock BookKeeper, one rolled-back bookie dropped acknowledged appends](bugs/kb3-rolled-back-stock-bookie.md) | a limit of the fault model |
 | [kafkajs and Sarama rebalance, and read records again, when their group changes its node](bugs/kb31-rejoin-at-a-new-coordinator.md) | partly fixed |
 | [A healthy node that is held up for a second is evicted](bugs/kb32-healthy-nodes-evicted.md) | open |
-| [Two bad disks of an open ledger can end it early, and nothing notices](bugs/kb6-two-bad-disks-of-a-ledger.md) | open |
+| [Two bad disks of an open ledger can end it early, and nothing notices](bugs/kb6-two-bad-disks-of-a-ledger.md) | a limit of the fault model |
 | [A record that is too large can make librdkafka's idempotent producer store other records twice](bugs/large-record-duplicates-rdkafka.md) | open |
 | [Edits behind a malformed one kept their memory, until the node answered nobody](bugs/bad-edit-leaks-memory.md) | fixed |
 | [After the clock was set back, files of expired records weren't deleted](bugs/clock-set-back-keeps-files.md) | fixed |
@@ -73,11 +73,11 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A fork took the original's store while that was barred](bugs/fork-takes-barred-store.md) | fixed |
 | [A late change acted once its partition had come back to the node](bugs/late-change-meets-returning-partition.md) | fixed |
 | [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | partly fixed |
-| [A restore gives up a moved ledger whose holders aren't running](bugs/moved-ledger-of-absent-node.md) | partly fixed |
+| [A restore gives up a moved ledger whose holders aren't running](bugs/moved-ledger-of-absent-node.md) | a limit of the fault model |
 | [A stored record with millions of headers exhausts a Java reader's heap](bugs/many-headers-exhaust-readers.md) | open |
 | [While one topic has no owner, a Java producer with its own client id may not get at its healthy topics](bugs/named-producer-held-up.md) | partly fixed |
-| [An older store is believed while all who know better are away](bugs/older-store-unnoticed.md) | open |
-| [An overwrite of the file being written is missed if it falls within one of the node's own writes](bugs/overwrite-within-a-write.md) | partly fixed |
+| [An older store is believed while all who know better are away](bugs/older-store-unnoticed.md) | a limit of the fault model |
+| [An overwrite of the file being written is missed if it falls within one of the node's own writes](bugs/overwrite-within-a-write.md) | a limit of the fault model |
 | [A gateway that had just woken dated a repeat back, so the first attempt undid a commit and hid records](bugs/paused-gateway-backdates-repeat.md) | fixed |
 | [librdkafka's deletion of a topic got NOT_CONTROLLER on a cluster without faults](bugs/rdkafka-not-controller.md) | partly fixed |
 | [A move of the controller shows to librdkafka's admin clients that never delete](bugs/gateway-closes-admins-that-never-delete.md) | open |
@@ -97,13 +97,13 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A request behind a slow join can cost the connection](bugs/request-behind-join-closes.md) | partly fixed |
 | [A rebuilt disk can hold twice the size limit](bugs/rebuilt-disk-exceeds-limit.md) | open |
 | [An edit that was said to have changed nothing took effect](bugs/refused-edit-takes-effect.md) | fixed |
-| [Splits and failovers wait for half of the nodes after the store restarts or elects](bugs/restarted-store-waits-for-nodes.md) | open |
+| [Splits and failovers wait for half of the nodes after the store restarts or elects](bugs/restarted-store-waits-for-nodes.md) | a limit of the fault model |
 | [After a new epoch, every move refused a healthy kafkajs consumer's join](bugs/restored-cluster-refuses-kafkajs-joins.md) | fixed |
 | [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
-| [A wiped store is seeded again if every process that is asked is empty too](bugs/second-ring-beside-unlisted-nodes.md) | open |
+| [A wiped store is seeded again if every process that is asked is empty too](bugs/second-ring-beside-unlisted-nodes.md) | a limit of the fault model |
 | [A slow failover made librdkafka's group rebalance and skip records](bugs/slow-failover-skips-rdkafka.md) | partly fixed |
 | [On links of 50 Mbit/s or less, heirs are evicted as they take over](bugs/slow-link-evicts-heirs.md) | open |
-| [Two store members that are rolled back together can outvote the one that is right](bugs/two-members-rolled-back.md) | open |
+| [Two store members that are rolled back together can outvote the one that is right](bugs/two-members-rolled-back.md) | a limit of the fault model |
 | [A store member kept a write that was never committed, and acknowledged records were lost](bugs/uncommitted-write-returns.md) | fixed |
 | [Groups that commit faster than the write rate lose their members](bugs/write-rate-expels-members.md) | open |
 | [A commit that waited for its topic's owner landed after the next one](bugs/abandoned-commit-lands-late.md) | fixed |

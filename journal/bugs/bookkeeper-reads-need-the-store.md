@@ -1,6 +1,6 @@
 # On BookKeeper, records couldn't be read while the metadata store was away
 
-Status: partly fixed.
+Status: a limit of the fault model.
 
 Found by an independent tester of security and the second engine. A partition was moved, and the store, which also held BookKeeper's metadata, was
 killed. The new owner couldn't read the earlier record until the store was back.
@@ -20,5 +20,4 @@ metadata that was saved elsewhere.
 
 **What was run.** The first test with and without the fix, the second, and the tester's script with and without its control.
 
-Known issue: on stock BookKeeper, in a cluster with more than 4,096 ledgers, older records that nobody has read for an hour can't be read while
-BookKeeper's metadata store is away. Readers get an error that they retry, and nothing is lost. Keep that store available.
+**How it was settled.** It is now [a stated limit](../../docs/concepts/guarantees.md#the-two-log-engines). It belongs to that engine. The test now asserts that the older ledger isn't read while the store is away, and is once it is back.

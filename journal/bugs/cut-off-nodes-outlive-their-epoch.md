@@ -1,6 +1,6 @@
 # Nodes that are cut off together go on acknowledging after an accepted loss
 
-Status: open.
+Status: fixed.
 
 Found by the project's own reasoning, and listed as a known limit. `cleave table accept-loss` or a restore gives up ledgers that the store doesn't
 know. A node that hears nothing of that goes on writing to such a ledger.
@@ -19,5 +19,6 @@ store is merely away, when appends are promised to go on. A lease would trust a 
 
 **What was run.** Only those tests.
 
-Known issue: after `cleave table accept-loss` or a restore, a group of running nodes that can reach neither the store nor any other node can go on
-acknowledging appends, which are then lost. Stop every node that can't reach the store before you run either command.
+**How it was fixed.** The writer can't be stopped, but the command can. `cleave table accept-loss` and `restore --accept-loss` now refuse until each node answers through the store, is seen to be stopped, or is declared stopped with `--stopped`.
+A writer that was passed over all the same reports what it acknowledged once it is back. [The design](../witnesses-of-a-loss.md) says what is left, and the guarantees state that as a limit.
+`SilentNodesRefusalTest` has the refusals, `GivenUpWriterTest` the report, and `CutOffNodesIT` both with real processes.

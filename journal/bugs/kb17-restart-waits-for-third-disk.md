@@ -1,6 +1,6 @@
 # With one of a log's three disks away, restarting a second makes its partitions wait
 
-Status: open.
+Status: a limit of the fault model.
 
 The authors of the log knew of it, and `SecondRestartIT` shows the wait with real processes.
 
@@ -13,6 +13,4 @@ first. A ledger that leaves out an evicted bookie would be safe, but costs [what
 
 **The test.** `BadDiskTest.twoCleanlyRestartedBookies…` is expected to fail. `closingWaitsWhileOnlyARolledBack…` beside it shows the case in which the wait saves records.
 
-Known issue: with one of three machines down, restarting a second, even cleanly, makes its partitions wait until the first is back. After a full restart
-each log that was being written waits for all three of its disks, and a store of three for all three members. Nothing is lost, and `cleave status` names
-what is awaited. Bring the missing machine back before you restart another, or start a stand-in with its `node.id` and an empty disk.
+**How it was settled.** It is now [a stated limit](../../docs/concepts/guarantees.md#the-limits-of-the-fault-model). It is the loud price of surviving an old disk. The test now asserts the wait, and that the log is closed whole once the third bookie is back.

@@ -1,6 +1,6 @@
 # On stock BookKeeper, one rolled-back bookie dropped acknowledged appends
 
-Status: partly fixed.
+Status: a limit of the fault model.
 
 The authors of the BookKeeper engine knew of it, and a test asserted the loss: ten acknowledged entries were closed as none.
 
@@ -42,6 +42,4 @@ the last entries remains, and no process of Cleave's could have prevented it.
 **What was run.** Both holes were played with stock ZooKeeper, bookies and auto-recovery as separate processes. Before the note, the first lost 202 of 883 acknowledged
 records, and the second lost the one record that the replaced owner acknowledged. With it neither lost any, and the replaced owner acknowledged nothing.
 
-Known issue: with `log.engine=bookkeeper`, restoring a bookie's disk from a snapshot can still lose the last acknowledged appends of a log. That happens if a second
-bookie lagged, BookKeeper's auto-recovery replaces the third while it is away, and Cleave stays stopped until that one has been back for a day and has deleted its copy.
-Never restore a bookie from a snapshot: start it empty instead.
+**How it was settled.** It is now [a stated limit](../../docs/concepts/guarantees.md#the-two-log-engines). The writer's own disk is none of the bookies, so its note outlives the stop, and the node reports the early end ([the witnesses](../witnesses-of-a-loss.md)). The test now asserts that end and the report. The documents say to turn auto-recovery off while Cleave is stopped.

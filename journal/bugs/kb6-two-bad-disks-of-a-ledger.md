@@ -1,6 +1,6 @@
 # Two bad disks of an open ledger can end it early, and nothing notices
 
-Status: open.
+Status: a limit of the fault model.
 
 The journal had reasoned it, and `UndetectableLossTest` now shows it: ten entries are confirmed by two bookies, both are rolled back, and the log is
 closed without them.
@@ -18,7 +18,4 @@ A machine that is rolled back together with its memory is alike, by reasoning. I
 never had an entry. Together with a lagging bookie that ends the log, if the one with the entry is dead or slow. Waiting for all three would prevent
 it, but then no log could be closed after a machine is lost.
 
-Known issue: acknowledged appends can be lost without any report if two of the three disks of a log that is being written go back to an older state at
-once, or one does and another is lost, while the third lacks those appends. A virtual machine that is restored together with its memory can do the
-same on its own, if the owner fails at that time. Restore or replace one machine's disks at a time, wait for `cleave status` to exit with 0 in
-between, and never restore a machine's memory.
+**How it was settled.** It is now [a stated limit](../../docs/concepts/guarantees.md#the-limits-of-the-fault-model). The argument above shows that the loss can't be prevented, and that the closer can't know of it. It doesn't show that nobody knows: the writer does, and so does a true disk that comes back. Both now report it, as [the witnesses](../witnesses-of-a-loss.md) describes. `UndetectableLossTest` became `TwoBadDisksTest`, which asserts the early end and the reports.

@@ -1,6 +1,6 @@
 # A restore gives up a moved ledger whose holders aren't running
 
-Status: partly fixed.
+Status: a limit of the fault model.
 
 Found by the developer who fixed [a related bug](restore-after-new-disks.md), by reading. A ledger was open at the backup. Repair later moved it off
 its nodes, whose disks were emptied, and an operator gave those disks up. If no node that had it was live when the log was closed, the log ended
@@ -22,6 +22,4 @@ fail. It now empties the disks, where it used to delete the ledger from disks th
 
 **What was run.** Those tests.
 
-Known issue: after a restore, records from shortly before the backup can be missing if two of the three disks that held them have been emptied since,
-and the only nodes that have them now were added or undrained after the backup and aren't running yet. A retention that was lengthened since is lost if only such nodes remember it. Take a new backup after draining nodes, and
-after a restore start every node before you run `cleave node accept-loss`.
+**How it was settled.** It is now [a stated limit](../../docs/concepts/guarantees.md#the-limits-of-the-fault-model). The node that has the ledger now reports it when its sweep gets there, and keeps it until the report is dismissed ([the witnesses](../witnesses-of-a-loss.md)). Before, it would have deleted the ledger along with the log's others. The test is now `OlderChainTest.aLedgerThatWasGivenUp…`.

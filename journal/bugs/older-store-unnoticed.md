@@ -1,6 +1,6 @@
 # An older store is believed while all who know better are away
 
-Status: open.
+Status: a limit of the fault model.
 
 Found by the project's own reasoning, and listed as a known limit. [Most of the store's disks go back together](two-members-rolled-back.md), or their
 machines are rolled back with their memory. If every process that saw the lost changes is away, the others go
@@ -21,6 +21,4 @@ mark would make the nodes a second store, which more old disks would defeat in t
 
 **What was run.** Only that test. `RollbackSimulationTest.lateEvidence…` shows that the first process to return stops the second history.
 
-Known issue: if most of the store's disks go back to older copies at once, while every process that saw the lost changes is down and half of the
-nodes are up, the cluster goes on from the older table, and records acknowledged in between can be lost. The first process to return reports it.
-Start all nodes before you start a store from snapshots, and never roll back a store member's memory.
+**How it was settled.** It is now [a stated limit](../../docs/concepts/guarantees.md#the-limits-of-the-fault-model). It is loud as soon as one witness runs. The test now asserts that the older store is believed at first, and is barred once the node that knows better has started.

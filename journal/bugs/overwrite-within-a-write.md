@@ -1,6 +1,6 @@
 # An overwrite of the file being written is missed if it falls within one of the node's own writes
 
-Status: partly fixed.
+Status: a limit of the fault model.
 
 It is what is left of [a file that was cut short unnoticed](current-file-cut-unnoticed.md).
 
@@ -18,5 +18,4 @@ without the overwrite, which is no different from a disk that rots. Only reading
 
 **What was run.** Those tests and the model. No overwrite was tried on a real node.
 
-Known issue: if another program overwrites part of the file that a busy node is writing, the node may not notice until a reader or the scrub gets there, which takes up
-to two days. `cleave status` counts that copy meanwhile. Readers get the records from another copy, and never wrong ones. Let no other program write in `data.dir`.
+**How it was settled.** It is now [a stated limit](../../docs/concepts/guarantees.md#the-limits-of-the-fault-model). Each file is now read back once it is finished, at about 20 MiB/s ([the witnesses](../witnesses-of-a-loss.md)). What is left is the file that is still being written, and the older files of a node that writes faster than that for long or restarts. The test passes without its mark.

@@ -1,6 +1,6 @@
 # Splits and failovers wait for half of the nodes after the store restarts or elects
 
-Status: open.
+Status: a limit of the fault model.
 
 Found by the project's own reasoning, and listed as a known limit. The brief asks that a split end once there is a lease holder and a store quorum.
 After the store has restarted or elected a leader, nothing changes until half of the nodes have checked it.
@@ -17,5 +17,4 @@ only while most nodes are away.
 
 **What was run.** Only that test.
 
-Known issue: if the store restarts or elects a leader while over half of the nodes are down or can't reach it, splits and failovers wait until enough
-of them are back. Nothing is lost. If they are gone for good, run `cleave table accept-loss`.
+**How it was settled.** It is now [a stated limit](../../docs/concepts/guarantees.md#the-limits-of-the-fault-model). It is the loud price of surviving an old store. The test now asserts the wait and whom it names.

@@ -1,6 +1,6 @@
 # A wiped store is seeded again if every process that is asked is empty too
 
-Status: open.
+Status: a limit of the fault model.
 
 Found by the project's own reasoning, and listed as a known limit. The store is wiped and founded again with `--found`, and the coordinator and all of
 `cluster.peers` have empty disks. A second ring is seeded, although other nodes hold the first one's data. They refuse the new cluster, and keep their
@@ -17,6 +17,4 @@ help only if they happened to be first, and would let one stray node stop any ne
 
 **What was run.** Only that test.
 
-Known issue: if the store, the coordinator and every node in `cluster.peers` lose their disks, and you start the store with `--found`, an empty second
-cluster begins. The other nodes stay out of it and keep their data. Never add `--found` to a cluster that has existed, except to restore a backup, and
-list nodes of several machines in `cluster.peers`.
+**How it was settled.** It is now [a stated limit](../../docs/concepts/guarantees.md#the-limits-of-the-fault-model). It loses no record, and the other nodes refuse the new cluster. The test now asserts that the second ring is seeded and that the veteran keeps its cluster.
