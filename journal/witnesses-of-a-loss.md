@@ -54,4 +54,6 @@ and takes half a second in each round of the file watcher. It adds at most one r
 
 ## What was run
 
-RAN
+- Each limit's test now asserts the loss and the report, where it used to be marked as failing. `CutOffNodesIT` plays the refusal, a wrong declaration, the report, the status and the alert with real processes.
+- The log's simulation runs `DiskWitness` on every node, and fails at any report. None came in its 5,000 runs. With the comparison moved by one entry, several of the first 300 seeds failed, so the simulation does reach the edge.
+- `WriterWitness` isn't in the simulation. The drills with empty, old and corrupt disks, and with accepted losses, run it, and wait for a healthy status.
