@@ -1,12 +1,12 @@
 package io.cleave.server.peer;
 
+import io.cleave.common.HostNames;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
 import io.cleave.server.net.Handshake;
 import io.cleave.server.net.Hello;
-import io.cleave.server.net.HostNames;
 import io.cleave.server.net.PendingChannels;
 import io.cleave.server.net.Sockets;
 import io.cleave.server.process.FailStop;

@@ -4,6 +4,7 @@ import static io.cleave.server.store.LocalEnsemble.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.common.HostNames;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.format.Format;
 import io.cleave.core.format.Formats;
@@ -14,7 +15,6 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.table.Commit;
 import io.cleave.server.log.Ports;
 import io.cleave.server.net.Hello;
-import io.cleave.server.net.HostNames;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import java.io.IOException;

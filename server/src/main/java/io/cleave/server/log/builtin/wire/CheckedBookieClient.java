@@ -1,8 +1,8 @@
 package io.cleave.server.log.builtin.wire;
 
+import io.cleave.common.HostNames;
 import io.cleave.server.net.Handshake;
 import io.cleave.server.net.Hello;
-import io.cleave.server.net.HostNames;
 import io.cleave.server.security.Keys;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;

@@ -1,4 +1,4 @@
-package io.cleave.server.net;
+package io.cleave.common;
 
 import io.netty.resolver.AddressResolver;
 import io.netty.resolver.AddressResolverGroup;

@@ -1,4 +1,4 @@
-package io.cleave.server.net;
+package io.cleave.common;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
