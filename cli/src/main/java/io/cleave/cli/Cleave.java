@@ -23,6 +23,7 @@ import io.cleave.cli.terminal.Terminal;
 import io.cleave.cli.topic.TopicCommands;
 import io.cleave.core.Release;
 import io.cleave.server.admin.api.AdminException;
+import io.cleave.server.process.JvmDefaults;
 import io.cleave.server.util.ConfigException;
 import java.util.ServiceLoader;
 import picocli.AutoComplete;
@@ -78,6 +79,7 @@ public final class Cleave {
     private Cleave() {}
 
     public static void main(String[] args) {
+        JvmDefaults.apply();
         CommandStart.wasWithProcess();
         System.exit(commandLine().execute(args));
     }

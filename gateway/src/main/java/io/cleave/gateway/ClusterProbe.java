@@ -1,5 +1,6 @@
 package io.cleave.gateway;
 
+import io.cleave.common.HostNames;
 import io.cleave.core.ring.Address;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelFutureListener;
@@ -40,22 +41,31 @@ final class ClusterProbe {
 
     private void probe() {
         Address node = nodes.get(next);
+        Runnable tryAnotherAddress = HostNames.SYSTEM.onFailure(node);
         new Bootstrap()
+                .resolver(HostNames.SYSTEM.resolver())
                 .group(thread)
                 .channel(NioSocketChannel.class)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, TIMEOUT_MS)
                 .handler(new ChannelInboundHandlerAdapter())
                 .connect(node.host(), node.port())
                 .addListener(ChannelFutureListener.CLOSE)
-                .addListener(attempt -> finished(attempt.isSuccess()));
+                .addListener(attempt -> finished(attempt.isSuccess(), tryAnotherAddress));
     }
 
-    private void finished(boolean connected) {
+    private void finished(boolean connected, Runnable tryAnotherAddress) {
         failuresInARow = connected ? 0 : failuresInARow + 1;
         if (!connected) {
+            tryAnotherAddress.run();
             next = (next + 1) % nodes.size();
         }
-        boolean isSettled = connected || failuresInARow >= nodes.size();
+        boolean isSettled = connected
+                || failuresInARow
+                        >= nodes.size()
+                                * nodes.stream()
+                                        .mapToInt(HostNames.SYSTEM::count)
+                                        .max()
+                                        .orElse(1);
         if (isSettled) {
             reachable = connected;
         }

@@ -7,6 +7,7 @@ import io.cleave.server.process.FailStop;
 import io.cleave.server.process.Watchdog;
 import io.cleave.server.security.Revocations;
 import io.cleave.server.util.ConfigException;
+import io.cleave.server.util.UnpackedLibraries;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -26,6 +27,7 @@ public final class GatewayMain {
     /** Runs until the process is ended. */
     public static void run(GatewayOptions options, Address metrics, boolean insecure) throws InterruptedException {
         checkExposure(options, insecure);
+        UnpackedLibraries.avoidNoexec();
         FailStop failStop = new FailStop(Runtime.getRuntime()::halt);
         Thread.setDefaultUncaughtExceptionHandler(failStop);
         new Thread(failStop, () -> serve(options, metrics, new Watchdog(failStop)), "gateway").start();

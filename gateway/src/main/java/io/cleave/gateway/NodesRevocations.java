@@ -1,11 +1,11 @@
 package io.cleave.gateway;
 
+import io.cleave.common.HostNames;
 import io.cleave.common.Tags;
 import io.cleave.core.ring.Address;
 import io.cleave.server.security.Keys;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -52,12 +52,16 @@ final class NodesRevocations implements Callable<Collection<String>> {
     private ByteBuffer exchange(Address node, ByteBuffer request) throws IOException {
         ByteBuffer frame = ByteBuffer.allocate(Integer.BYTES + request.remaining());
         frame.putInt(request.remaining()).put(request);
+        Runnable tryAnotherAddress = HostNames.SYSTEM.onFailure(node);
         try (Socket socket = keys.context().getSocketFactory().createSocket()) {
-            socket.connect(new InetSocketAddress(node.host(), node.port()), TIMEOUT_MS);
+            socket.connect(HostNames.SYSTEM.resolve(node), TIMEOUT_MS);
             socket.setSoTimeout(TIMEOUT_MS);
             socket.getOutputStream().write(frame.array());
             DataInputStream in = new DataInputStream(socket.getInputStream());
             return ByteBuffer.wrap(in.readNBytes(in.readInt()));
+        } catch (IOException e) {
+            tryAnotherAddress.run();
+            throw e;
         }
     }
 }

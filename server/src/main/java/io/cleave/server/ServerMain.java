@@ -23,6 +23,7 @@ import io.cleave.server.peer.StoredTable;
 import io.cleave.server.peer.TableFeed;
 import io.cleave.server.process.FailStop;
 import io.cleave.server.process.FolderGuard;
+import io.cleave.server.process.JvmDefaults;
 import io.cleave.server.process.Watchdog;
 import io.cleave.server.security.Revocations;
 import io.cleave.server.store.StoreSession;
@@ -33,6 +34,7 @@ import io.cleave.server.store.member.OwnMembers;
 import io.cleave.server.store.verify.OwnLedgers;
 import io.cleave.server.store.verify.StoreVerifier;
 import io.cleave.server.util.ConfigException;
+import io.cleave.server.util.UnpackedLibraries;
 import java.io.File;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -74,6 +76,7 @@ public final class ServerMain {
 
     /** Runs until the process is told to stop. {@code --found} is for the first start of a new cluster's store. */
     public static void main(String[] args) throws InterruptedException {
+        JvmDefaults.apply();
         List<String> flags = List.of(args).subList(Math.min(1, args.length), args.length);
         if (args.length == 0 || !Set.of("--found", "--insecure").containsAll(flags)) {
             System.err.println("usage: ServerMain FILE [--found] [--insecure]");
@@ -120,6 +123,7 @@ public final class ServerMain {
             throw new ConfigException("roles is empty: give any of node, coordinator and store, with commas");
         }
         ClusterIdentity identity = keep(ClusterIdentity.open(config.dataDir()));
+        UnpackedLibraries.avoidNoexec(config.dataDir().resolve("native"));
         FolderGuard folders = keep(FolderGuard.start(config.dataDir(), Runtime.getRuntime()::halt));
         AuditLog audit = keep(AuditFiles.open(config.dataDir().resolve("audit")));
         ProcessMonitor monitor = startMonitoring(config, audit);

@@ -91,7 +91,7 @@ public final class GatewayCommand implements Callable<Integer> {
 
     private static Address address(String text) {
         try {
-            return Address.parse(text);
+            return Address.parse(text).withoutBrackets();
         } catch (IllegalArgumentException e) {
             throw new ConfigException(String.valueOf(e.getMessage()));
         }

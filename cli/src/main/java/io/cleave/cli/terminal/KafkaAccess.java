@@ -8,6 +8,7 @@ import io.cleave.core.ring.Address;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.NodeView;
 import io.cleave.server.util.ConfigException;
+import io.cleave.server.util.UnpackedLibraries;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -79,6 +80,7 @@ public final class KafkaAccess {
 
     /** It creates no topic, commits nothing by itself, and fails rather than skip records. */
     public KafkaConsumer<byte[], byte[]> consumer(@Nullable String group) {
+        UnpackedLibraries.avoidNoexec();
         Map<String, Object> settings = settings();
         settings.put("allow.auto.create.topics", false);
         settings.put("enable.auto.commit", false);

@@ -23,6 +23,15 @@ public record Address(String host, int port, long disk) {
         return new Address(hostAndPort.substring(0, colon), Integer.parseInt(port));
     }
 
+    /** An IPv6 address may be written with brackets or without. Certificates and Kafka's clients take it without. */
+    public static String withoutBrackets(String host) {
+        return host.startsWith("[") && host.endsWith("]") ? host.substring(1, host.length() - 1) : host;
+    }
+
+    public Address withoutBrackets() {
+        return new Address(withoutBrackets(host), port, disk);
+    }
+
     public Address onDisk(long id) {
         return new Address(host, port, id);
     }
@@ -34,6 +43,6 @@ public record Address(String host, int port, long disk) {
 
     @Override
     public String toString() {
-        return host + ":" + port;
+        return (host.contains(":") ? "[" + withoutBrackets(host) + "]" : host) + ":" + port;
     }
 }

@@ -129,7 +129,7 @@ public final class Config {
         return new NodeInfo(
                 id,
                 machine,
-                advertised(Setting.KAFKA_PORT),
+                advertised(Setting.KAFKA_PORT).withoutBrackets(),
                 advertised(Setting.PEER_PORT).onDisk(disk),
                 advertised(Setting.BOOKIE_PORT).onDisk(disk));
     }

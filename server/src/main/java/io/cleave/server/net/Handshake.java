@@ -1,8 +1,10 @@
 package io.cleave.server.net;
 
+import io.cleave.common.HostNames;
 import io.cleave.server.security.Keys;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -25,8 +27,12 @@ public final class Handshake extends HelloReader {
     }
 
     /** For a channel that is about to connect. Whatever handlers it has already see only what follows the hello. */
-    public static void call(Channel channel, Optional<Keys> keys, Hello ours) {
-        new Handshake(ours, unused -> {}).install(channel, keys, Keys.Side.CALLING_MEMBERS);
+    public static void call(Channel channel, Optional<Keys> keys, Hello ours, HostNames names) {
+        Runnable tryAnotherAddress = names.onFailure(ours.to());
+        ChannelFutureListener failed = closed -> tryAnotherAddress.run();
+        channel.closeFuture().addListener(failed);
+        new Handshake(ours, proved -> proved.closeFuture().removeListener(failed))
+                .install(channel, keys, Keys.Side.CALLING_MEMBERS);
     }
 
     /** For a channel that has just been accepted. */

@@ -28,7 +28,9 @@ import io.cleave.server.metrics.Monitored;
 import io.cleave.server.metrics.Samples;
 import io.cleave.server.util.ConfigException;
 import io.cleave.server.util.IntervalLimiter;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -115,7 +117,9 @@ public final class NodeRole implements Monitored, AutoCloseable {
     }
 
     private static boolean isOnLoopback(Config config) {
-        return config.nodeInfo().peer().host().startsWith("127.");
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(
+                config.nodeInfo().peer().host());
+        return literal != null && literal.isLoopbackAddress();
     }
 
     public static NodeRole start(ProcessContext process) {

@@ -20,6 +20,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
@@ -52,6 +54,7 @@ public final class Peers implements Network, AutoCloseable {
     private final Address self;
     private final Optional<Keys> keys;
     private final EventLoopGroup thread = Sockets.threads("peers", 1);
+    private final HostNames names;
     private final Bootstrap dialer;
     private final Semaphore room = new Semaphore(MAX_QUEUED_SENDS);
     private final List<BiConsumer<Address, Message>> handlers = new CopyOnWriteArrayList<>();
@@ -79,6 +82,7 @@ public final class Peers implements Network, AutoCloseable {
 
     Peers(Address local, Address self, ClusterIdentity identity, Optional<Keys> keys, HostNames names) {
         this.keys = keys;
+        this.names = names;
         keys.ifPresent(own ->
                 List.of(Keys.Side.SERVING_MEMBERS, Keys.Side.CALLING_MEMBERS).forEach(own::prepare));
         this.identity = identity;
@@ -120,7 +124,10 @@ public final class Peers implements Network, AutoCloseable {
     public void onVanished(Predicate<Address> wanted, Consumer<Address> handler) {
         onHangUp = peer -> {
             if (wanted.test(peer)) {
-                new PortProbe(helloTo(peer), keys, dialer, () -> handler.accept(peer)).attempt();
+                names.all(peer.host())
+                        .thenAccept(addresses -> new PortProbe(
+                                        helloTo(peer), addresses, keys, dialer, () -> handler.accept(peer))
+                                .attempt());
             }
         };
     }
@@ -189,14 +196,41 @@ public final class Peers implements Network, AutoCloseable {
     }
 
     /**
-     * Asks the process at {@code peer} which cluster its data folder belongs to. Blocks for a few seconds at most.
+     * Asks the process at {@code peer} which cluster its data folder belongs to. Blocks for a few seconds at most. If the name
+     * has several addresses, the processes at all of them must say that they have none.
      *
      * @return empty if it has never been part of one
      * @throws IOException if it didn't say, which proves nothing
      */
     public String clusterIdAt(Address peer) throws IOException {
+        IOException silence = null;
+        for (InetAddress address : addressesOf(peer)) {
+            try {
+                String id = clusterIdAt(peer, address);
+                if (!id.isEmpty()) {
+                    return id;
+                }
+            } catch (IOException e) {
+                silence = e;
+            }
+        }
+        if (silence != null) {
+            throw silence;
+        }
+        return "";
+    }
+
+    private List<InetAddress> addressesOf(Address peer) throws IOException {
+        try {
+            return names.all(peer.host()).join();
+        } catch (CompletionException e) {
+            throw new IOException("no address has the name " + peer.host(), e);
+        }
+    }
+
+    private String clusterIdAt(Address peer, InetAddress address) throws IOException {
         try (Socket socket = Keys.socketToMember(keys)) {
-            socket.connect(new InetSocketAddress(peer.host(), peer.port()), Transport.TIMEOUT_MS);
+            socket.connect(new InetSocketAddress(address, peer.port()), Transport.TIMEOUT_MS);
             socket.setSoTimeout(2 * Transport.TIMEOUT_MS);
             DataInputStream in = new DataInputStream(socket.getInputStream());
             int length = in.readInt();
@@ -256,7 +290,7 @@ public final class Peers implements Network, AutoCloseable {
                 .handler(initializer(channel -> {
                     Connection.install(
                             channel, SENDER_IDLE, arriving, identity::clusterId, this::deliver, unused -> {});
-                    Handshake.call(channel, keys, hello);
+                    Handshake.call(channel, keys, hello, names);
                 }))
                 .connect(peer.host(), peer.port());
         Link link = new Link(connecting, hello, leaving, buffers);

@@ -8,6 +8,8 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import java.net.ConnectException;
+import java.net.InetAddress;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
@@ -20,13 +22,15 @@ final class PortProbe {
     private static final int ATTEMPTS = 3;
 
     private final Hello ours;
+    private final List<InetAddress> addresses;
     private final Optional<Keys> keys;
     private final Bootstrap dialer;
     private final Runnable ifGone;
     private int attemptsLeft = ATTEMPTS;
 
     /** @param ours names the peer, and is only compared with the answer */
-    PortProbe(Hello ours, Optional<Keys> keys, Bootstrap dialer, Runnable ifGone) {
+    PortProbe(Hello ours, List<InetAddress> addresses, Optional<Keys> keys, Bootstrap dialer, Runnable ifGone) {
+        this.addresses = addresses;
         this.ours = ours;
         this.keys = keys;
         this.dialer = dialer;
@@ -39,16 +43,25 @@ final class PortProbe {
         }
         ChannelFuture connecting = dialer.clone()
                 .handler(new Listening())
-                .connect(ours.to().host(), ours.to().port());
+                .connect(addresses.get(0), ours.to().port());
         connecting.addListener(done -> {
             if (done.isSuccess()) {
                 linger(connecting.channel(), this::attempt);
             } else if (isRefusal(done.cause())) {
-                ifGone.run();
+                notHere();
             } else {
                 attempt();
             }
         });
+    }
+
+    /** It has gone only if it is at none of its name's addresses. */
+    private void notHere() {
+        if (addresses.size() == 1) {
+            ifGone.run();
+        } else {
+            new PortProbe(ours, addresses.subList(1, addresses.size()), keys, dialer, ifGone).attempt();
+        }
     }
 
     private static void linger(Channel channel, Runnable ifHungUpOn) {
@@ -61,7 +74,7 @@ final class PortProbe {
         });
     }
 
-    /** A timeout and a lack of local ports have the same class, and say nothing of the peer. */
+    /** A timeout and a lack of local ports have the same class, and say nothing of the peer. The launchers keep the text in English. */
     static boolean isRefusal(Throwable failure) {
         return failure instanceof ConnectException
                 && String.valueOf(failure.getMessage()).contains("refused");
@@ -78,7 +91,7 @@ final class PortProbe {
             if (ours.objectionTo(theirs).isPresent()) {
                 attemptsLeft = 0;
                 context.close();
-                ifGone.run();
+                notHere();
             }
         }
     }

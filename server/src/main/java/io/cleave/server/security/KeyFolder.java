@@ -2,6 +2,7 @@ package io.cleave.server.security;
 
 import io.cleave.common.Credentials;
 import io.cleave.core.access.Right;
+import io.cleave.core.ring.Address;
 import io.cleave.server.util.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,7 +59,7 @@ public record KeyFolder(Path path) {
 
     /** The {@code security.dir} of the processes whose {@code host} this is. */
     public Path serverFolder(String host) {
-        return path.resolve("servers").resolve(host);
+        return path.resolve("servers").resolve(Address.withoutBrackets(host));
     }
 
     /** Gives a host a new key and certificate, in place of any that it had. */
@@ -68,7 +69,7 @@ public record KeyFolder(Path path) {
 
     /** The {@code --security-dir} of the gateways that clients reach at this host. */
     public Path gatewayFolder(String host) {
-        return serverFolder(host + "+gateway");
+        return serverFolder(Address.withoutBrackets(host) + "+gateway");
     }
 
     /** Like {@link #addHost}, but the certificate doesn't make its holder a member of the cluster. */
@@ -76,14 +77,16 @@ public record KeyFolder(Path path) {
         return issue(host, true);
     }
 
-    private Path issue(String host, boolean forGateway) {
+    private Path issue(String given, boolean forGateway) {
+        String host = Address.withoutBrackets(given);
         if (!host.matches("[\\w:][\\w.:-]*")) {
-            throw new ConfigException("'" + host + "' is not a host's name or address");
+            throw new ConfigException("'" + given + "' is not a host's name or address");
         }
         Path folder = forGateway ? gatewayFolder(host) : serverFolder(host);
         try {
             Authority authority = Authority.parse(Files.readString(path.resolve(AUTHORITY_KEY)));
-            List<String> names = host.equals("127.0.0.1") ? List.of(host, "localhost") : List.of(host);
+            List<String> names =
+                    host.equals("127.0.0.1") || host.equals("::1") ? List.of(host, "localhost") : List.of(host);
             write(
                     folder.resolve(Keys.IDENTITY),
                     forGateway ? authority.issueForGateway(names) : authority.issue(names));

@@ -1,7 +1,11 @@
 package io.cleave.server.store;
 
+import io.cleave.common.HostNames;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.Collection;
+import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.apache.zookeeper.client.ConnectStringParser;
 import org.apache.zookeeper.client.HostProvider;
@@ -15,7 +19,17 @@ record MemberRotation(HostProvider stock, Consumer<InetSocketAddress> onTry) imp
     private static final long REST_MS = 100;
 
     MemberRotation(String members, Consumer<InetSocketAddress> onTry) {
-        this(new StaticHostProvider(new ConnectStringParser(members).getServerAddresses()), onTry);
+        this(
+                new StaticHostProvider(new ConnectStringParser(members).getServerAddresses(), MemberRotation::lookUp),
+                onTry);
+    }
+
+    private static InetAddress[] lookUp(String host) throws UnknownHostException {
+        try {
+            return HostNames.SYSTEM.all(host).join().toArray(InetAddress[]::new);
+        } catch (CompletionException neverFound) {
+            throw new UnknownHostException(host);
+        }
     }
 
     @Override

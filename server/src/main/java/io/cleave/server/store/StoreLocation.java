@@ -1,5 +1,6 @@
 package io.cleave.server.store;
 
+import io.cleave.common.HostNames;
 import io.cleave.core.ring.Address;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
@@ -62,7 +63,7 @@ public record StoreLocation(List<String> members, String root) {
     private Set<InetSocketAddress> resolved() {
         return members.stream()
                 .map(Address::parse)
-                .map(member -> new InetSocketAddress(member.host(), member.port()))
+                .map(HostNames.SYSTEM::resolve)
                 .collect(Collectors.toSet());
     }
 

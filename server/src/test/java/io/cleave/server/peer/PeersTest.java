@@ -106,7 +106,7 @@ class PeersTest {
     @Test
     void aSlowNameServerHoldsUpOnlyTheMessagesThatNeedIt() throws IOException {
         CompletableFuture<InetAddress> answer = new CompletableFuture<>();
-        names = new HostNames(host -> answer.join());
+        names = new HostNames(host -> List.of(answer.join()));
         Peers sender = start("ours");
         Peers near = start("ours");
         Address named = new Address("slow.invalid", Ports.claim());
@@ -123,6 +123,27 @@ class PeersTest {
         await().until(() -> received.equals(List.of(new Gossip.Behind(1))));
         answer.complete(InetAddress.getByName("127.0.0.1"));
         await().until(() -> received.contains(new Gossip.Behind(2)));
+    }
+
+    @Test
+    void aPeerIsReachedAtAnyAddressOfItsNameAndHasVanishedOnlyFromAll() throws IOException {
+        names = new HostNames(host -> List.of(InetAddress.getByName("127.0.0.2"), InetAddress.getByName("127.0.0.1")));
+        Peers watcher = start("ours");
+        Set<Address> vanished = ConcurrentHashMap.newKeySet();
+        watcher.onVanished(peer -> true, vanished::add);
+        Address living = new Address("several.invalid", start("ours").self().port());
+        Address dead = new Address("several.invalid", Ports.claim());
+
+        sendUntilReceived(watcher, living, new Gossip.Behind(2));
+        assertThat(watcher.clusterIdAt(living)).isEqualTo("ours");
+        assertThatThrownBy(() -> watcher.clusterIdAt(
+                        new Address("several.invalid", start("").self().port())))
+                .isInstanceOf(IOException.class);
+        assertHangsUpOn(watcher, new Hello("ours", living, Hello.ANYBODY).toBytes(), new byte[] {-1});
+        assertHangsUpOn(watcher, new Hello("ours", dead, Hello.ANYBODY).toBytes(), new byte[] {-1});
+
+        await().until(() -> vanished.contains(dead));
+        assertThat(vanished).containsOnly(dead);
     }
 
     @Test

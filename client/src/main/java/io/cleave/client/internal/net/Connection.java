@@ -2,6 +2,7 @@ package io.cleave.client.internal.net;
 
 import io.cleave.client.internal.transport.Guest;
 import io.cleave.client.internal.transport.Transport;
+import io.cleave.common.HostNames;
 import io.cleave.common.ThrottleTimes;
 import io.cleave.core.Invariant;
 import io.cleave.core.Release;
@@ -46,6 +47,7 @@ final class Connection {
 
     private final ClientLoop engine;
     private final Address address;
+    private final Runnable tryAnotherAddress;
     private final int node;
     private final @Nullable Guest guest;
     private final Channel channel;
@@ -76,10 +78,12 @@ final class Connection {
         this.node = node;
         this.engine = engine;
         this.address = address;
+        tryAnotherAddress = HostNames.SYSTEM.onFailure(address);
         Login login = engine.login();
         ChannelFuture connecting = new Bootstrap()
                 .group(engine.loop())
                 .channel(NioSocketChannel.class)
+                .resolver(HostNames.SYSTEM.resolver())
                 .option(ChannelOption.TCP_NODELAY, true)
                 // Or the kernel would go on sending what we gave up on, and it could arrive after its own retry.
                 .option(ChannelOption.SO_LINGER, 0)
@@ -254,6 +258,9 @@ final class Connection {
             ended = true;
             open = false;
             quietSinceNanos = System.nanoTime();
+            if (!everAnswered) {
+                tryAnotherAddress.run();
+            }
             if (channel.isRegistered()) {
                 channel.close();
             }

@@ -1,6 +1,7 @@
 package io.cleave.server.admin.api;
 
 import io.cleave.common.Credentials;
+import io.cleave.common.HostNames;
 import io.cleave.core.coordinator.request.Basis;
 import io.cleave.core.metrics.LatencyHistory;
 import io.cleave.core.metrics.SplitLatency;
@@ -56,8 +57,11 @@ public final class AdminClient {
         long deadline = deadline();
         StatusView first = get("/v1/status", StatusView.class);
         int answered = preferred;
-        for (int step = 1; first.mayBeOld() && step < endpoints.size() && deadline - System.nanoTime() > 0; step++) {
+        int steps = endpoints.size()
+                * endpoints.stream().mapToInt(HostNames.SYSTEM::count).max().orElse(1);
+        for (int step = 1; first.mayBeOld() && step < steps && deadline - System.nanoTime() > 0; step++) {
             int turn = (answered + step) % endpoints.size();
+            HostNames.SYSTEM.onFailure(endpoints.get(turn)).run();
             try {
                 StatusView other = attempt(
                         endpoints.get(turn), "GET", "/v1/status", headers, NO_BODY, left(deadline), StatusView.class);
@@ -262,12 +266,14 @@ public final class AdminClient {
 
     private <T> T call(long deadline, BiFunction<Address, Duration, T> attempt) {
         for (int turn = preferred; ; turn = (turn + 1) % endpoints.size()) {
+            Runnable tryAnotherAddress = HostNames.SYSTEM.onFailure(endpoints.get(turn));
             try {
                 T answer = attempt.apply(endpoints.get(turn), left(deadline));
                 preferred = turn;
                 return answer;
             } catch (AdminException e) {
                 preferred = (turn + 1) % endpoints.size();
+                tryAnotherAddress.run();
                 boolean lastChance = deadline - System.nanoTime() < 2 * BETWEEN_ATTEMPTS.toNanos();
                 if (e.isFinal() || lastChance || Thread.currentThread().isInterrupted()) {
                     throw e;

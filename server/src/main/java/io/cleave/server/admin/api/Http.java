@@ -1,10 +1,12 @@
 package io.cleave.server.admin.api;
 
+import io.cleave.common.HostNames;
 import io.cleave.core.ring.Address;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.URI;
 import java.time.Duration;
@@ -61,13 +63,7 @@ public final class Http {
             byte[] body,
             Duration timeout)
             throws IOException {
-        HttpURLConnection connection =
-                (HttpURLConnection) URI.create((tls == null ? "http://" : "https://") + to + path)
-                        .toURL()
-                        .openConnection(Proxy.NO_PROXY);
-        if (connection instanceof HttpsURLConnection secure) {
-            secure.setSSLSocketFactory(tls);
-        }
+        HttpURLConnection connection = open(tls, to, path);
         connection.setInstanceFollowRedirects(false);
         connection.setRequestMethod(method);
         connection.setConnectTimeout(CONNECT_TIMEOUT_MS);
@@ -85,5 +81,21 @@ public final class Http {
             return new Reply(
                     status, String.valueOf(connection.getContentType()), in == null ? new byte[0] : in.readAllBytes());
         }
+    }
+
+    /** The JDK would take only the first address of a name. Plain HTTP goes to any other by its number. */
+    private static HttpURLConnection open(@Nullable SSLSocketFactory tls, Address to, String path) throws IOException {
+        InetSocketAddress chosen = HostNames.SYSTEM.resolve(to);
+        boolean isFirst = HostNames.SYSTEM.count(to) == 1 || chosen.equals(new InetSocketAddress(to.host(), to.port()));
+        Address inUrl =
+                isFirst || tls != null ? to : new Address(chosen.getAddress().getHostAddress(), to.port());
+        HttpURLConnection connection =
+                (HttpURLConnection) URI.create((tls == null ? "http://" : "https://") + inUrl + path)
+                        .toURL()
+                        .openConnection(Proxy.NO_PROXY);
+        if (tls != null) {
+            ((HttpsURLConnection) connection).setSSLSocketFactory(isFirst ? tls : new SocketsTo(chosen, tls));
+        }
+        return connection;
     }
 }

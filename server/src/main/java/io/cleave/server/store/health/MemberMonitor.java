@@ -1,5 +1,6 @@
 package io.cleave.server.store.health;
 
+import io.cleave.common.HostNames;
 import io.cleave.core.ring.Address;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
@@ -136,7 +137,7 @@ public final class MemberMonitor implements AutoCloseable {
         private MemberHealth.State ask() {
             try (Socket socket = ServerReport.newSocket(settings)) {
                 socket.setSoTimeout(TIMEOUT_MS);
-                InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+                InetSocketAddress resolved = HostNames.SYSTEM.resolve(address);
                 long beganAt = System.nanoTime();
                 socket.connect(resolved, TIMEOUT_MS);
                 connectMs[Math.floorMod(connections++, connectMs.length)] = (System.nanoTime() - beganAt) / 1_000_000;

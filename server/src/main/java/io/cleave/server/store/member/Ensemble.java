@@ -1,5 +1,6 @@
 package io.cleave.server.store.member;
 
+import io.cleave.common.HostNames;
 import io.cleave.core.ring.Address;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
@@ -78,6 +79,6 @@ record Ensemble(List<Address> members, int self, Optional<Keys> keys, String roo
     }
 
     private static InetSocketAddress address(Address member, int offset) {
-        return new InetSocketAddress(member.host(), member.port() + offset);
+        return HostNames.SYSTEM.resolve(new Address(member.host(), member.port() + offset));
     }
 }

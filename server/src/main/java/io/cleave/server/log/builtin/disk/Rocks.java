@@ -1,10 +1,14 @@
 package io.cleave.server.log.builtin.disk;
 
+import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import io.cleave.server.util.UnpackedLibraries;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -14,6 +18,7 @@ import org.rocksdb.Cache;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.LRUCache;
+import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -47,6 +52,17 @@ final class Rocks implements AutoCloseable {
     }
 
     static {
+        try {
+            // Under a fixed name if it is given a folder, which several processes may share.
+            Optional<Path> elsewhere = UnpackedLibraries.elsewhere();
+            if (elsewhere.isPresent()) {
+                Path own = Files.createTempDirectory(elsewhere.get(), "rocksdb");
+                NativeLibraryLoader.getInstance().loadLibrary(own.toString());
+                MoreFiles.deleteRecursively(own, RecursiveDeleteOption.ALLOW_INSECURE);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
         RocksDB.loadLibrary();
         UnpackedLibraries.deleteFiles();
     }

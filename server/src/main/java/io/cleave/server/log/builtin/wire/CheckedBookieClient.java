@@ -80,7 +80,7 @@ final class CheckedBookieClient extends BookieClientImpl {
     private static BookieSocketAddress resolve(BookieId bookie) {
         BookieSocketAddress named = Bookies.resolve(bookie);
         return HostNames.SYSTEM
-                .lastKnown(named.getHostName())
+                .lastKnown(Bookies.addressOf(bookie))
                 .map(address -> new BookieSocketAddress(address.getHostAddress(), named.getPort()))
                 .orElseThrow(
                         () -> new BookieIdNotResolvedException(bookie, new UnknownHostException(named.getHostName())));
@@ -112,7 +112,10 @@ final class CheckedBookieClient extends BookieClientImpl {
             @Override
             public void handlerAdded(ChannelHandlerContext context) {
                 Handshake.call(
-                        context.channel(), keys, new Hello(clusterId.get(), Hello.ANYBODY, Bookies.addressOf(bookie)));
+                        context.channel(),
+                        keys,
+                        new Hello(clusterId.get(), Hello.ANYBODY, Bookies.addressOf(bookie)),
+                        HostNames.SYSTEM);
             }
         };
     }
