@@ -11,7 +11,6 @@ connection to a bookie uses the name's last address while it is looked up again.
 
 **The cost.** After a name has moved, the first connection to that bookie may go to the old address. It fails there, at the handshake if not before, and the next goes to the new one.
 
-**The tests.** `PeersTest.aSlowNameServerHoldsUpOnlyTheMessagesThatNeedIt` and `HostNamesTest`. The clients of the store and of a stock BookKeeper cluster, the gateway and
-the Java client look names up as before.
+**The tests.** `PeersTest.aSlowNameServerHoldsUpOnlyTheMessagesThatNeedIt` and `HostNamesTest`. The store's clients, the gateway and the Java client [were changed later](../real-networks.md). The client of a stock BookKeeper cluster looks names up as before.
 
 **What was run.** Both tests, and the first also with the lookups on the links' thread, where it fails. No real name server was slowed.

@@ -9,6 +9,8 @@ import io.cleave.lab.net.Sandbox;
 import io.cleave.lab.os.LabException;
 import io.cleave.lab.os.Programs;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,6 +30,10 @@ public final class Needs {
     public static void tunnels() {
         namespaces();
         need(Files.isWritable(Path.of("/dev/net/tun")), "needs access to /dev/net/tun");
+    }
+
+    public static void ipv6() throws IOException {
+        need(NetworkInterface.getByInetAddress(InetAddress.getByName("::1")) != null, "needs the address ::1");
     }
 
     public static void cores(int count) {
