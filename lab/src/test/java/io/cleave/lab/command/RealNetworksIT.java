@@ -45,7 +45,7 @@ class RealNetworksIT {
         Path hosts =
                 Files.writeString(folder.resolve("hosts"), "127.0.0.9 localhost other\n127.0.0.1 localhost other\n");
         List<String> jvm = List.of("-Djdk.net.hosts.file=" + hosts);
-        String secure = " --ca %s/ca.pem --token-file %1$s/admin.token".formatted(keys);
+        String secure = " --ca %s/ca.pem --token-file %1$s/operator.token".formatted(keys);
 
         run(jvm, "node list --timeout 90s --admin localhost:" + adminPort + secure)
                 .succeeded();
@@ -67,13 +67,13 @@ class RealNetworksIT {
         startServer("::1", "");
         String admin = " --timeout 90s --admin ::1:" + adminPort;
 
-        run(ARABIC, "topic produce orders hello" + admin).succeeded();
+        String bootstrap = " --timeout 90s --bootstrap [::1]:" + kafkaPort;
+        run(ARABIC, "topic produce orders hello" + bootstrap).succeeded();
 
         assertThat(run(ARABIC, "node list" + admin).succeeded().output())
                 .contains("[::1]:" + kafkaPort)
                 .matches("\\p{ASCII}*");
-        assertThat(run(ARABIC, "topic list --bootstrap [::1]:" + kafkaPort).output())
-                .contains("orders");
+        assertThat(run(ARABIC, "topic list" + bootstrap).output()).contains("orders");
         run(ARABIC, "keys create %s/keys --hosts [::1]".formatted(folder)).succeeded();
         assertThat(folder.resolve("keys/servers/::1")).isDirectory();
     }
