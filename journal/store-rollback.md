@@ -144,3 +144,18 @@ One thing did change in full-restart: nodes that are cut off from the store no l
   [The mend](#topics-that-moved-in-the-lost-history) is above.
 - **A session could be locked out for good.** ZooKeeper turns away a client that has seen a later transaction, and the client goes on trying. A session that has been
   without a connection for two leases is now replaced.
+
+## Drained nodes in the simulation's precondition
+
+With 4,000 seeds instead of 400, two simulations failed about once in 900 seeds, at 5ad369d too: `RollbackSimulationTest#putting*` ("table version 35 has two
+meanings") and `SecondStoreSimulationTest#only*` ("a copy of the store took Commit"). The first guess was a hole in `WitnessQuorum`. In each of the four traces that
+were read, a node had been drained and owned nothing.
+
+Since 196869a3 the quorum doesn't wait for such a node, because it may be switched off. The simulations still counted it when they decided what to expect.
+
+- With two stores, the test predicted the wrong winner. Only one store changed, which is the promise.
+- With an older store, three of five nodes remembered more, but one of the three was drained. The other two of the four undrained nodes were half, and confirmed the store. That is
+  the documented limit, in which half of the nodes never saw the lost changes and the rest are away.
+
+Making the quorum count drained nodes again would satisfy the old test, but with two of five drained and switched off, one dead machine would then stop the cluster.
+So the tests now leave drained nodes out in the same cases, and the rollback test waits until most nodes have evidence by both counts. All seven scenarios passed 4,000 seeds after that.

@@ -69,8 +69,9 @@ final class StoreSimulation {
                 .toList();
     }
 
-    List<NodeHost> nodesCountedOnBy(Table table) {
+    List<NodeHost> nodesCountedOnBy(Table table, boolean drainedToo) {
         return table.members().stream()
+                .filter(member -> drainedToo || !isDrained(member, table))
                 .map(Member::incarnation)
                 .filter(incarnation -> !table.isBuried(incarnation))
                 .map(cluster::hostOf)
@@ -219,8 +220,13 @@ final class StoreSimulation {
 
     List<NodeHost> nodesCountedOnAroundAMove(Table table) {
         return table.members().stream()
-                .filter(member -> !member.draining() || !table.isBuried(member.incarnation()))
+                .filter(member -> !isDrained(member, table))
                 .map(member -> cluster.nodes.get(member.id()))
                 .toList();
+    }
+
+    private static boolean isDrained(Member member, Table table) {
+        return member.draining()
+                && (table.isBuried(member.incarnation()) || !table.reliesOnLogOf(member.incarnation()));
     }
 }
