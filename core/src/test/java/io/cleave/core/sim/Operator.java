@@ -4,6 +4,7 @@ import io.cleave.core.coordinator.request.Cut;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.TopicNames;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
@@ -29,6 +30,14 @@ public final class Operator {
     public void stop() {
         working = false;
         release();
+    }
+
+    /** It goes on asking until the table has the newest level. */
+    void raiseFormatLevel() {
+        if (cluster.store.table().formatLevel() < FormatLevel.newest()) {
+            ask(new OperatorRequest.RaiseFormatLevel(FormatLevel.newest(), "operator"));
+            world.after(500 * World.MS, this::raiseFormatLevel);
+        }
     }
 
     private void release() {

@@ -3,6 +3,7 @@ package io.cleave.core.sim;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
+import io.cleave.core.table.FormatLevel;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,13 @@ final class Simulation {
     private Simulation() {}
 
     static Reach run(long seed, @Nullable Consumer<String> trace) {
+        return run(seed, FormatLevel.newest(), trace);
+    }
+
+    /** @param foundedAt the format level. If it is an earlier one, the operator raises it at some point among the faults. */
+    static Reach run(long seed, int foundedAt, @Nullable Consumer<String> trace) {
         World world = new World(seed, trace);
-        ClusterShape shape = ClusterShape.draw(world);
+        ClusterShape shape = ClusterShape.draw(world).foundedAt(foundedAt);
         BackgroundFaults background = BackgroundFaults.draw(world);
         world.trace(() -> shape + " " + background);
         Cluster cluster = new Cluster(world, shape);
@@ -35,6 +41,9 @@ final class Simulation {
             world.runFor(12 * shape.patience().nodeTimeout().toNanos());
         }
         Operator operator = new Operator(cluster, cluster.traffic.topics(), world.between(100 * MS, SECOND));
+        if (foundedAt < FormatLevel.newest()) {
+            world.after(world.between(MS, 10 * SECOND), operator::raiseFormatLevel);
+        }
         if (calmAtFirst) {
             world.runFor(world.between(MS, SECOND));
             // If any machine has two nodes, the first one's has.
@@ -52,6 +61,12 @@ final class Simulation {
 
         operator.stop();
         cluster.heal();
+        if (foundedAt < FormatLevel.newest()) {
+            cluster.await(
+                    "the format level is raised",
+                    () -> cluster.store.table().formatLevel() == FormatLevel.newest(),
+                    Cluster.RECOVERY_BOUND);
+        }
         cluster.settleAndReadBack();
         if (world.chance(0.5)) {
             cluster.restartEverything();

@@ -2,6 +2,7 @@ package io.cleave.core.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.table.FormatLevel;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,14 @@ class SimulationTest {
         if (!Seeds.isReplay()) {
             assertThat(tally.seedsReaching).containsOnlyKeys(ProtocolStep.values());
         }
+    }
+
+    @Test
+    void raisingTheFormatLevelAmongTheFaultsBreaksNoPromise() throws IOException {
+        Seeds.runAll(
+                500,
+                "mvn -pl core test -Dtest=SimulationTest#raising*",
+                (seed, trace) -> Simulation.run(seed, FormatLevel.FIRST, trace));
     }
 
     @Test
