@@ -20,6 +20,7 @@ import io.cleave.cli.split.SplitCommands;
 import io.cleave.cli.terminal.ExitCodes;
 import io.cleave.cli.terminal.KafkaAccess;
 import io.cleave.cli.terminal.Terminal;
+import io.cleave.cli.topic.FamilyCommands;
 import io.cleave.cli.topic.TopicCommands;
 import io.cleave.core.Release;
 import io.cleave.server.admin.api.AdminException;
@@ -47,6 +48,7 @@ import picocli.CommandLine.ScopeType;
             RetentionCommands.class,
             NodeCommands.class,
             TopicCommands.class,
+            FamilyCommands.class,
             GroupCommands.class,
             RingCommands.class,
             FormatCommands.class,

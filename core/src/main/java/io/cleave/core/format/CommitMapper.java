@@ -57,6 +57,10 @@ final class CommitMapper {
             proto.getRaiseFormatLevelBuilder().setFormatLevel(raise.formatLevel());
         } else if (change instanceof Change.PutRetention put) {
             proto.setPutRetention(TableMapper.toProto(put.retention()));
+        } else if (change instanceof Change.PutFamily put) {
+            proto.setPutFamily(TableMapper.toProto(put.family()));
+        } else if (change instanceof Change.DropFamily drop) {
+            proto.setDropFamily(drop.prefix());
         } else if (change instanceof Change.PutToken put) {
             proto.setPutToken(TokenMapper.toProto(put.token()));
         } else if (change instanceof Change.Ordered ordered) {
@@ -76,6 +80,8 @@ final class CommitMapper {
             case PUT_PARTITION -> fromProto(proto.getPutPartition());
             case PUT_SPLIT -> fromProto(proto.getPutSplit());
             case PUT_RETENTION -> new Change.PutRetention(TableMapper.fromProto(proto.getPutRetention()));
+            case PUT_FAMILY -> new Change.PutFamily(TableMapper.fromProto(proto.getPutFamily()));
+            case DROP_FAMILY -> new Change.DropFamily(proto.getDropFamily());
             case PUT_TOKEN -> new Change.PutToken(TokenMapper.fromProto(proto.getPutToken()));
             case PUT_POLICY -> fromProto(proto.getPutPolicy());
             case RAISE_FORMAT_LEVEL -> fromProto(proto.getRaiseFormatLevel());

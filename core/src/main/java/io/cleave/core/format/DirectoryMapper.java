@@ -348,6 +348,7 @@ final class DirectoryMapper {
                 .setId(listTopics.id())
                 .setRange(RingMapper.toProto(listTopics.range()))
                 .addAllPrefixes(listTopics.prefixes())
+                .addAllExcluded(listTopics.excluded())
                 .setLimit(listTopics.limit())
                 .build();
     }
@@ -357,6 +358,7 @@ final class DirectoryMapper {
                 proto.getId(),
                 RingMapper.fromProto(proto.getRange()),
                 List.copyOf(proto.getPrefixesList()),
+                List.copyOf(proto.getExcludedList()),
                 proto.getLimit());
     }
 

@@ -5,6 +5,7 @@ import static io.cleave.core.format.Format.map;
 import io.cleave.core.proto.TableProto;
 import io.cleave.core.table.Child;
 import io.cleave.core.table.EngineKind;
+import io.cleave.core.table.Family;
 import io.cleave.core.table.FormerRanges;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Leader;
@@ -39,6 +40,7 @@ public final class TableMapper {
                 .setPolicy(toProto(snapshot.policy()))
                 .setFormatLevel(snapshot.formatLevel())
                 .setRetention(toProto(snapshot.retention()))
+                .addAllFamilies(map(snapshot.families(), TableMapper::toProto))
                 .addAllTokens(map(snapshot.tokens(), TokenMapper::toProto))
                 .setTableEpoch(snapshot.tableEpoch())
                 .setCommitId(snapshot.commitId())
@@ -66,6 +68,7 @@ public final class TableMapper {
                 fromProto(proto.getPolicy()),
                 formatLevel,
                 fromProto(proto.getRetention()),
+                map(proto.getFamiliesList(), TableMapper::fromProto),
                 map(proto.getTokensList(), TokenMapper::fromProto),
                 proto.getTableEpoch(),
                 proto.getCommitId(),
@@ -336,5 +339,16 @@ public final class TableMapper {
                 proto.getWindowMs(),
                 proto.getCooldownMs(),
                 proto.getAtOnce());
+    }
+
+    static TableProto.Family toProto(Family family) {
+        return TableProto.Family.newBuilder()
+                .setPrefix(family.prefix())
+                .setUnlisted(family.unlisted())
+                .build();
+    }
+
+    static Family fromProto(TableProto.Family proto) {
+        return new Family(proto.getPrefix(), proto.getUnlisted());
     }
 }

@@ -11,11 +11,13 @@ import java.util.List;
  * Asks for one page of topics' names, in the order of their hashes.
  *
  * @param prefixes each name starts with one of these; the empty prefix matches all
+ * @param excluded no name starts with one of these
  * @param from the lowest hash. A hash means the same after any split or merge, so it serves as the cursor.
  * @param maxBytes the most for all the names together
  * @param timeout after this long, the page ends wherever the listing has got to
  */
-public record ListQuery(List<String> prefixes, long from, int maxNames, int maxBytes, Duration timeout) {
+public record ListQuery(
+        List<String> prefixes, List<String> excluded, long from, int maxNames, int maxBytes, Duration timeout) {
     public static final long START = Long.MIN_VALUE;
     public static final int MAX_PAGE_NAMES = 10_000;
     public static final int MAX_PAGE_BYTES = 1 << 20;
@@ -27,7 +29,7 @@ public record ListQuery(List<String> prefixes, long from, int maxNames, int maxB
     }
 
     public ListQuery(String prefix, long from, int maxNames, int maxBytes, Duration timeout) {
-        this(List.of(prefix), from, maxNames, maxBytes, timeout);
+        this(List.of(prefix), List.of(), from, maxNames, maxBytes, timeout);
     }
 
     /** The same query, for only those of its topics that a token may see. */
@@ -35,7 +37,11 @@ public record ListQuery(List<String> prefixes, long from, int maxNames, int maxB
         List<String> visible = prefixes.stream()
                 .flatMap(prefix -> scope.visibleUnder(prefix).stream())
                 .toList();
-        return new ListQuery(visible, from, maxNames, maxBytes, timeout);
+        return new ListQuery(visible, excluded, from, maxNames, maxBytes, timeout);
+    }
+
+    public ListQuery without(List<String> unlisted) {
+        return new ListQuery(prefixes, unlisted, from, maxNames, maxBytes, timeout);
     }
 
     /** For a caller that pages through the topics. */

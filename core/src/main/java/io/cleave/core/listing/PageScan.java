@@ -170,7 +170,8 @@ final class PageScan {
         question.awaitedNode = node;
         question.repeatAtNanos = nowNanos + REPEAT_AFTER_SILENCE_NANOS;
         network.send(
-                owner.info().peer(), new Directory.ListTopics(id, question.range, query.prefixes(), query.maxNames()));
+                owner.info().peer(),
+                new Directory.ListTopics(id, question.range, query.prefixes(), query.excluded(), query.maxNames()));
     }
 
     private static boolean isDue(Question question, long nowNanos) {

@@ -82,8 +82,13 @@ public sealed interface Directory extends Message {
         public record Offset(OffsetKey key, CommittedOffset committed) {}
     }
 
-    /** Asks the owner of the range's first hash for up to {@code limit} names, from the start of the range. */
-    record ListTopics(long id, HashRange range, List<String> prefixes, int limit) implements Directory {
+    /**
+     * Asks the owner of the range's first hash for up to {@code limit} names, from the start of the range.
+     *
+     * @param excluded prefixes that no name may have; none below format level 2
+     */
+    record ListTopics(long id, HashRange range, List<String> prefixes, List<String> excluded, int limit)
+            implements Directory {
         public NotListed refusal() {
             return new NotListed(id, range.first());
         }

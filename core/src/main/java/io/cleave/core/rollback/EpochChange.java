@@ -113,6 +113,7 @@ public final class EpochChange {
                 table.policy(),
                 table.formatLevel(),
                 retention,
+                table.families(),
                 table.tokens(),
                 epoch,
                 table.commitId(),

@@ -34,6 +34,11 @@ public sealed interface Change {
 
     record PutRetention(Retention retention) implements Change {}
 
+    /** Declares a family, or replaces the one with its prefix. Only from {@link FormatLevel#SECOND} on. */
+    record PutFamily(Family family) implements Change {}
+
+    record DropFamily(String prefix) implements Change {}
+
     /** Adds a token, or replaces the one with its digest. */
     record PutToken(Token token) implements Change {}
 

@@ -12,6 +12,7 @@ import java.util.List;
  * @param nextId above every partition and split id ever used
  * @param seededPartitions how many the ring began with
  * @param formatLevel the {@link FormatLevel} that the cluster writes
+ * @param families in the order of their prefixes
  * @param tokens those added, limited or revoked through the admin API, the last changed at the end
  * @param tableEpoch rises when an operator gives up a part of the table's history
  * @param commitId of the commit that made this version, which tells it from the same version of another history
@@ -31,6 +32,7 @@ public record Snapshot(
         Policy policy,
         int formatLevel,
         Retention retention,
+        List<Family> families,
         List<Token> tokens,
         long tableEpoch,
         long commitId,
@@ -52,6 +54,7 @@ public record Snapshot(
                 policy,
                 formatLevel,
                 retention,
+                families,
                 others,
                 tableEpoch,
                 commitId,

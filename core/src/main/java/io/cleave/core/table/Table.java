@@ -35,6 +35,7 @@ public final class Table {
             FormatLevel.FIRST,
             Retention.DEFAULT,
             List.of(),
+            List.of(),
             0,
             0,
             PastOrders.NONE,
@@ -109,6 +110,15 @@ public final class Table {
 
     public Retention retention() {
         return state.retention();
+    }
+
+    public List<Family> families() {
+        return state.families();
+    }
+
+    /** What Kafka's request for all topics leaves out. */
+    public List<String> unlistedPrefixes() {
+        return families().stream().filter(Family::unlisted).map(Family::prefix).toList();
     }
 
     /** The very same list until a token changes. */

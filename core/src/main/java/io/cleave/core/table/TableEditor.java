@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Applies one commit to a table, and checks the rules that no coordinator may break.
@@ -37,6 +38,7 @@ final class TableEditor {
     private Policy policy;
     private int formatLevel;
     private Retention retention;
+    private List<Family> families;
     private List<Token> tokens;
     private PastOrders pastOrders;
 
@@ -56,6 +58,7 @@ final class TableEditor {
         policy = before.policy();
         formatLevel = before.formatLevel();
         retention = before.retention();
+        families = before.families();
         tokens = before.tokens();
         pastOrders = before.pastOrders();
     }
@@ -83,6 +86,7 @@ final class TableEditor {
                 policy,
                 formatLevel,
                 retention,
+                families,
                 tokens,
                 before.tableEpoch(),
                 commit.id(),
@@ -127,6 +131,10 @@ final class TableEditor {
             policy = put.policy();
         } else if (change instanceof Change.PutRetention put) {
             retention = put.retention();
+        } else if (change instanceof Change.PutFamily put) {
+            putFamily(put.family());
+        } else if (change instanceof Change.DropFamily drop) {
+            dropFamily(drop.prefix());
         } else if (change instanceof Change.PutToken put) {
             putToken(put.token());
         } else if (change instanceof Change.Ordered ordered) {
@@ -141,6 +149,21 @@ final class TableEditor {
         } else {
             throw new IllegalStateException("no rule applies " + change);
         }
+    }
+
+    private void putFamily(Family family) {
+        Invariant.check(formatLevel >= FormatLevel.SECOND, "a family needs format level 2");
+        dropFamily(family.prefix());
+        Invariant.check(families.stream().noneMatch(family::overlaps), "families overlap");
+        families = Stream.concat(families.stream(), Stream.of(family))
+                .sorted(Comparator.comparing(Family::prefix))
+                .toList();
+    }
+
+    private void dropFamily(String prefix) {
+        families = families.stream()
+                .filter(family -> !family.prefix().equals(prefix))
+                .toList();
     }
 
     private void seed(Change.Seed seed) {

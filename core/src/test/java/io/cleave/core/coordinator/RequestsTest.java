@@ -8,6 +8,8 @@ import io.cleave.core.coordinator.request.OperatorAnswer.Reason;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Child;
+import io.cleave.core.table.Family;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Split;
@@ -34,6 +36,31 @@ class RequestsTest {
         stage.ask(new OperatorRequest.SetRetention(null, 1L << 40, true, "ada"));
         stage.ask(new OperatorRequest.SetRetention(30 * day, null, false, "ada"));
         assertThat(stage.table.retention()).isEqualTo(new Retention(30 * day, 1L << 40));
+    }
+
+    @Test
+    void familiesAreDeclaredOnceAndNeverOverlap() {
+        if (stage.table.formatLevel() < FormatLevel.SECOND) {
+            stage.ask(new OperatorRequest.RaiseFormatLevel(FormatLevel.SECOND, "ada"));
+        }
+        stage.ask(family("shipment."));
+        stage.ask(family("device."));
+        long version = stage.table.version();
+        stage.ask(family("device."));
+        assertThat(stage.table.version()).isEqualTo(version);
+
+        assertThat(stage.refused(family("ship"), OperatorAnswer.Reason.CONFLICT))
+                .contains("'shipment.'");
+        stage.refused(family("shipment.eu."), OperatorAnswer.Reason.CONFLICT);
+        stage.refused(family(""), OperatorAnswer.Reason.INVALID);
+        assertThat(stage.table.unlistedPrefixes()).containsExactly("device.", "shipment.");
+
+        stage.ask(new OperatorRequest.RemoveFamily("device.", "ada"));
+        assertThat(stage.table.unlistedPrefixes()).containsExactly("shipment.");
+    }
+
+    private static OperatorRequest family(String prefix) {
+        return new OperatorRequest.AddFamily(new Family(prefix, true), "ada");
     }
 
     @Test

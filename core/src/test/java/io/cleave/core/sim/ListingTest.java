@@ -66,6 +66,19 @@ class ListingTest {
         assertThat(listAtOnce(cluster, topics)).matches(page -> page.next().isPresent() && page.timedOut());
     }
 
+    @Test
+    void excludedTopicsAreLeftOutAndDoNotCountAgainstTheLimit() {
+        Cluster cluster = settled(new World(1, null), ClusterShape.plain());
+        List<String> ordinary = List.of("a", "ship", "shipments", "z.shipment.1");
+        create(cluster, ordinary);
+        create(cluster, IntStream.range(0, 5000).mapToObj(i -> "shipment." + i).toList());
+
+        ListPage page = listAtOnce(cluster, ordinary.size(), "other.", "shipment.");
+
+        assertThat(page.next()).isEmpty();
+        assertThat(page.names()).containsExactlyInAnyOrderElementsOf(ordinary);
+    }
+
     private static Cluster settled(World world, ClusterShape shape) {
         Cluster cluster = new Cluster(world, shape);
         cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
@@ -85,10 +98,13 @@ class ListingTest {
         assertThat(new HashSet<>(outcomes)).containsExactly(Outcome.OK);
     }
 
-    private static ListPage listAtOnce(Cluster cluster, int maxNames) {
+    private static ListPage listAtOnce(Cluster cluster, int maxNames, String... excluded) {
         List<ListPage> answer = new ArrayList<>();
         new ListingHost(cluster, "lister" + cluster.world.now())
-                .list(new ListQuery("", ListQuery.START, maxNames, 64 << 20, Duration.ofSeconds(10)), answer::add);
+                .list(
+                        new ListQuery("", ListQuery.START, maxNames, 64 << 20, Duration.ofSeconds(10))
+                                .without(List.of(excluded)),
+                        answer::add);
         cluster.await("the listing ends", () -> !answer.isEmpty(), Cluster.RECOVERY_BOUND);
         return answer.get(0);
     }

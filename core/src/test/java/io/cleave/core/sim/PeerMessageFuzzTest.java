@@ -43,7 +43,7 @@ class PeerMessageFuzzTest extends FuzzTarget {
                         List.of(TopicOrder.of(
                                 TopicAction.DELETE, PartitionRef.named("t").inLife(1)))),
                 new Directory.Managed(1, List.of(TopicResult.of(Outcome.OK))),
-                new Directory.ListTopics(1, HashRange.ALL, List.of("t"), 1),
+                new Directory.ListTopics(1, HashRange.ALL, List.of("t"), List.of(), 1),
                 new Directory.Listed(1, HashRange.ALL, List.of(new TopicInfo("t", 1, 1))),
                 new Directory.NotListed(1, 2),
                 new Control.StaleFence(1, 2));

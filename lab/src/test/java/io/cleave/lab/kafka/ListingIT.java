@@ -9,6 +9,7 @@ import io.cleave.client.TopicListPage;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.server.admin.api.AdminClient;
+import io.cleave.server.admin.api.FamilyView;
 import io.cleave.server.admin.api.TopicListView;
 import io.cleave.server.config.Setting;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.IntStream;
@@ -93,6 +95,28 @@ class ListingIT {
                     .containsOnlyKeys("b/2");
             assertThat(pageThrough(client, "a/")).containsExactlyInAnyOrder("a/1", "a/2");
             assertThat(pageThrough(stock.cluster().admin(), "b/")).containsExactlyInAnyOrder("b/1", "b/2");
+
+            AdminClient operator = stock.cluster().admin();
+            await().atMost(Stock.TIMEOUT)
+                    .until(() -> operator.status().problems().toString().contains("cleave family add"));
+            operator.addFamily(new FamilyView("b/", true));
+
+            await().atMost(Stock.TIMEOUT)
+                    .ignoreExceptions()
+                    .until(() -> admin.listTopics().names().get().equals(Set.of("a/1", "a/2")));
+            await().atMost(Stock.TIMEOUT)
+                    .until(() -> !operator.status().problems().toString().contains("cleave family add"));
+            assertThat(admin.describeTopics(List.of("b/2")).allTopicNames().get())
+                    .containsOnlyKeys("b/2");
+            assertThat(pageThrough(client, "b/")).containsExactlyInAnyOrder("b/1", "b/2");
+
+            client.delete("b/1").join();
+            assertThat(admin.listTopics().names().get())
+                    .as("a list under the limit")
+                    .containsOnly("a/1", "a/2");
+            assertThat(operator.removeFamily("b/")).isEmpty();
+            await().atMost(Stock.TIMEOUT)
+                    .until(() -> admin.listTopics().names().get().equals(Set.of("a/1", "a/2", "b/2")));
         }
     }
 

@@ -57,6 +57,10 @@ public final class Routes implements HttpService {
         RetentionApi retention = new RetentionApi(leaseHolder);
         json("GET /v1/retention", call -> retention.show());
         json("POST /v1/retention", retention::set);
+        FamilyApi families = new FamilyApi(leaseHolder);
+        json("GET /v1/families", call -> families.list());
+        json("POST /v1/families", families::add);
+        json("POST /v1/families/remove", families::remove);
         TokenApi tokens = new TokenApi(leaseHolder, keys);
         json("GET /v1/tokens", call -> tokens.list());
         json("POST /v1/tokens", tokens::add);

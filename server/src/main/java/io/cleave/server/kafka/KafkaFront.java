@@ -6,6 +6,7 @@ import io.cleave.core.log.Logs;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Quotas;
+import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.relay.Relaying;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
@@ -102,6 +103,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final ProduceApi produce;
     private final FetchApi fetch;
     private final ListOffsetsApi listOffsets;
+    private final TopicListApi lists;
     private final MetadataApi metadata;
     private final TopicAdminApi topicAdmin;
     private final AdminApis admin;
@@ -146,8 +148,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         TopicLister lister = new TopicLister(
                 context.peers(), SystemClock.INSTANCE, tables, context.tables()::refresh, listingThread);
         int maxListed = context.config().number(Setting.MAX_LISTED_TOPICS);
-        TopicListApi lists =
-                new TopicListApi(self, tables, lister, budgets.responses(), limits, maxListed, listingThread);
+        lists = new TopicListApi(self, tables, lister, budgets.responses(), limits, maxListed, listingThread);
         metadata = new MetadataApi(
                 self, tables, context.tables()::refresh, directory, lists, ringUpdates, ringWaits, budgets.responses());
         TopicCreator creator = new TopicCreator(directory);
@@ -196,6 +197,10 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         port.listen(listenOn);
         // Kafka's table of APIs loads some 500 classes, which the first appends to a restarted node would wait for.
         queryThreads.next().execute(Api::advertised);
+    }
+
+    public TurnedAway turnedAway() {
+        return new TurnedAway(lists.isRefusingClients(), port.isRefusingClients());
     }
 
     public void collect(Samples samples) {

@@ -14,6 +14,7 @@ import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.Relayed;
+import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Retention;
@@ -184,6 +185,10 @@ public final class NodeRole implements Monitored, AutoCloseable {
 
     public boolean expiryFails() {
         return logs.expiryFails();
+    }
+
+    public TurnedAway turnedAway() {
+        return front.turnedAway();
     }
 
     public LatencyTotal logWriteLatencies() {

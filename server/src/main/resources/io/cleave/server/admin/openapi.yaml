@@ -161,6 +161,35 @@ paths:
           description: As it now stands, or as a dry run would leave it.
           content: {application/json: {schema: {$ref: "#/components/schemas/RetentionView"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/families:
+    get:
+      summary: The declared families of topics
+      responses:
+        "200":
+          description: By prefix.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/FamilyView"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      summary: Declare a family, whose topics Kafka's request for all topics then leaves out. It needs format level 2
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/FamilyView"}}}
+      responses:
+        "200":
+          description: All families, as they now stand.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/FamilyView"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/families/remove:
+    post:
+      summary: Remove a family's declaration, so that its topics are listed again
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/FamilyRemoval"}}}
+      responses:
+        "200":
+          description: The other families.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/FamilyView"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/tokens:
     get:
       summary: The valid tokens, without their secrets
@@ -541,6 +570,15 @@ components:
         token: {$ref: "#/components/schemas/TokenView"}
         secret: {type: string, description: "empty unless the server has just made it; it is never shown again"}
         nodes_behind: {type: array, items: {type: integer}, description: "live nodes that hadn't confirmed the change after 2 s"}
+    FamilyView:
+      type: object
+      properties:
+        prefix: {type: string, description: "the start of its members' names"}
+        unlisted: {type: boolean, description: "whether Kafka's request for all topics leaves its members out; it must be true"}
+    FamilyRemoval:
+      type: object
+      properties:
+        prefix: {type: string}
     RetentionOrder:
       type: object
       properties:

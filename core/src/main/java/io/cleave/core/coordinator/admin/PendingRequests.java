@@ -174,6 +174,12 @@ public final class PendingRequests {
         if (waiting.request instanceof OperatorRequest.RaiseFormatLevel raise) {
             return formats.raise(raise.level(), draft, index.table());
         }
+        if (waiting.request instanceof OperatorRequest.AddFamily add) {
+            return FamilyChanges.add(add.family(), draft, index.table());
+        }
+        if (waiting.request instanceof OperatorRequest.RemoveFamily remove) {
+            return FamilyChanges.remove(remove.prefix(), draft, index.table());
+        }
         if (waiting.request instanceof OperatorRequest.AddToken add) {
             return TokenChanges.add(add, draft, index.table());
         }

@@ -41,6 +41,10 @@ record Subjects(List<String> set, List<String> assumed) {
             addIfGiven(retention.ageMs(), "retention/age", given);
             addIfGiven(retention.maxBytes(), "retention/size", given);
             return new Subjects(List.copyOf(given), List.of());
+        } else if (request instanceof OperatorRequest.AddFamily add) {
+            return setting("family/" + add.family().prefix());
+        } else if (request instanceof OperatorRequest.RemoveFamily remove) {
+            return setting("family/" + remove.prefix());
         } else if (request instanceof OperatorRequest.AddToken add) {
             return setting(name(add.token()));
         } else if (request instanceof OperatorRequest.RevokeToken revoke) {

@@ -1,6 +1,7 @@
 package io.cleave.core.coordinator.request;
 
 import io.cleave.core.access.Token;
+import io.cleave.core.table.Family;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Retention;
@@ -23,6 +24,9 @@ public sealed interface OperatorAnswer {
     record OfFormatLevel(int level) implements OperatorAnswer {}
 
     record OfRetention(Retention retention) implements OperatorAnswer {}
+
+    /** All of them, as they now stand. */
+    record OfFamilies(List<Family> families) implements OperatorAnswer {}
 
     record OfToken(Token token) implements OperatorAnswer {}
 

@@ -3,6 +3,7 @@ package io.cleave.core.coordinator.request;
 import io.cleave.core.access.Quota;
 import io.cleave.core.access.Scope;
 import io.cleave.core.access.Token;
+import io.cleave.core.table.Family;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Split;
@@ -62,6 +63,10 @@ public sealed interface OperatorRequest {
                     Objects.requireNonNullElse(maxBytes, current.maxBytes()));
         }
     }
+
+    record AddFamily(Family family, String who) implements OperatorRequest {}
+
+    record RemoveFamily(String prefix, String who) implements OperatorRequest {}
 
     record AddToken(Token token, String who) implements OperatorRequest {}
 

@@ -101,7 +101,8 @@ public final class NameScanner {
                     && !topic.isDeleted()
                     && topic.partition() == 0
                     && topic.partitioning().isPublished()
-                    && Scope.matches(question.prefixes(), topic.name())) {
+                    && Scope.matches(question.prefixes(), topic.name())
+                    && !Scope.matches(question.excluded(), topic.name())) {
                 topics.add(topic.info());
                 bytes += topic.name().length();
             }

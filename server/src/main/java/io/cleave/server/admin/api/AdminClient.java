@@ -166,6 +166,21 @@ public final class AdminClient {
         return post("/v1/retention", order, RetentionView.class);
     }
 
+    /** By prefix. */
+    public List<FamilyView> families() {
+        return List.of(get("/v1/families", FamilyView[].class));
+    }
+
+    /** Returns all families. */
+    public List<FamilyView> addFamily(FamilyView family) {
+        return List.of(post("/v1/families", family, FamilyView[].class));
+    }
+
+    /** Returns the other families. */
+    public List<FamilyView> removeFamily(String prefix) {
+        return List.of(post("/v1/families/remove", new FamilyRemoval(prefix), FamilyView[].class));
+    }
+
     /** The valid ones, by name. */
     public List<TokenView> tokens() {
         return List.of(get("/v1/tokens", TokenView[].class));

@@ -3,6 +3,7 @@ package io.cleave.server.kafka.api;
 import io.cleave.common.ListTags;
 import io.cleave.core.listing.ListPage;
 import io.cleave.core.listing.ListQuery;
+import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
@@ -37,7 +38,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Lists topics: all at once for a stock client, or a page at a time for Cleave's.
  *
- * <p>A stock client's list is whole, or its connection is closed. Metadata has no field for an error of the whole
+ * <p>A stock client's list has every topic outside the unlisted families, or its connection is closed. Metadata has no field for an error of the whole
  * response, and Kafka's admin client takes an entry with an error for a topic, so any other answer would pass for a
  * list.
  */
@@ -63,6 +64,8 @@ public final class TopicListApi {
     /** What a listing counts as against a token's quota. Every owner scans all its topics, however few the token may see. */
     private static final int LISTING_COST_BYTES = 256 << 10;
 
+    private record Refused(ListQuery query, long atNanos) {}
+
     private final NodeInfo self;
     private final Supplier<Table> tables;
     private final TopicLister lister;
@@ -77,6 +80,7 @@ public final class TopicListApi {
 
     private final Map<ListQuery, Long> refusedUntilNanos = new HashMap<>();
 
+    private volatile @Nullable Refused lastRefused;
     private boolean listing;
     private long startedAtNanos;
 
@@ -129,10 +133,28 @@ public final class TopicListApi {
 
     void listAll(KafkaRequest request) {
         request.on(thread, () -> {
-            waiting.computeIfAbsent(everything.within(request.access().scope()), query -> byVersion())
-                    .add(request);
+            enqueue(request);
             startListing();
         });
+    }
+
+    /** Whether it has refused a client lately for the number of topics, and no family has been declared since. From any thread. */
+    public boolean isRefusingClients() {
+        Refused last = lastRefused;
+        return last != null
+                && System.nanoTime() - last.atNanos() < TurnedAway.REPORTED_FOR.toNanos()
+                && isCurrent(last.query());
+    }
+
+    private boolean isCurrent(ListQuery query) {
+        return query.excluded().equals(tables.get().unlistedPrefixes());
+    }
+
+    private void enqueue(KafkaRequest request) {
+        ListQuery query = everything
+                .without(tables.get().unlistedPrefixes())
+                .within(request.access().scope());
+        waiting.computeIfAbsent(query, absent -> byVersion()).add(request);
     }
 
     private void startListing() {
@@ -141,7 +163,7 @@ public final class TopicListApi {
             ListQuery query = waiting.keySet().iterator().next();
             Queue<KafkaRequest> askers = Objects.requireNonNull(waiting.remove(query));
             if (refusedUntilNanos.containsKey(query)) {
-                refuseAsTooMany(askers);
+                refuseAsTooMany(query, askers);
             } else {
                 askers.element().access().principal().chargeAsIf(LISTING_COST_BYTES);
                 listing = true;
@@ -158,6 +180,11 @@ public final class TopicListApi {
     }
 
     private void listed(ListQuery query, ListPage page, Queue<KafkaRequest> askers) {
+        if (!isCurrent(query)) {
+            askers.forEach(this::enqueue);
+            finishListing();
+            return;
+        }
         if (page.next().isEmpty()
                 && page.topics().stream().mapToLong(TopicInfo::partitions).sum() <= everything.maxNames()) {
             ClusterMetadata metadata = new ClusterMetadata(self, tables.get());
@@ -172,7 +199,7 @@ public final class TopicListApi {
             askers.forEach(asker -> asker.hangUp(reason));
         } else {
             refusedUntilNanos.put(query, System.nanoTime() + REFUSAL_STANDS.toNanos());
-            refuseAsTooMany(askers);
+            refuseAsTooMany(query, askers);
         }
         finishListing();
     }
@@ -265,12 +292,13 @@ public final class TopicListApi {
         thread.schedule(resume, restNanos, TimeUnit.NANOSECONDS);
     }
 
-    private void refuseAsTooMany(Queue<KafkaRequest> askers) {
+    private void refuseAsTooMany(ListQuery query, Queue<KafkaRequest> askers) {
+        lastRefused = new Refused(query, System.nanoTime());
         if (warnings.isDue()) {
             LOG.warn(
                     "Refused to list all topics for a Kafka client, since they have more than {} partitions ({}) or their names"
-                            + " take more than {} MiB. Have the client name its topics, or page through them with"
-                            + " 'cleave topic list'.",
+                            + " take more than {} MiB. Leave the largest prefix out of the list with"
+                            + " 'cleave family add PREFIX --unlisted', or have the client name its topics.",
                     everything.maxNames(),
                     Setting.MAX_LISTED_TOPICS.key(),
                     everything.maxBytes() >> 20);

@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.login;
 
+import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
 import io.cleave.server.audit.AuditLog;
 import io.cleave.server.kafka.memory.IdleConnections;
@@ -43,6 +44,8 @@ public final class KafkaPort implements AutoCloseable {
     private final AtomicInteger connections = new AtomicInteger();
     private final PendingChannels unauthenticated;
     private final IntervalLimiter refusalWarnings = new IntervalLimiter(Duration.ofSeconds(1));
+
+    private volatile long reportedUntilNanos = System.nanoTime();
 
     public record Security(Keys keys, Authenticator authenticator) {}
 
@@ -88,6 +91,11 @@ public final class KafkaPort implements AutoCloseable {
             throw new IllegalStateException(
                     "can't listen for clients on " + address + ": " + bound.cause(), bound.cause());
         }
+    }
+
+    /** Whether it has lately been too full for a new client. */
+    public boolean isRefusingClients() {
+        return reportedUntilNanos - System.nanoTime() > 0;
     }
 
     public void collect(Samples samples) {
@@ -171,6 +179,7 @@ public final class KafkaPort implements AutoCloseable {
     }
 
     private void refuse(Channel channel) {
+        reportedUntilNanos = System.nanoTime() + TurnedAway.REPORTED_FOR.toNanos();
         if (refusalWarnings.isDue()) {
             LOG.warn(
                     "Refusing {}: {} clients are connected already, and none is idle",

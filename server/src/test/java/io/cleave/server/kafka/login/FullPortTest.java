@@ -61,6 +61,7 @@ class FullPortTest implements ConnectionHandler {
         }
 
         assertThat(sockets.stream().filter(FullPortTest::isServed)).hasSize(MOST);
+        assertThat(port.isRefusingClients()).isFalse();
     }
 
     @Test
@@ -71,6 +72,7 @@ class FullPortTest implements ConnectionHandler {
         waiting.acquire(MOST);
 
         assertThat(isServed(connect())).isFalse();
+        assertThat(port.isRefusingClients()).isTrue();
     }
 
     @Override
