@@ -60,7 +60,7 @@ final class PageScan {
     private boolean full;
 
     /** Grows as partitions prove to be small, so that a page within one large partition fetches nothing in vain. */
-    private int window = 1;
+    private int window;
 
     PageScan(long id, ListQuery query, Network network, long nowNanos) {
         this.id = id;
@@ -69,6 +69,8 @@ final class PageScan {
         deadlineNanos = nowNanos + query.timeout().toNanos();
         next = OptionalLong.of(query.from());
         unasked = next;
+        // A list that leaves the large families out is short, but must look at every partition.
+        window = query.excluded().isEmpty() ? 1 : MAX_QUESTIONS;
     }
 
     /** Sends the questions that are due. */
