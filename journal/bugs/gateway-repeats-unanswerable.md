@@ -1,8 +1,6 @@
 # A gateway repeats a request that no node can answer for 20 s
 
-Status: partly fixed.
-
-Known issue: a gateway can't tell a node that hangs up on a bad request from one that fails. If the request passes the gateway's own checks, it is repeated for 20 s, or for its own timeout if it is a join or a sync.
+Status: fixed.
 
 **Found by** an independent tester of malformed requests.
 
@@ -11,10 +9,12 @@ It costs only time. Each token has turns of its own.
 
 **Cause.** Each byte that isn't UTF-8 is read as a character of three bytes, so the name was too long for the node's answer, and the node hung up. The gateway repeats a read without counting.
 
-**Fix.** Nodes and gateways refuse a request as they parse it if it has a string that can't be encoded again. The gateway's repeats are unchanged, because honest requests need them in restarts and failovers.
+**First fix.** Nodes and gateways refuse a request as they parse it if it has a string that can't be encoded again. A string of over 10,922 bytes is encoded once more for that.
 
-**What is left.** Any other request that parses and makes a node hang up is still repeated. The tester's logs suggest that some Metadata requests do, with a `NullPointerException` that wasn't traced.
+**Second fix.** A gateway sends a request only on a connection that the node has answered on. So a restart or a failover costs a request one hang-up, and it is given up after 15, which takes about a second.
+Three were proposed, but a node that is short of memory hangs up too, and three attempts take only 3 ms. The gateway's own timeouts don't count.
 
-**What it costs.** A string of over 10,922 bytes is encoded once more. A request with such a bad string loses its connection even if its answer wouldn't have repeated the string.
+The tester's `NullPointerException` in Metadata can be had by asking for a missing topic by its id in version 10 or 11, whose answer can't leave the name out. Nodes and gateways now refuse such a request as they parse it.
 
-**Tests.** `BoundedReaderTest` fails without the fix. `UnansweredCallsTest.aRequestOnWhichAHealthyNodeAlwaysHangsUpIsSoonGivenUp` is expected to fail. On real processes the other client is now answered after 0.1 s, and no node hangs up.
+**Tests.** `BoundedReaderTest`, `UnansweredCallsTest.aRequestOnWhichAHealthyNodeAlwaysHangsUpIsSoonGivenUp` and `WideMetadataTest.aTopicIdInAVersion…` fail without their fixes.
+`aRequestOutlastsTheHangUpsOfSeveralRestarts` shows the other side.

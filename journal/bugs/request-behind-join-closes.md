@@ -1,8 +1,6 @@
 # A request behind a slow join can cost the connection
 
-Status: partly fixed.
-
-Known issue: a gateway closes a connection after 20 s if a request for a group's offsets waits behind a join. A node still closes it after 30 s if over 4 KiB of answers wait behind the join, and after 2 s if others are waiting for the memory for responses.
+Status: fixed.
 
 **Found by** an independent tester of requests, with a raw client. No stock client was seen to do it.
 
@@ -10,11 +8,11 @@ Known issue: a gateway closes a connection after 20 s if a request for a group's
 
 **Cause.** A connection's clock for unread responses ran for an answer that couldn't leave before the join's. A gateway sends the OffsetFetch behind the join on its one connection to the owner, and gives it up after its usual 20 s.
 
-**Fix.** That clock stands still while all unsent answers wait behind an earlier request, if they have at most 4 KiB in all and nobody is waiting for that memory. Larger answers keep the clock, or a client could hold
-memory that others need for as long as a join may take.
+**First fix.** That clock stands still while all unsent answers wait behind an earlier request, if they have at most 4 KiB in all and nobody is waiting for that memory. It left larger answers, and the gateway.
 
-**What is left.** The gateway's timeout is unchanged. A fix would have to change the order or the deadlines of a connection's requests about groups, and there was no time to test that in failovers.
+**Second fix.** Answers of any size may wait so while less than half of the memory for responses is in use. Above that the clock runs, or a client could hold memory that others need for as long as a join may take.
+At a gateway, a request's time begins only when the join or the sync that was sent ahead of it to the same node is over. A move of the group still ends the wait at once.
 
-**What it costs.** A connection can hold 4 KiB of answers for as long as its join waits.
+**What it costs.** A connection can hold 2 MiB of answers for as long as its join waits, while memory is ample. A request that has waited for 5 minutes still loses its connection, like any forgotten one.
 
-**Tests.** `ConnectionTest.aClientIsNotBlamedForAnAnswerThatWaitsBehindAnEarlierRequest` fails without the fix. `UnansweredCallsTest.aRequestBehindASlowJoinDoesNotCostTheConnection` is expected to fail. On real processes a node now answers the join after 40 s, and a gateway still closes the connection after 20 s.
+**Tests.** `ConnectionTest.aClientIsNotBlamed…` and `aLargeAnswerMayWait…`; `UnansweredCallsTest.aRequestBehindASlowJoinDoesNotCostTheConnection`, which failed before, and `aRequestBehindAJoinHasItsUsualTime…`.

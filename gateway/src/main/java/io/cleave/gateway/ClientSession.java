@@ -20,6 +20,7 @@ import io.cleave.gateway.produce.PendingProduce;
 import io.cleave.server.kafka.admin.AdminApis;
 import io.cleave.server.kafka.admin.RecordDeletions;
 import io.cleave.server.kafka.api.CoordinatorApis;
+import io.cleave.server.kafka.api.MetadataApi;
 import io.cleave.server.kafka.api.OwnerlessTopics;
 import io.cleave.server.kafka.order.Precedence;
 import io.cleave.server.kafka.order.TopicTurns;
@@ -301,7 +302,7 @@ final class ClientSession implements ConnectionHandler {
     }
 
     private void metadata(Upstream upstream, KafkaRequest request, BooleanSupplier wasPaused) {
-        MetadataRequestData asked = request.parse(new MetadataRequestData());
+        MetadataRequestData asked = MetadataApi.parse(request);
         if (asked.topics() == null || (request.version() == 0 && asked.topics().isEmpty())) {
             upstream.lists.list(request);
             return;

@@ -32,6 +32,9 @@ public final class Forwarder implements Activity {
 
     private static final long CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    /** By nodes that had just answered a greeting. A restart or a failover costs a call one, so this is a request that none will answer. */
+    private static final int MAX_HANG_UPS = 15;
+
     private final Transport transport;
     private final Clock clock;
     private final RandomGenerator random;
@@ -41,6 +44,7 @@ public final class Forwarder implements Activity {
     /** Its owner gets the items that any node can serve. It changes when that owner fails to answer. */
     private long anyHash;
 
+    private long sent;
     private boolean closed;
 
     /** Within one poll: a change is waiting for word of its client, and what came after it mustn't overtake it. */
@@ -151,7 +155,7 @@ public final class Forwarder implements Activity {
     private static final class Progress<T> {
         final Executor guard;
         final Call<T> call;
-        final long deadlineNanos;
+        long deadlineNanos;
 
         /** Null unless the call is harmful if late. */
         final @Nullable BooleanSupplier wasPaused;
@@ -184,11 +188,16 @@ public final class Forwarder implements Activity {
         private final long ringVersion = transport.ring().version();
         private final long createdAtNanos = clock.nanos();
         int unanswered;
+        private int hangUps;
         private int node;
         long notBeforeNanos;
         boolean isSent;
         private long awaitsGreetingSinceNanos = NEVER;
         private long sentAtNanos;
+
+        /** Its place among the requests that were sent. */
+        private long number;
+
         private long movedAtNanos = NEVER;
         private boolean isOver;
         private @Nullable CompletableFuture<Boolean> wanted;
@@ -231,6 +240,7 @@ public final class Forwarder implements Activity {
                 fail();
             } else if (!isHeldUp) {
                 isSent = true;
+                number = sent++;
                 sentAtNanos = now;
                 transport.send(node, call.request(items), holdNanos(), this);
             }
@@ -258,6 +268,11 @@ public final class Forwarder implements Activity {
         }
 
         private void watch(long now) {
+            if (isBehindARebalance(now)) {
+                sentAtNanos = now;
+                progress.deadlineNanos = Math.max(
+                        progress.deadlineNanos, now + call.policy().timeout().toNanos());
+            }
             long waited = now - sentAtNanos;
             boolean mayRepeat = unanswered < call.policy().repeats();
             boolean isOverdue =
@@ -267,11 +282,21 @@ public final class Forwarder implements Activity {
                     // It names neither its topic's life nor a ticket, so it mustn't stay in the socket.
                     transport.reset(node);
                 }
-                lost();
+                wentUnanswered();
             } else if (waited > SILENCE_NANOS) {
                 // A node that holds a request can't be told from a frozen one, except by the ring.
                 transport.doubtRing();
             }
+        }
+
+        /** A node answers in order, so a request's time begins only when the join or the sync ahead of it is over. */
+        private boolean isBehindARebalance(long now) {
+            return now - sentAtNanos > SILENCE_NANOS
+                    && shares.stream()
+                            .anyMatch(other -> other.isSent
+                                    && other.node == node
+                                    && other.number < number
+                                    && other.call.policy().isLongWait());
         }
 
         /** It grows, in case the request is merely a large one. */
@@ -319,14 +344,18 @@ public final class Forwarder implements Activity {
 
         @Override
         public void lost() {
-            if (isOver) {
-                return;
+            if (!isOver) {
+                hangUps++;
+                wentUnanswered();
             }
+        }
+
+        private void wentUnanswered() {
             progress.guard.execute(call::wentUnanswered);
             if (isForAnyNode()) {
                 anyHash = random.nextLong();
             }
-            if (++unanswered > call.policy().repeats()) {
+            if (++unanswered > call.policy().repeats() || hangUps >= MAX_HANG_UPS) {
                 fail();
             } else {
                 routeAgain(items, refusals, unanswered, clock.nanos() + Backoff.nanos(unanswered - 1));
@@ -339,6 +368,7 @@ public final class Forwarder implements Activity {
                 for (List<T> part : Lists.partition(owned, call.itemsPerRequest())) {
                     Share<T> share = new Share<>(progress, part, refusalsSoFar, unansweredSoFar);
                     share.node = owner;
+                    share.hangUps = hangUps;
                     share.notBeforeNanos = notBefore;
                     share.awaitsGreetingSinceNanos = awaitsGreetingSinceNanos;
                     shares.add(share);

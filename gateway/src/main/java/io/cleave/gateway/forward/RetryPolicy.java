@@ -17,6 +17,11 @@ public record RetryPolicy(int repeats, Duration hold, Duration timeout) {
     /** For a request that only reads, and is answered promptly. */
     public static final RetryPolicy READ = new RetryPolicy(Integer.MAX_VALUE, Duration.ofMillis(500), TIMEOUT);
 
+    /** Whether a healthy node may hold the request for all its time, as it does a join. */
+    boolean isLongWait() {
+        return hold.compareTo(timeout) >= 0;
+    }
+
     public static RetryPolicy atMostOnce(Duration hold) {
         return new RetryPolicy(0, hold, TIMEOUT);
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.core.Clock;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.Address;
 import io.cleave.gateway.forward.Forwarder;
 import io.cleave.gateway.forward.RawMessage;
@@ -18,6 +17,7 @@ import java.util.Random;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.junit.jupiter.api.Test;
 
 /** What a gateway does when a healthy owner gives no answer. The test plays the owner, and moves the clock. */
@@ -59,10 +59,33 @@ class UnansweredCallsTest {
         }
         asked.remove().answered(RawMessage.of(new JoinGroupResponseData(), VERSION));
 
-        KnownBug.stillShows(
-                "request-behind-join-closes",
-                () -> assertThat(client.receive(new JoinGroupResponseData(), VERSION))
-                        .isPresent());
+        assertThat(client.receive(new JoinGroupResponseData(), VERSION)).isPresent();
+    }
+
+    @Test
+    void aRequestBehindAJoinHasItsUsualTimeOnceThatIsAnswered() {
+        client.send(new JoinGroupRequestData().setGroupId("g").setRebalanceTimeoutMs(300_000), VERSION);
+        client.send(new OffsetFetchRequestData().setGroupId("g"), VERSION);
+        pass(400);
+        asked.remove().answered(RawMessage.of(new JoinGroupResponseData(), VERSION));
+
+        pass(190);
+        assertThat(client.isOpen()).isTrue();
+        pass(20);
+        assertThat(client.isOpen()).isFalse();
+    }
+
+    @Test
+    void aRequestOutlastsTheHangUpsOfSeveralRestarts() {
+        client.send(new OffsetFetchRequestData().setGroupId("g"), VERSION);
+        for (int i = 0; i < 10; i++) {
+            pass(10);
+            asked.remove().lost();
+        }
+        pass(10);
+        asked.remove().answered(RawMessage.of(new OffsetFetchResponseData(), VERSION));
+
+        assertThat(client.receive(new OffsetFetchResponseData(), VERSION)).isPresent();
     }
 
     @Test
@@ -79,8 +102,13 @@ class UnansweredCallsTest {
         int made = attempts;
         assertThat(made).isPositive();
 
-        KnownBug.stillShows(
-                "gateway-repeats-unanswerable", () -> assertThat(made).isLessThan(20));
+        assertThat(made).isLessThan(20);
+    }
+
+    private void pass(int tenths) {
+        for (int i = 0; i < tenths; i++) {
+            passATenthOfASecond();
+        }
     }
 
     private void passATenthOfASecond() {

@@ -50,6 +50,10 @@ public final class ClientEnd {
         channel.writeInbound(Unpooled.buffer().writeInt(body.remaining()).writeBytes(body));
     }
 
+    public boolean isOpen() {
+        return channel.isOpen();
+    }
+
     public void runTasks() {
         channel.runPendingTasks();
     }

@@ -3,6 +3,7 @@ package io.cleave.server.kafka.api;
 import io.cleave.common.ListTags;
 import io.cleave.common.Tags;
 import io.cleave.core.access.Permission;
+import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.listing.ListQuery;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
@@ -28,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -41,6 +43,7 @@ public final class MetadataApi {
     private static final int FEW_PARTITIONS = 256;
 
     private static final int BYTES_PER_PARTITION = 48;
+    private static final short FIRST_VERSION_BY_ID = 12;
 
     private final NodeInfo self;
     private final Supplier<Table> tables;
@@ -73,9 +76,20 @@ public final class MetadataApi {
         this.responses = responses;
     }
 
+    /** Versions 10 and 11 have a field for a topic's id, but their answers can't say that no topic has it. Kafka refuses them too. */
+    public static MetadataRequestData parse(KafkaRequest request) {
+        MetadataRequestData asked = request.parse(new MetadataRequestData());
+        if (request.version() < FIRST_VERSION_BY_ID
+                && asked.topics() != null
+                && asked.topics().stream().anyMatch(topic -> !topic.topicId().equals(Uuid.ZERO_UUID))) {
+            throw new MalformedException("a topic can be asked for by its id only from version " + FIRST_VERSION_BY_ID);
+        }
+        return asked;
+    }
+
     public void handle(
             KafkaRequest request, LateRequestGuard lateRequests, OwnerlessTopics ownerless, Executor thread) {
-        MetadataRequestData asked = request.parse(new MetadataRequestData());
+        MetadataRequestData asked = parse(request);
         if (asked.topics() == null || (request.version() == 0 && asked.topics().isEmpty())) {
             lists.listAll(request);
             return;

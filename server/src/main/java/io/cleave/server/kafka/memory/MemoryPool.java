@@ -160,6 +160,10 @@ public final class MemoryPool {
         }
     }
 
+    public boolean isMostlyFree() {
+        return used() < whole.capacity / 2;
+    }
+
     public boolean isUsedTwiceOver() {
         return used() >= 2 * whole.capacity;
     }

@@ -126,9 +126,9 @@ final class OpenRequests {
                                 && slot.budget.isContended());
     }
 
-    /** Whether all the unsent bytes are few, and wait here behind an earlier request, so that the client can't take them. */
-    boolean holdsBackOnlySmallAnswers(long unsentBytes) {
-        if (unsentBytes == 0 || unsentBytes > LargeResponses.SMALL_BYTES) {
+    /** Whether all the unsent bytes wait here behind an earlier request, so that the client can't take them. */
+    boolean holdsBack(long unsentBytes) {
+        if (unsentBytes == 0) {
             return false;
         }
         long heldBack = 0;

@@ -2,6 +2,7 @@ package io.cleave.server.kafka.wire;
 
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.kafka.memory.LargeResponses;
+import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
 import io.netty.buffer.ByteBuf;
@@ -56,9 +57,11 @@ final class Outbox {
         return progressAtNanos;
     }
 
-    /** A client isn't to blame for a few bytes that wait here behind an earlier request. */
+    /** A client isn't to blame for answers that wait here behind an earlier request, but may not keep memory that is getting short. */
     void excuseHeldAnswers() {
-        if (open.holdsBackOnlySmallAnswers(unsentBytes) && !budgets.responses().isContended()) {
+        MemoryPool responses = budgets.responses();
+        boolean canSpare = unsentBytes <= LargeResponses.SMALL_BYTES || responses.isMostlyFree();
+        if (open.holdsBack(unsentBytes) && canSpare && !responses.isContended()) {
             progressAtNanos = connection.nanos();
         }
     }

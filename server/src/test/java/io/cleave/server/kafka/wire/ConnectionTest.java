@@ -188,6 +188,23 @@ class ConnectionTest {
     }
 
     @Test
+    void aLargeAnswerMayWaitBehindAnEarlierRequestOnlyWhileMemoryIsAmple() {
+        MemoryPools ample = MemoryPools.of(Limits.SMALL);
+        Client patient = new Client(ample);
+        patient.send(2, 10);
+        ProduceResponseData large = new ProduceResponseData();
+        large.responses().add(new ProduceResponseData.TopicProduceResponse().setName("t".repeat(8 * KIB)));
+        patient.started.get(1).answer(large);
+
+        patient.pass(40);
+        assertThat(patient.channel.isOpen()).isTrue();
+
+        ample.responses().charge(Limits.SMALL.responseBytes() / 2);
+        patient.pass(40);
+        assertThat(patient.channel.isOpen()).isFalse();
+    }
+
+    @Test
     void aLargeAppendKeepsNoOrdinaryRequestWaitingButAnotherLargeOne() {
         Client large = new Client();
         Client alsoLarge = new Client();
@@ -275,7 +292,11 @@ class ConnectionTest {
         final List<KafkaRequest> started = new ArrayList<>();
 
         Client() {
-            channel.pipeline().addLast(new Connection(channel, LIMITS, budgets, this));
+            this(budgets);
+        }
+
+        Client(MemoryPools pools) {
+            channel.pipeline().addLast(new Connection(channel, LIMITS, pools, this));
         }
 
         @Override

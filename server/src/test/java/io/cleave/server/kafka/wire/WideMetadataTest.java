@@ -1,8 +1,11 @@
 package io.cleave.server.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ring.TopicNames;
+import io.cleave.server.kafka.api.MetadataApi;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.netty.buffer.ByteBuf;
@@ -10,6 +13,7 @@ import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.RequestHeaderData;
@@ -42,6 +46,22 @@ class WideMetadataTest {
 
         assertThat(takeResponseBytes()).isGreaterThan(16 * TopicNames.MAX_PARTITIONS);
         assertThat(responses.used()).isZero();
+    }
+
+    /** Its answer couldn't be encoded, and a gateway that passed it on would ask node after node. */
+    @Test
+    void aTopicIdInAVersionThatCannotAnswerForOneIsRefusedAsItIsParsed() {
+        short old = 11;
+        var header =
+                new RequestHeaderData().setRequestApiKey(ApiKeys.METADATA.id).setRequestApiVersion(old);
+        var request =
+                new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setTopicId(new Uuid(1, 2))));
+        ByteBuffer body = RequestUtils.serialize(header, ApiKeys.METADATA.requestHeaderVersion(old), request, old);
+        node.channel.writeInbound(Unpooled.buffer().writeInt(body.remaining()).writeBytes(body));
+        node.pass(Duration.ofMillis(100));
+
+        assertThat(node.channel.isOpen()).isFalse();
+        assertThatThrownBy(() -> MetadataApi.parse(node.started.get(0))).isInstanceOf(MalformedException.class);
     }
 
     private void askAbout(String topic) {
