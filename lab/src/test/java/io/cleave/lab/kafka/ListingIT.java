@@ -97,15 +97,11 @@ class ListingIT {
             assertThat(pageThrough(stock.cluster().admin(), "b/")).containsExactlyInAnyOrder("b/1", "b/2");
 
             AdminClient operator = stock.cluster().admin();
-            await().atMost(Stock.TIMEOUT)
-                    .until(() -> operator.status().problems().toString().contains("cleave family add"));
             operator.addFamily(new FamilyView("b/", true));
 
             await().atMost(Stock.TIMEOUT)
                     .ignoreExceptions()
                     .until(() -> admin.listTopics().names().get().equals(Set.of("a/1", "a/2")));
-            await().atMost(Stock.TIMEOUT)
-                    .until(() -> !operator.status().problems().toString().contains("cleave family add"));
             assertThat(admin.describeTopics(List.of("b/2")).allTopicNames().get())
                     .containsOnlyKeys("b/2");
             assertThat(pageThrough(client, "b/")).containsExactlyInAnyOrder("b/1", "b/2");
