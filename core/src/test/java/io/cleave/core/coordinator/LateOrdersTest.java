@@ -29,6 +29,8 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.rollback.EpochChange;
 import io.cleave.core.rollback.TableMark;
 import io.cleave.core.table.Change;
+import io.cleave.core.table.Family;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.PastOrders;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
@@ -72,7 +74,9 @@ class LateOrdersTest {
                 topics(client, 5),
                 new RevokeToken(client, List.of(), "ada"),
                 new Drain(5, true, "ada"),
-                new RaiseFormatLevel(stage.table.formatLevel(), "ada"),
+                new RaiseFormatLevel(FormatLevel.SECOND, "ada"),
+                new OperatorRequest.AddFamily(new Family("shipment.", true), "ada"),
+                new OperatorRequest.RemoveFamily("shipment.", "ada"),
                 new AcceptLoss(4, "ada"));
         assertThat(examples.stream().<Class<?>>map(Object::getClass))
                 .containsExactlyInAnyOrderElementsOf(
