@@ -14,6 +14,7 @@ import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.Relayed;
+import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Retention;
@@ -198,6 +199,10 @@ public final class NodeRole implements Monitored, AutoCloseable {
 
     public int lossReports() {
         return witness.reports();
+    }
+
+    public TurnedAway turnedAway() {
+        return front.turnedAway();
     }
 
     public LatencyTotal logWriteLatencies() {
