@@ -2,6 +2,7 @@ package io.cleave.server;
 
 import io.cleave.core.access.Token;
 import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Table;
 import io.cleave.server.admin.http.MetricsServer;
@@ -160,7 +161,8 @@ public final class ServerMain {
                     asNode.map(NodeRole::logWriteLatencies),
                     () -> asNode.filter(NodeRole::diskHangs).isPresent(),
                     () -> asNode.filter(NodeRole::expiryFails).isPresent(),
-                    () -> asNode.map(NodeRole::lossReports).orElse(0));
+                    () -> asNode.map(NodeRole::lossReports).orElse(0),
+                    () -> asNode.map(NodeRole::turnedAway).orElse(TurnedAway.NOBODY));
         }
         folders.rolesHaveStarted();
         LOG.info("started as {} in {}", new TreeSet<>(roles), config.dataDir());

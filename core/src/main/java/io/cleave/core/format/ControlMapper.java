@@ -7,6 +7,7 @@ import io.cleave.core.metrics.LatencyHistogram;
 import io.cleave.core.metrics.PartitionLatency;
 import io.cleave.core.proto.ControlProto;
 import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.topic.TopicMemory;
 import java.util.List;
@@ -85,6 +86,8 @@ final class ControlMapper {
                 .setSlowWriteMs(symptoms.slowWriteMs())
                 .setDiskHangs(symptoms.diskHangs())
                 .setExpiryFails(symptoms.expiryFails())
+                .setRefusesLists(symptoms.turnedAway().lists())
+                .setRefusesConnections(symptoms.turnedAway().connections())
                 .setLossReports(symptoms.lossReports())
                 .build();
     }
@@ -96,7 +99,8 @@ final class ControlMapper {
                 proto.getSlowWriteMs(),
                 proto.getDiskHangs(),
                 proto.getExpiryFails(),
-                proto.getLossReports());
+                proto.getLossReports(),
+                new TurnedAway(proto.getRefusesLists(), proto.getRefusesConnections()));
     }
 
     private static ControlProto.Heartbeat toProto(Control.Heartbeat heartbeat) {

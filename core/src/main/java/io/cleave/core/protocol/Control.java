@@ -150,9 +150,10 @@ public sealed interface Control extends Message {
             long slowWriteMs,
             boolean diskHangs,
             boolean expiryFails,
-            int lossReports)
+            int lossReports,
+            TurnedAway turnedAway)
             implements Control {
-        public static final Symptoms NONE = new Symptoms(false, List.of(), 0, false, false, 0);
+        public static final Symptoms NONE = new Symptoms(false, List.of(), 0, false, false, 0, TurnedAway.NOBODY);
     }
 
     /** Asks a range's owner how its topics and load are spread. */

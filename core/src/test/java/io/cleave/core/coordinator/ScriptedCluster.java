@@ -23,6 +23,7 @@ import io.cleave.core.protocol.Control.Survey;
 import io.cleave.core.protocol.Control.Surveyed;
 import io.cleave.core.protocol.Control.TopicLoad;
 import io.cleave.core.protocol.Message;
+import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Change;
@@ -328,7 +329,8 @@ final class ScriptedCluster implements Clock {
 
     private void speak(Actor node) {
         if (node.cutFromStore) {
-            coordinator.receive(node.info.peer(), new Control.Symptoms(true, List.of(), 0, false, false, 0));
+            coordinator.receive(
+                    node.info.peer(), new Control.Symptoms(true, List.of(), 0, false, false, 0, TurnedAway.NOBODY));
         }
         Member member = table.member(node.info.id());
         if (member == null || member.run() != node.run) {

@@ -97,6 +97,8 @@ class ListingIT {
             assertThat(pageThrough(stock.cluster().admin(), "b/")).containsExactlyInAnyOrder("b/1", "b/2");
 
             AdminClient operator = stock.cluster().admin();
+            await().atMost(Stock.TIMEOUT)
+                    .until(() -> operator.status().problems().toString().contains("cleave family add"));
             operator.addFamily(new FamilyView("b/", true));
 
             await().atMost(Stock.TIMEOUT)
@@ -104,6 +106,8 @@ class ListingIT {
                     .until(() -> admin.listTopics().names().get().equals(Set.of("a/1", "a/2")));
             assertThat(admin.describeTopics(List.of("b/2")).allTopicNames().get())
                     .containsOnlyKeys("b/2");
+            await().atMost(Stock.TIMEOUT)
+                    .until(() -> !operator.status().problems().toString().contains("cleave family add"));
             assertThat(pageThrough(client, "b/")).containsExactlyInAnyOrder("b/1", "b/2");
 
             client.delete("b/1").join();

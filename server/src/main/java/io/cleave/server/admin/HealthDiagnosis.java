@@ -131,6 +131,17 @@ final class HealthDiagnosis {
                 reporting(symptoms, each -> each.expiryFails() && !each.cutFromStore()),
                 "nothing expires for now, so disks may fill; its log says why",
                 problems);
+        name(
+                "node",
+                reporting(symptoms, each -> each.turnedAway().lists()),
+                "Kafka clients that ask for all topics are refused, since there are too many, so Sarama and aiokafka can't start;"
+                        + " leave the largest prefix out of the list with 'cleave family add PREFIX --unlisted'",
+                problems);
+        name(
+                "node",
+                reporting(symptoms, each -> each.turnedAway().connections()),
+                "new clients are refused, since it has all the connections that it may have, and none is idle; put clients behind gateways",
+                problems);
         if (symptoms.coordinatorsMissing() > 0) {
             problems.add("only %d of %d coordinators are heard, at %s; start the others, or lower coordinator.count"
                     .formatted(

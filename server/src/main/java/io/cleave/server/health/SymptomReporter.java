@@ -2,6 +2,7 @@ package io.cleave.server.health;
 
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.protocol.Control.Symptoms;
+import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.table.Table;
 import io.cleave.server.context.ProcessContext;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /** Tells the lease holder what is wrong with this process. A healthy one sends nothing. It runs on the peers' thread. */
 public final class SymptomReporter {
@@ -23,6 +25,7 @@ public final class SymptomReporter {
     private final BooleanSupplier diskHangs;
     private final BooleanSupplier expiryFails;
     private final IntSupplier lossReports;
+    private final Supplier<TurnedAway> turnedAway;
     private final ReachabilityProbe reachability;
     private final SlowWriteDetector slowWrites = new SlowWriteDetector();
     private Symptoms reported = Symptoms.NONE;
@@ -34,10 +37,12 @@ public final class SymptomReporter {
             Optional<LatencyTotal> logWrites,
             BooleanSupplier diskHangs,
             BooleanSupplier expiryFails,
-            IntSupplier lossReports) {
+            IntSupplier lossReports,
+            Supplier<TurnedAway> turnedAway) {
         this.diskHangs = diskHangs;
         this.expiryFails = expiryFails;
         this.lossReports = lossReports;
+        this.turnedAway = turnedAway;
         this.process = process;
         this.logWrites = logWrites;
         reachability = new ReachabilityProbe(process.peers().self(), process.peers()::machineAnswers);
@@ -49,11 +54,13 @@ public final class SymptomReporter {
             Optional<LatencyTotal> logWrites,
             BooleanSupplier diskHangs,
             BooleanSupplier expiryFails,
-            IntSupplier lossReports) {
+            IntSupplier lossReports,
+            Supplier<TurnedAway> turnedAway) {
         process.peers()
                 .repeat(
                         CHECK_INTERVAL,
-                        new SymptomReporter(process, logWrites, diskHangs, expiryFails, lossReports)::check);
+                        new SymptomReporter(process, logWrites, diskHangs, expiryFails, lossReports, turnedAway)
+                                ::check);
     }
 
     private void check() {
@@ -73,7 +80,8 @@ public final class SymptomReporter {
                 slowWrites.slowWriteMs(),
                 diskHangs.getAsBoolean(),
                 expiryFails.getAsBoolean(),
-                lossReports.getAsInt());
+                lossReports.getAsInt(),
+                turnedAway.get());
         boolean isDue = !now.equals(reported) || (isNewSecond && !now.equals(Symptoms.NONE));
         if (isDue && table.leader().fence() > 0) {
             process.peers().send(table.leader().peer(), now);
