@@ -39,6 +39,17 @@ final class DirectoryMapper {
             proto.getListGroupsBuilder().setId(question.id()).addAllRanges(map(question.ranges(), RingMapper::toProto));
         } else if (directory instanceof Directory.GroupsListed page) {
             proto.setGroupsListed(GroupLagMapper.toProto(page));
+        } else if (directory instanceof Directory.WillYouList question) {
+            proto.getWillYouListBuilder().setId(question.id()).setClient(question.client());
+        } else if (directory instanceof Directory.ListPromised promised) {
+            proto.setListPromised(GroupQuestionMapper.toProto(promised));
+        } else if (directory instanceof Directory.PassedDescribe passed) {
+            proto.getPassedDescribeBuilder()
+                    .setId(passed.id())
+                    .setGroup(passed.group())
+                    .setMaxBytes(passed.maxBytes());
+        } else if (directory instanceof Directory.Described described) {
+            proto.setDescribed(GroupQuestionMapper.toProto(described));
         } else if (directory instanceof Directory.ListLags listLags) {
             proto.getListLagsBuilder().setId(listLags.id()).setLimit(listLags.limit());
         } else if (directory instanceof Directory.Lags lags) {
@@ -92,6 +103,16 @@ final class DirectoryMapper {
                         proto.getListGroups().getId(),
                         map(proto.getListGroups().getRangesList(), RingMapper::fromProto));
             case GROUPS_LISTED -> GroupLagMapper.fromProto(proto.getGroupsListed());
+            case WILL_YOU_LIST ->
+                new Directory.WillYouList(
+                        proto.getWillYouList().getId(), proto.getWillYouList().getClient());
+            case LIST_PROMISED -> GroupQuestionMapper.fromProto(proto.getListPromised());
+            case PASSED_DESCRIBE ->
+                new Directory.PassedDescribe(
+                        proto.getPassedDescribe().getId(),
+                        proto.getPassedDescribe().getGroup(),
+                        proto.getPassedDescribe().getMaxBytes());
+            case DESCRIBED -> GroupQuestionMapper.fromProto(proto.getDescribed());
             case LIST_LAGS ->
                 new Directory.ListLags(
                         proto.getListLags().getId(), proto.getListLags().getLimit());

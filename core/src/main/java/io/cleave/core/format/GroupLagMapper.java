@@ -57,7 +57,7 @@ final class GroupLagMapper {
                 proto.getId(), groups, Format.map(proto.getLeftList(), RingMapper::fromProto));
     }
 
-    private static DirectoryProto.GroupState toProto(GroupState state) {
+    static DirectoryProto.GroupState toProto(GroupState state) {
         return switch (state) {
             case EMPTY -> DirectoryProto.GroupState.GROUP_STATE_EMPTY;
             case PREPARING_REBALANCE -> DirectoryProto.GroupState.GROUP_STATE_PREPARING_REBALANCE;
@@ -66,7 +66,7 @@ final class GroupLagMapper {
         };
     }
 
-    private static GroupState fromProto(DirectoryProto.GroupState proto) {
+    static GroupState fromProto(DirectoryProto.GroupState proto) {
         return switch (proto) {
             case GROUP_STATE_EMPTY -> GroupState.EMPTY;
             case GROUP_STATE_PREPARING_REBALANCE -> GroupState.PREPARING_REBALANCE;

@@ -3,6 +3,7 @@ package io.cleave.core.protocol;
 import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.GroupLag;
 import io.cleave.core.group.GroupResponse;
+import io.cleave.core.group.GroupState;
 import io.cleave.core.group.OffsetKey;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
@@ -103,6 +104,42 @@ public sealed interface Directory extends Message {
 
     /** Every group in what was asked for, but for the ranges that are {@code left}. A node that can't answer leaves them all. */
     record GroupsListed(long id, List<GroupResponse.Summary> groups, List<HashRange> left) implements Directory {}
+
+    /** Asks the lister whether it will give a client all groups. A node of commit 5ad369d doesn't answer. */
+    record WillYouList(long id, long client) implements Directory {}
+
+    record ListPromised(long id, Promise promise) implements Directory {
+        /** What the lister says of a client. */
+        public enum Promise {
+            /** It isn't the lister, or has just given that client nothing. */
+            NONE,
+            IF_ASKED,
+            WAS_ASKED
+        }
+    }
+
+    /** A client's request for a group's description, from a node that doesn't serve the group. */
+    record PassedDescribe(long id, String group, int maxBytes) implements Directory {}
+
+    /** @param served false if the node doesn't serve the group, or the description is {@code tooLarge} */
+    record Described(
+            long id,
+            boolean served,
+            boolean exists,
+            boolean tooLarge,
+            GroupState state,
+            String protocolType,
+            String protocol,
+            List<Member> members)
+            implements Directory {
+        public record Member(
+                String id,
+                String instanceId,
+                String clientId,
+                String clientHost,
+                byte[] subscription,
+                byte[] assignment) {}
+    }
 
     /** Asks a node for its latest measurement of its own groups. If it has none, it starts one and doesn't answer. */
     record ListLags(long id, int limit) implements Directory {}

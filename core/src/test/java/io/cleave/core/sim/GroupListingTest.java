@@ -37,42 +37,6 @@ class GroupListingTest {
         });
     }
 
-    /** Metadata doesn't name an evicted node, so nobody would be asked about its groups. */
-    @Test
-    void aNodeSaysThatTheListsCannotBeWholeWhileAnEvictedNodesPartitionsHaveNoHeirs() {
-        Scenario.idle(s -> {
-            String topic = s.cluster.traffic.topics().get(0);
-            NodeHost node = s.ownerOf(topic);
-            Incarnation earlier = s.partitionOf(topic).owner();
-            NodeHost other = othersThan(node, s).get(0);
-            List<Optional<GroupList>> answers = new ArrayList<>();
-            assertThat(listOf(other, s).othersHaveOwners()).isTrue();
-
-            node.crash();
-            s.await("it is evicted", () -> !s.table().isLive(earlier));
-            while (s.partitionOf(topic).owner().equals(earlier)) {
-                list(other, answers::add);
-                s.world.runFor(SECOND / 1000);
-            }
-            s.awaitRest();
-
-            assertThat(answers.stream().flatMap(Optional::stream)).anyMatch(list -> !list.othersHaveOwners());
-            assertThat(listOf(other, s).othersHaveOwners()).isTrue();
-        });
-    }
-
-    private static List<NodeHost> othersThan(NodeHost node, Scenario s) {
-        return s.cluster.traffic.topics().stream()
-                .map(s::ownerOf)
-                .distinct()
-                .filter(other -> !other.equals(node))
-                .toList();
-    }
-
-    private static GroupList listOf(NodeHost node, Scenario s) {
-        return s.<Optional<GroupList>>awaitAnswer(answer -> list(node, answer)).orElseThrow();
-    }
-
     private static void list(NodeHost node, Consumer<Optional<GroupList>> answer) {
         node.call(broker -> ((GroupBroker) broker).listGroups(answer));
     }

@@ -9,7 +9,6 @@ import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.forward.RetryPolicy;
 import io.cleave.gateway.forward.VerbatimCall;
 import io.cleave.server.kafka.group.FindCoordinatorApi;
-import io.cleave.server.kafka.group.GroupLists;
 import io.cleave.server.kafka.group.OffsetDeleteRequest;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.Api;
@@ -29,6 +28,7 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
@@ -171,7 +171,16 @@ public final class GroupRouter {
                         asked,
                         forwarder.ring(),
                         request.memory()::keepPartOfResponse,
-                        list -> GroupLists.send(request, list)));
+                        list -> answerIfWhole(request, list)));
+    }
+
+    /** Some clients take an error for an empty list. */
+    static void answerIfWhole(KafkaRequest request, ListGroupsResponseData list) {
+        if (list.errorCode() == Errors.NONE.code()) {
+            request.answer(list);
+        } else {
+            request.hangUp("its list of groups would not be whole just now");
+        }
     }
 
     /** A rebalance may take minutes, so its requests have memory of their own, and don't keep appends out. */

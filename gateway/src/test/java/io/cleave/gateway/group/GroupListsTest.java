@@ -2,7 +2,6 @@ package io.cleave.gateway.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.server.kafka.group.GroupLists;
 import io.cleave.server.kafka.wire.ClientEnd;
 import java.util.Optional;
 import org.apache.kafka.common.message.ListGroupsRequestData;
@@ -26,7 +25,7 @@ class GroupListsTest {
 
     private static Optional<ListGroupsResponseData> answerTo(Errors error) {
         ClientEnd client = new ClientEnd(
-                request -> GroupLists.send(request, new ListGroupsResponseData().setErrorCode(error.code())));
+                request -> GroupRouter.answerIfWhole(request, new ListGroupsResponseData().setErrorCode(error.code())));
         client.send(new ListGroupsRequestData(), VERSION);
         return client.receive(new ListGroupsResponseData(), VERSION);
     }

@@ -3,51 +3,52 @@ package io.cleave.server.listing;
 import io.cleave.core.Clock;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupResponse.Summary;
+import io.cleave.core.listing.GroupListDuty;
 import io.cleave.core.protocol.Directory;
+import io.cleave.core.protocol.Directory.ListPromised.Promise;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Member;
-import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
+import io.cleave.server.peer.OwnerCalls;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A node's share of the list of groups that a stock client joins from all nodes' answers. The nodes answer at different times, so a
- * group that moves meanwhile could be in nobody's own list. A client that drops repeated groups is therefore also given those of
- * the {@link RecentMoves}, from their present owners. Any other would show them twice, so it is told to ask again for a while.
- *
- * <p>Any thread may call it. An empty answer means "ask again".
+ * A node's share of the list of groups that a stock client joins from all nodes' answers. It is no group if the
+ * {@linkplain GroupListDuty lister} has just promised to give them all, and otherwise every group. Any thread may call it.
  */
 public final class GroupShares {
-    static final Duration REFUSAL_AFTER_A_MOVE = Duration.ofSeconds(5);
+    /** Rides out a failover. */
+    public static final Duration PATIENCE = GroupListDuty.ONE_CALL;
 
-    /** For each page. */
-    static final Duration TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration PAGE_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration PROMISE_TIMEOUT = Duration.ofSeconds(1);
 
+    /** How often a node that needs the client to have asked the lister looks whether it has. They take a second. */
+    private static final int MAX_LOOKS = 20;
+
+    private final int self;
     private final Network network;
     private final Supplier<Table> tables;
     private final ScheduledExecutorService thread;
-    private final RecentMoves moves;
+    private final GroupListDuty duty;
     private final SharedRuns<Optional<GroupList>> ownLists;
-    private final SharedRuns<Optional<List<Summary>>> overlappingShares = new SharedRuns<>(this::gather);
-    private final Map<Long, Consumer<Directory.GroupsListed>> unanswered = new HashMap<>();
+    private final SharedRuns<Optional<List<Summary>>> wholeLists;
+    private final OwnerCalls<Directory.GroupsListed> pages;
+    private final OwnerCalls<Promise> promises;
 
-    /** Starts anywhere, so that an answer meant for this process's previous run matches nothing. */
-    private long nextId = ThreadLocalRandom.current().nextLong(1L << 62);
-
-    /** @param ownGroups asks the node for the groups that it holds */
+    /** @param ownGroups asks the node for the groups that it holds. An answer also proves that the node hasn't been replaced. */
     public GroupShares(
             int self,
             Consumer<Consumer<Optional<GroupList>>> ownGroups,
@@ -55,65 +56,87 @@ public final class GroupShares {
             Clock clock,
             Supplier<Table> tables,
             ScheduledExecutorService thread) {
+        this.self = self;
         this.network = network;
         this.tables = tables;
         this.thread = thread;
-        moves = new RecentMoves(self, clock, tables);
+        duty = new GroupListDuty(self, clock);
+        pages = new OwnerCalls<>(network);
+        promises = new OwnerCalls<>(network);
         ownLists = new SharedRuns<>(answer -> ownGroups.accept(list -> onThread(() -> answer.accept(list))));
+        wholeLists = new SharedRuns<>(
+                answer -> new GroupGathering(this::askForPage, tables, thread, answer).askForWhatIsLeft());
     }
 
     public void tableChanged() {
-        moves.tableChanged();
+        table();
     }
 
-    /** For a client that drops repeated groups. */
-    public void overlapping(Consumer<Optional<List<Summary>>> answer) {
-        onThread(() -> overlappingShares.ask(answer));
-    }
-
-    /** For a client that may not. */
-    public void exclusive(Consumer<Optional<List<Summary>>> answer) {
-        onThread(() -> ownLists.ask(own -> answer.accept(own.filter(GroupList::othersHaveOwners)
-                .filter(list -> moves.within(REFUSAL_AFTER_A_MOVE).isEmpty())
-                .map(GroupList::groups))));
+    /**
+     * @param client the same at every node for one client
+     * @param answer is given nothing if there was no whole list in time, or the client has gone
+     */
+    public void find(long client, BooleanSupplier isAbandoned, Consumer<Optional<List<Summary>>> answer) {
+        onThread(() -> new Request(client, isAbandoned, answer).begin());
     }
 
     public void receive(Address from, Directory message) {
         if (message instanceof Directory.ListGroups question) {
+            onThread(() -> ownLists.ask(own -> network.send(from, pageOf(own, question))));
+        } else if (message instanceof Directory.GroupsListed page) {
+            pages.answered(page.id(), page);
+        } else if (message instanceof Directory.WillYouList question) {
             onThread(() -> ownLists.ask(own -> network.send(
                     from,
-                    own.map(list -> GroupPages.answer(question, list)).orElseGet(() -> GroupPages.refusal(question)))));
-        } else if (message instanceof Directory.GroupsListed page) {
-            onThread(() -> deliver(page));
+                    new Directory.ListPromised(
+                            question.id(),
+                            own.isEmpty() ? Promise.NONE : duty.promiseTo(question.client(), table())))));
+        } else if (message instanceof Directory.ListPromised promised) {
+            promises.answered(promised.id(), promised.promise());
         }
     }
 
-    private void gather(Consumer<Optional<List<Summary>>> answer) {
-        ownLists.ask(own -> {
-            if (own.filter(GroupList::othersHaveOwners).isEmpty()) {
-                answer.accept(Optional.empty());
-                return;
-            }
-            List<HashRange> moved = moves.within(RecentMoves.MEMORY);
-            Table table = tables.get();
-            Map<Address, List<HashRange>> byOwner = new HashMap<>();
-            for (Partition partition : table.partitions()) {
-                if (moved.stream().anyMatch(partition.range()::overlaps)) {
-                    Member owner = table.member(partition.owner().node());
-                    if (owner == null || !table.isLive(partition.owner())) {
-                        answer.accept(Optional.empty());
-                        return;
-                    }
-                    byOwner.computeIfAbsent(owner.info().peer(), absent -> new ArrayList<>())
-                            .add(partition.range());
-                }
-            }
-            new Gathering(own.orElseThrow().groups(), answer).start(byOwner);
-        });
+    private static Directory.GroupsListed pageOf(Optional<GroupList> own, Directory.ListGroups question) {
+        return own.map(list -> GroupPages.answer(question, list)).orElseGet(() -> GroupPages.refusal(question));
     }
 
-    private void deliver(Directory.GroupsListed page) {
-        Optional.ofNullable(unanswered.remove(page.id())).ifPresent(asker -> asker.accept(page));
+    private void askForPage(int node, List<HashRange> ranges, Consumer<Optional<Directory.GroupsListed>> answer) {
+        if (node == self) {
+            ownLists.ask(own -> answer.accept(Optional.of(pageOf(own, new Directory.ListGroups(0, ranges)))));
+        } else {
+            ask(pages, table().member(node), id -> new Directory.ListGroups(id, ranges), PAGE_TIMEOUT, answer);
+        }
+    }
+
+    private <A> void ask(
+            OwnerCalls<A> calls,
+            @Nullable Member node,
+            LongFunction<Directory> question,
+            Duration timeout,
+            Consumer<Optional<A>> answer) {
+        if (node == null || !node.live()) {
+            onThread(() -> answer.accept(Optional.empty()));
+            return;
+        }
+        OwnerCalls<A>.Call call = calls.prepare(node, question);
+        Future<?> timer = after(timeout, call::abandon);
+        var unused = call.answer()
+                .thenAccept(heard -> onThread(() -> {
+                    timer.cancel(false);
+                    answer.accept(heard);
+                }));
+        call.send();
+    }
+
+    /** The node may have a table of which this hasn't been told yet. */
+    private synchronized Table table() {
+        Table table = tables.get();
+        duty.follow(table);
+        return table;
+    }
+
+    private Future<?> after(Duration time, Runnable work) {
+        return thread.schedule(work, time.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     private void onThread(Runnable work) {
@@ -122,44 +145,75 @@ public final class GroupShares {
         }
     }
 
-    private final class Gathering {
-        private final Map<String, Summary> groups = new TreeMap<>();
+    private final class Request {
+        private final long client;
+        private final BooleanSupplier isAbandoned;
         private final Consumer<Optional<List<Summary>>> answer;
-        private int awaited;
-        private boolean whole = true;
+        private final Future<?> deadline = after(PATIENCE, () -> end(Optional.empty(), false));
+        private int looks;
+        private boolean isOver;
 
-        Gathering(List<Summary> own, Consumer<Optional<List<Summary>>> answer) {
+        Request(long client, BooleanSupplier isAbandoned, Consumer<Optional<List<Summary>>> answer) {
+            this.client = client;
+            this.isAbandoned = isAbandoned;
             this.answer = answer;
-            own.forEach(group -> groups.put(group.id(), group));
         }
 
-        void start(Map<Address, List<HashRange>> byOwner) {
-            byOwner.forEach(this::ask);
-            finishIfAnswered();
-        }
-
-        private void ask(Address owner, List<HashRange> ranges) {
-            Directory.ListGroups question = new Directory.ListGroups(nextId++, ranges);
-            var timer = thread.schedule(
-                    () -> deliver(GroupPages.refusal(question)), TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-            awaited++;
-            unanswered.put(question.id(), page -> {
-                timer.cancel(false);
-                awaited--;
-                whole &= !page.left().equals(ranges);
-                page.groups().forEach(group -> groups.put(group.id(), group));
-                if (whole && !page.left().isEmpty()) {
-                    ask(owner, page.left());
-                }
-                finishIfAnswered();
-            });
-            network.send(owner, question);
-        }
-
-        private void finishIfAnswered() {
-            if (awaited == 0) {
-                answer.accept(whole ? Optional.of(List.copyOf(groups.values())) : Optional.empty());
+        void begin() {
+            if (isOver || isAbandoned.getAsBoolean()) {
+                end(Optional.empty(), false);
+                return;
             }
+            unlessExcused(promise -> {
+                if (promise == Promise.IF_ASKED && ++looks < MAX_LOOKS) {
+                    beginAgain();
+                } else {
+                    // A lister that was silent may be back by the time that all owners have answered, or may have a
+                    // successor.
+                    wholeLists.ask(whole -> {
+                        if (whole.isEmpty()) {
+                            beginAgain();
+                        } else {
+                            unlessExcused(stillNone -> end(whole, true));
+                        }
+                    });
+                }
+            });
+        }
+
+        private void unlessExcused(Consumer<Promise> otherwise) {
+            Table table = table();
+            if (isOver) {
+                return;
+            }
+            if (duty.isLister(table)) {
+                duty.note(client, false);
+                otherwise.accept(Promise.NONE);
+                return;
+            }
+            Member lister = GroupListDuty.listerIn(table).orElse(null);
+            ask(promises, lister, id -> new Directory.WillYouList(id, client), PROMISE_TIMEOUT, heard -> {
+                Promise promise = heard.orElse(Promise.NONE);
+                if (duty.isExcusedBy(promise)) {
+                    end(Optional.of(List.of()), false);
+                } else {
+                    otherwise.accept(promise);
+                }
+            });
+        }
+
+        private void beginAgain() {
+            var unused = after(GroupGathering.RETRY_AFTER, this::begin);
+        }
+
+        private void end(Optional<List<Summary>> share, boolean isWhole) {
+            if (isOver) {
+                return;
+            }
+            isOver = true;
+            deadline.cancel(false);
+            duty.note(client, !isWhole);
+            answer.accept(share);
         }
     }
 }

@@ -8,7 +8,7 @@ import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupResponse.Summary;
 import io.cleave.core.group.GroupState;
-import io.cleave.core.knownbugs.KnownBug;
+import io.cleave.core.listing.GroupListDuty;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
@@ -30,7 +30,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +39,8 @@ class GroupSharesTest implements Clock {
     private static final List<String> GROUPS =
             IntStream.range(0, 1200).mapToObj(i -> "g".repeat(800) + i).toList();
 
+    private static final long CLIENT = 7;
+
     private final EmbeddedChannel channel = new EmbeddedChannel();
     private final Map<Integer, GroupShares> nodes = new HashMap<>();
     private final Set<Integer> silent = new HashSet<>();
@@ -47,6 +48,7 @@ class GroupSharesTest implements Clock {
     private Table table = Table.UNSEEDED;
     private long nanos;
     private int messages;
+    private boolean dropsPromises;
 
     GroupSharesTest() {
         commit(new Change.Seed("test", 1), new Change.Lead(new Leader(1, "", at(9), at(9))));
@@ -62,75 +64,130 @@ class GroupSharesTest implements Clock {
                         given(node, node)))
                 .toArray(Change[]::new));
         IntStream.range(0, 3).forEach(this::start);
-        pass(RecentMoves.MEMORY.plusSeconds(1));
+        pass(GroupListDuty.OLDEST_METADATA.plusSeconds(1));
     }
 
     @Test
-    void atRestEachNodeListsOnlyItsOwnGroupsAndAsksNobody() {
-        assertThat(joined(overlapping(0), overlapping(1), overlapping(2))).containsExactlyInAnyOrderElementsOf(GROUPS);
-        assertThat(joined(exclusive(0), exclusive(1), exclusive(2))).containsExactlyInAnyOrderElementsOf(GROUPS);
-        assertThat(messages).isZero();
+    void theLowestNodeGivesEveryGroupAndTheOthersNone_inAnyOrder() {
+        assertThat(share(2)).contains(List.of());
+        assertThat(messages).as("a question to the lister, and its answer").isEqualTo(2);
+        assertWhole(share(0));
+        assertThat(share(1)).contains(List.of());
     }
 
     @Test
-    void groupsThatMoveToANodeThatHasAnsweredAreListedByTheirSource() {
-        var first = overlapping(0);
-        commit(given(1, 0));
+    void noMoveBetweenTwoAnswersHidesOrRepeatsAGroup_howeverSlowTheClient() {
+        for (int earlier = 0; earlier < 3; earlier++) {
+            var first = share(earlier);
+            commit(given((earlier + 1) % 3, earlier));
+            pass(Duration.ofHours(1));
+            var second = share((earlier + 1) % 3);
+            commit(given((earlier + 2) % 3, (earlier + 1) % 3));
 
-        assertThat(joined(first, overlapping(1), overlapping(2))).containsExactlyInAnyOrderElementsOf(GROUPS);
+            assertWhole(first, second, share((earlier + 2) % 3));
+        }
+    }
+
+    @Test
+    void aRangeThatMovesWhileTheListIsGatheredIsAskedForAgain() {
+        lagging.put(0, table);
+        commit(given(1, 2));
+        var answers = ask(0);
+        assertThat(answers).isEmpty();
+
+        lagging.clear();
+
+        assertWhole(await(answers));
     }
 
     /** A stock client asks again only the node that didn't answer. */
     @Test
-    void listsFromBeforeAndAfterAFailoverCoverEveryGroupBetweenThem() {
-        var first = overlapping(0);
-        var second = overlapping(1);
-        commit(given(2, 0));
-        start(2);
+    void aListerThatRestartsBeforeItHasAnsweredStillGivesEveryGroup() {
+        var first = share(1);
+        var second = share(2);
+        evict(0, 1);
+        pass(Duration.ofHours(1));
+        bringBack(0);
 
-        assertThat(joined(first, second, overlapping(2))).containsAll(GROUPS);
+        assertWhole(first, second, share(0));
     }
 
     @Test
-    void aNodeThatLeavesAnEvictedOneOutOfItsMetadataGivesNoListUntilTheHeirKnows() {
+    void aClientThatHeardOfTheNodesWhileTheListerWasDownGetsEveryGroup() {
+        evict(0, 1);
+        assertWhole(share(2), share(1));
+        bringBack(0);
+        pass(Duration.ofMinutes(10));
+        assertWhole(share(2), share(1));
+
+        start(1);
+        assertWhole(share(2), share(1));
+    }
+
+    @Test
+    void aClientThatKnowsOfTheListersReturnGetsNoGroupTwice() {
+        evict(0, 1);
+        bringBack(0);
+
+        var together = ask(1);
+        pass(Duration.ofMillis(200));
+
+        assertWhole(share(0), await(together), share(2));
+    }
+
+    @Test
+    void aClientThatKnowsOfAnEvictionBeforeTheNextListerDoesGetsEveryGroup() {
         lagging.put(0, table);
-        commit(new Change.PutMember(requireNonNull(table.member(2)).evicted()), given(2, 0));
-        var first = overlapping(0);
-        assertThat(overlapping(1)).isEmpty();
+        lagging.put(1, table);
+        evict(0, 2);
 
-        lagging.clear();
-        assertThat(joined(first, overlapping(1))).containsExactlyInAnyOrderElementsOf(GROUPS);
+        assertWhole(share(1), share(2));
     }
 
     @Test
-    void aSilentNewOwnerFailsTheListAndNotTheNext() {
-        commit(given(1, 0));
-        silent.add(0);
-        assertThat(overlapping(1)).isEmpty();
+    void aSilentOwnerFailsTheListAndNotTheNext() {
+        silent.add(2);
+        assertThat(share(0)).isEmpty();
 
         silent.clear();
-        assertThat(overlapping(1)).isPresent();
+        assertWhole(share(0), share(1), share(2));
     }
 
     @Test
-    void aClientThatWouldShowGroupsTwiceIsToldToAskAgain() {
-        commit(given(1, 0));
-        assertThat(exclusive(1)).isEmpty();
+    void aListWaitsForAFailover_alsoTheListers() {
+        silent.add(0);
+        var first = ask(1);
+        var second = ask(2);
+        pass(Duration.ofMillis(1500));
 
-        pass(GroupShares.REFUSAL_AFTER_A_MOVE.plusSeconds(1));
-        assertThat(joined(exclusive(0), exclusive(1), exclusive(2))).containsExactlyInAnyOrderElementsOf(GROUPS);
+        evict(0, 2);
+
+        assertWhole(await(first), await(second));
+    }
+
+    /** librdkafka keeps only the outcome of the last answer. */
+    @Test
+    void anAnswerThatFollowsTheListersFailureHasEveryGroup() {
+        silent.add(2);
+        assertThat(share(0)).isEmpty();
+        silent.clear();
+
+        assertWhole(share(1));
     }
 
     @Test
-    void suchAClientGetsAWholeListOrAnErrorEvenIfItIsSlow() {
-        var first = exclusive(0);
-        commit(given(1, 0));
-        pass(GroupShares.REFUSAL_AFTER_A_MOVE.plusSeconds(1));
-        var second = exclusive(1);
-        boolean isRight =
-                second.isEmpty() || joined(first, second, exclusive(2)).containsAll(GROUPS);
+    void soHasOneThatFollowsItsDeath_ifItsSuccessorHasGivenNothing() {
+        var early = share(1);
+        evict(0, 1);
 
-        KnownBug.stillShows("kb12-group-list-misses", () -> assertThat(isRight).isTrue());
+        assertWhole(early, share(2));
+    }
+
+    @Test
+    void aListerOfAnEarlierReleaseIsNotReliedOn() {
+        dropsPromises = true;
+
+        assertWhole(share(1));
     }
 
     @Override
@@ -151,7 +208,8 @@ class GroupSharesTest implements Clock {
                         answer -> answer.accept(Optional.of(heldBy(node))),
                         (to, message) -> {
                             messages++;
-                            if (!silent.contains(to.port())) {
+                            if (!silent.contains(to.port())
+                                    && !(dropsPromises && message instanceof Directory.WillYouList)) {
                                 requireNonNull(nodes.get(to.port())).receive(at(node), (Directory) message);
                             }
                         },
@@ -170,7 +228,7 @@ class GroupSharesTest implements Clock {
                 .filter(id -> served.stream().anyMatch(range -> range.contains(GroupIds.hash(id))))
                 .map(id -> new Summary(id, GroupState.EMPTY, "", 0))
                 .toList();
-        return new GroupList(groups, served, true);
+        return new GroupList(groups, served);
     }
 
     private Change given(int third, int node) {
@@ -184,23 +242,42 @@ class GroupSharesTest implements Clock {
         nodes.values().forEach(GroupShares::tableChanged);
     }
 
-    private Optional<List<Summary>> overlapping(int node) {
-        return answerTo(requireNonNull(nodes.get(node))::overlapping);
+    private void evict(int node, int heir) {
+        commit(new Change.PutMember(requireNonNull(table.member(node)).evicted()), given(node, heir));
     }
 
-    private Optional<List<Summary>> exclusive(int node) {
-        return answerTo(requireNonNull(nodes.get(node))::exclusive);
+    private void bringBack(int node) {
+        NodeInfo info = requireNonNull(table.member(node)).info();
+        start(node);
+        commit(new Change.PutMember(new Member(info, 0, new Incarnation(node, table.version() + 1), true, false)));
     }
 
-    private Optional<List<Summary>> answerTo(Consumer<Consumer<Optional<List<Summary>>>> question) {
+    private Optional<List<Summary>> share(int node) {
+        return await(ask(node));
+    }
+
+    private List<Optional<List<Summary>>> ask(int node) {
         List<Optional<List<Summary>>> answers = new ArrayList<>();
-        question.accept(answers::add);
+        requireNonNull(nodes.get(node)).find(CLIENT, () -> false, answers::add);
         channel.runPendingTasks();
-        if (answers.isEmpty()) {
-            pass(GroupShares.TIMEOUT);
+        return answers;
+    }
+
+    private Optional<List<Summary>> await(List<Optional<List<Summary>>> answers) {
+        for (int step = 0; step < 1000 && answers.isEmpty(); step++) {
+            pass(Duration.ofMillis(25));
         }
         assertThat(answers).hasSize(1);
         return answers.get(0);
+    }
+
+    private static void assertWhole(Optional<?>... shares) {
+        assertThat(joined(shares).stream()
+                        .sorted()
+                        .toList()
+                        .equals(GROUPS.stream().sorted().toList()))
+                .as("%d groups are each listed once", joined(shares).size())
+                .isTrue();
     }
 
     private void pass(Duration time) {

@@ -80,9 +80,7 @@ public final class GroupRequestHandler {
                         group.members().size()));
             }
         }
-        boolean othersHaveOwners = state.table().partitions().stream()
-                .allMatch(partition -> state.table().isLive(partition.owner()));
-        GroupList list = new GroupList(groups, served, othersHaveOwners);
+        GroupList list = new GroupList(groups, served);
         runtime.answerWhenSafe(environment.clock().nanos(), Optional.of(list), Optional.empty(), answer);
     }
 

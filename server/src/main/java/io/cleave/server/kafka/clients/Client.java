@@ -108,11 +108,6 @@ public final class Client {
 
     // Groups
 
-    /** Sarama, for one, takes an error for an empty list. */
-    public boolean noticesErrorsInGroupLists() {
-        return mayBeJavaConsumer() || isLibrdkafka();
-    }
-
     /** Whether it goes on without its group's offsets, or waits for them for ever, when it is told to ask another node. */
     public boolean mishandlesRefusedOffsetFetch() {
         return isLibrdkafka() || hasSaramasVersion();

@@ -7,6 +7,7 @@ import io.cleave.common.RangeTags;
 import io.cleave.core.access.Permission;
 import io.cleave.core.group.Bytes;
 import io.cleave.core.group.GroupError;
+import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupMember;
 import io.cleave.core.group.GroupRequest;
@@ -17,8 +18,8 @@ import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.listing.GroupShares;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
@@ -31,7 +32,7 @@ import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.protocol.Errors;
 
 /** ListGroups, DescribeGroups and DeleteGroups. */
-record GroupAdminApi(GroupCalls calls, GroupShares shares) {
+record GroupAdminApi(GroupCalls calls, GroupShares shares, HeartbeatRelay relay) {
     private static final String CLASSIC = "classic";
 
     /** Earlier versions describe a group that doesn't exist as a dead one. */
@@ -46,8 +47,6 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares) {
         request.memory()
                 .holdEntries(
                         (long) asked.statesFilter().size() + asked.typesFilter().size());
-        Consumer<Optional<List<GroupResponse.Summary>>> answer =
-                found -> request.on(calls.thread(), () -> GroupLists.send(request, listed(request, asked, found)));
         if (RangeTags.isIn(asked)) {
             calls.broker()
                     .listGroups(found -> request.on(calls.thread(), () -> {
@@ -56,12 +55,23 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares) {
                                 .add(RangeTags.of(found.map(GroupList::served).orElse(List.of())));
                         request.answer(response);
                     }));
-        } else if (request.client().mayBeJavaConsumer()) {
-            // That includes Java's admin client, which keeps the groups in a map.
-            shares.overlapping(answer);
         } else {
-            shares.exclusive(answer);
+            shares.find(
+                    clientOf(request),
+                    request::hasLostItsClient,
+                    share -> request.on(calls.thread(), () -> {
+                        if (share.isPresent()) {
+                            request.answer(listed(request, asked, share));
+                        } else {
+                            // Some clients take an error for an empty list.
+                            request.hangUp("its list of groups would not be whole just now");
+                        }
+                    }));
         }
+    }
+
+    private static long clientOf(KafkaRequest request) {
+        return GroupIds.hash(request.clientHost() + " " + request.access().principalName() + " " + request.clientId());
     }
 
     private static ListGroupsResponseData listed(
@@ -89,13 +99,32 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares) {
         List<String> ids = request.parse(new DescribeGroupsRequestData()).groups().stream()
                 .distinct()
                 .toList();
-        calls.askEach(request, ids.stream().map(GroupRequest.Describe::new).toList(), (id, found) -> {}, found -> {
-            DescribeGroupsResponseData response = new DescribeGroupsResponseData();
-            for (int i = 0; i < ids.size(); i++) {
-                response.groups().add(described(found.get(i), request.version()).setGroupId(ids.get(i)));
-            }
-            return response;
-        });
+        calls.askEach(
+                request,
+                ids.stream().map(GroupRequest.Describe::new).toList(),
+                (id, own) -> orFromOwner(request, id, own),
+                found -> {
+                    DescribeGroupsResponseData response = new DescribeGroupsResponseData();
+                    for (int i = 0; i < ids.size(); i++) {
+                        response.groups()
+                                .add(described(found.get(i), request.version()).setGroupId(ids.get(i)));
+                    }
+                    return response;
+                });
+    }
+
+    private CompletableFuture<GroupResponse.Description> orFromOwner(
+            KafkaRequest request, String id, GroupResponse.Description own) {
+        return own.error() == GroupError.NOT_COORDINATOR && !request.hasLostItsClient()
+                ? relay.descriptions.pass(
+                        id,
+                        bytes -> request.on(
+                                calls.thread(), () -> request.memory().keepPartOfResponse(bytes)))
+                : CompletableFuture.completedFuture(own);
+    }
+
+    static Bytes shownSubscription(GroupResponse.Subscriber member) {
+        return member.subscription().size() <= MAX_DESCRIBED_SUBSCRIPTION_BYTES ? member.subscription() : Bytes.EMPTY;
     }
 
     private static DescribedGroup described(GroupResponse.Description found, short version) {
@@ -115,14 +144,13 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares) {
                 .setProtocolData(stable ? found.protocol() : "");
         for (GroupResponse.Subscriber each : found.members()) {
             GroupMember member = each.member();
-            boolean showsSubscription = stable && each.subscription().size() <= MAX_DESCRIBED_SUBSCRIPTION_BYTES;
             group.members()
                     .add(new DescribedGroupMember()
                             .setMemberId(member.id())
                             .setGroupInstanceId(orNull(member.instanceId()))
                             .setClientId(member.client().id())
                             .setClientHost(member.client().host())
-                            .setMemberMetadata((showsSubscription ? each.subscription() : Bytes.EMPTY).array())
+                            .setMemberMetadata((stable ? shownSubscription(each) : Bytes.EMPTY).array())
                             .setMemberAssignment((stable ? member.assignment() : Bytes.EMPTY).array()));
         }
         return group;
@@ -132,10 +160,11 @@ record GroupAdminApi(GroupCalls calls, GroupShares shares) {
         List<String> ids = request.parse(new DeleteGroupsRequestData()).groupsNames().stream()
                 .distinct()
                 .toList();
-        BiConsumer<String, GroupError> audit = (id, error) -> {
+        BiFunction<String, GroupError, CompletableFuture<GroupError>> audit = (id, error) -> {
             if (error == GroupError.NONE) {
                 request.access().audit(id, Errors.NONE);
             }
+            return CompletableFuture.completedFuture(error);
         };
         calls.askEach(request, ids.stream().map(GroupRequest.Delete::new).toList(), audit, errors -> {
             DeleteGroupsResponseData response = new DeleteGroupsResponseData();

@@ -35,7 +35,7 @@ public final class GroupApis {
         GroupCalls calls = new GroupCalls(broker, thread);
         membership = new MembershipApi(calls, relay, new UnreadPartitions(calls, directory));
         offsets = new OffsetsApi(calls, directory, new RepeatedCommits(), relay);
-        admin = new GroupAdminApi(calls, shares);
+        admin = new GroupAdminApi(calls, shares, relay);
     }
 
     public void findCoordinator(KafkaRequest request) {

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -45,12 +45,12 @@ record GroupCalls(GroupBroker broker, Executor thread) {
 
     /**
      * A few at a time, so that a request about many groups takes little of the node's queue. It stops when its
-     * client has gone, so {@code each} is told every group's id and answer as it comes.
+     * client has gone, so {@code each} is told every group's id and answer as it comes. It returns the answer to use.
      */
     <R> void askEach(
             KafkaRequest request,
             List<? extends GroupRequest<R>> questions,
-            BiConsumer<String, R> each,
+            BiFunction<String, R, CompletableFuture<R>> each,
             Function<List<R>, ApiMessage> response) {
         request.memory().holdEntries(questions.size());
         askNext(request, questions, new ArrayList<>(), each, response);
@@ -60,7 +60,7 @@ record GroupCalls(GroupBroker broker, Executor thread) {
             KafkaRequest request,
             List<? extends GroupRequest<R>> questions,
             List<R> answers,
-            BiConsumer<String, R> each,
+            BiFunction<String, R, CompletableFuture<R>> each,
             Function<List<R>, ApiMessage> response) {
         if (request.hasLostItsClient()) {
             request.answerNothing();
@@ -75,15 +75,13 @@ record GroupCalls(GroupBroker broker, Executor thread) {
         List<CompletableFuture<R>> coming = new ArrayList<>();
         for (GroupRequest<R> question : questions.subList(first, Math.min(questions.size(), first + atOnce))) {
             CompletableFuture<R> answer = new CompletableFuture<>();
-            coming.add(answer);
+            coming.add(answer.thenComposeAsync(
+                    own -> each.apply(question.groupId(), own), task -> request.on(thread, task)));
             coordinate(request, question, answer::complete);
         }
         var unused = CompletableFuture.allOf(coming.toArray(CompletableFuture[]::new))
                 .thenRun(() -> request.on(thread, () -> {
-                    for (CompletableFuture<R> answer : coming) {
-                        each.accept(questions.get(answers.size()).groupId(), answer.join());
-                        answers.add(answer.join());
-                    }
+                    coming.forEach(answer -> answers.add(answer.join()));
                     askNext(request, questions, answers, each, response);
                 }));
     }

@@ -26,6 +26,7 @@ public final class HeartbeatRelay {
     private static final short NOT_COORDINATOR = Errors.NOT_COORDINATOR.code();
 
     final OffsetsRelay offsets;
+    final DescriptionRelay descriptions;
 
     private final GroupBroker broker;
     private final Network network;
@@ -37,11 +38,13 @@ public final class HeartbeatRelay {
         this.network = network;
         this.tables = tables;
         calls = new OwnerCalls<>(network);
+        descriptions = new DescriptionRelay(broker, network, tables);
         offsets = new OffsetsRelay(broker, network, tables);
     }
 
     public void receive(Address from, Directory message) {
         offsets.receive(from, message);
+        descriptions.receive(from, message);
         if (message instanceof Directory.PassedHeartbeat passed && GroupIds.isLegal(passed.group())) {
             broker.coordinate(
                     new GroupRequest.Heartbeat(

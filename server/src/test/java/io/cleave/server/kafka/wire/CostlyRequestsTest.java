@@ -10,6 +10,7 @@ import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.quota.WriteLimiter;
+import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Table;
 import io.cleave.server.audit.AuditEvent;
 import io.cleave.server.audit.AuditLog;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -72,7 +74,7 @@ class CostlyRequestsTest implements GroupBroker {
     private final Queue<Runnable> atNode = new ArrayDeque<>();
     private final List<AuditEvent> audited = new ArrayList<>();
     private GroupError error = GroupError.NOT_COORDINATOR;
-    private Optional<GroupList> list = Optional.of(new GroupList(List.of(), List.of(), true));
+    private Optional<GroupList> list = Optional.of(new GroupList(List.of(), List.of(HashRange.ALL)));
     private String software = "apache-kafka-java";
     private int bytesWrittenByEach;
     private @Nullable Throttles throttles;
@@ -122,11 +124,14 @@ class CostlyRequestsTest implements GroupBroker {
         sendOnManyConnections(new ListGroupsRequestData());
         assertThat(atNode).hasSize(CostlyRequests.AT_ONCE);
 
-        assertThat(answerAll()).isEqualTo(channels.size());
-        assertThat(channels)
-                .allMatch(channel -> client.equals("another")
-                        ? !channel.isOpen()
-                        : channel.outboundMessages().size() == 1);
+        for (int served = 0; served < channels.size(); served += CostlyRequests.AT_ONCE) {
+            answerAll();
+            channels.forEach(channel -> channel.advanceTimeBy(GroupShares.PATIENCE.toNanos(), TimeUnit.NANOSECONDS));
+            channels.forEach(EmbeddedChannel::runPendingTasks);
+        }
+        answerAll();
+
+        assertThat(channels).noneMatch(EmbeddedChannel::isOpen);
         assertThat(budgets.arrived().used()).isZero();
     }
 
@@ -352,7 +357,7 @@ class CostlyRequestsTest implements GroupBroker {
                 this::listGroups,
                 (to, message) -> {},
                 SystemClock.INSTANCE,
-                () -> Table.UNSEEDED,
+                () -> LoneNode.TABLE,
                 channel.eventLoop());
         GroupApis groups = new GroupApis(
                 this,

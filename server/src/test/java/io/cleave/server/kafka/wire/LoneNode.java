@@ -67,7 +67,7 @@ import java.util.function.Supplier;
 final class LoneNode implements ConnectionHandler, Clock {
     private static final Address HERE = new Address("here", 1);
     static final NodeInfo INFO = new NodeInfo(0, "", HERE, HERE, HERE);
-    private static final Table TABLE = owningEverything();
+    static final Table TABLE = owningEverything();
 
     final MemoryPools budgets = MemoryPools.of(Limits.SMALL);
     final EmbeddedChannel channel = new EmbeddedChannel();

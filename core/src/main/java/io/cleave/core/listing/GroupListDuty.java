@@ -1,0 +1,92 @@
+package io.cleave.core.listing;
+
+import io.cleave.core.Clock;
+import io.cleave.core.protocol.Directory.ListPromised.Promise;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.Table;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Says who gives a stock client its list of groups. The client asks every node that it knows, each at another moment, and joins the
+ * answers. So the <em>lister</em>, which is the live node with the lowest id, gives all groups and the others none, and no move matters.
+ * A lister that fails fails the client's call, and one that comes back is the lister again. Thread-safe.
+ */
+public final class GroupListDuty {
+    /** How old a client's list of nodes may be. Sarama, which is the slowest, renews its own every 10 minutes. */
+    public static final Duration OLDEST_METADATA = Duration.ofMinutes(15);
+
+    /** How long a client's request to the lister counts as part of the same call. */
+    public static final Duration ONE_CALL = Duration.ofSeconds(10);
+
+    private static final int MAX_CLIENTS = 4096;
+
+    private record Visit(long atNanos, boolean gotNothing) {}
+
+    private final int self;
+    private final Clock clock;
+
+    /** Oldest first. */
+    private final Map<Long, Visit> visits = new LinkedHashMap<>();
+
+    private Table seen = Table.UNSEEDED;
+    private Optional<Long> wasLowestAtNanos = Optional.empty();
+
+    public GroupListDuty(int self, Clock clock) {
+        this.self = self;
+        this.clock = clock;
+    }
+
+    public static Optional<Member> listerIn(Table table) {
+        return table.members().stream().filter(Member::live).min(Comparator.comparingInt(Member::id));
+    }
+
+    public boolean isLister(Table table) {
+        return listerIn(table).filter(lister -> lister.id() == self).isPresent();
+    }
+
+    /** Versions may be skipped. A node that has restarted can't know what it was before. */
+    public synchronized void follow(Table table) {
+        Table before = seen;
+        seen = table;
+        if (table.member(self) != null
+                && table.members() != before.members()
+                && table.members().stream()
+                        .noneMatch(lower -> lower.id() < self && lower.live() && before.isLive(lower.incarnation()))) {
+            wasLowestAtNanos = Optional.of(clock.nanos());
+        }
+    }
+
+    /** Whether this node may give no groups. A client that heard of the nodes while this one was the lister may not ask the present one. */
+    public synchronized boolean isExcusedBy(Promise promise) {
+        boolean mayBeLowestKnown =
+                wasLowestAtNanos.filter(then -> isWithin(OLDEST_METADATA, then)).isPresent();
+        return promise == Promise.WAS_ASKED || (promise == Promise.IF_ASKED && !mayBeLowestKnown);
+    }
+
+    /** For when a client's request ends, and for when the lister takes one. */
+    public synchronized void note(long client, boolean gotNothing) {
+        visits.remove(client);
+        visits.put(client, new Visit(clock.nanos(), gotNothing));
+        if (visits.size() > MAX_CLIENTS) {
+            visits.remove(visits.keySet().iterator().next());
+        }
+    }
+
+    /** A client that has just had nothing here won't ask again, and librdkafka forgets a failure if another answer comes later. */
+    public synchronized Promise promiseTo(long client, Table table) {
+        Visit last = visits.get(client);
+        boolean isRecent = last != null && isWithin(ONE_CALL, last.atNanos());
+        if (!isLister(table) || (last != null && isRecent && last.gotNothing())) {
+            return Promise.NONE;
+        }
+        return isRecent ? Promise.WAS_ASKED : Promise.IF_ASKED;
+    }
+
+    private boolean isWithin(Duration time, long thenNanos) {
+        return clock.nanos() - thenNanos <= time.toNanos();
+    }
+}
