@@ -16,7 +16,7 @@ the rejected designs that they held are gone.
 | operating | [status, alerts and a quiet start](monitoring.md), [the console and the commands](console-and-commands.md) |
 | upgrades | [formats that can change](formats.md), [the second level and the frozen folders](format-level-2.md) |
 | the code | [names and layout](names-and-layout.md) |
-| clients | [the protocol](client-protocol.md), [the Java client](client.md), [the gateway](gateway.md), [ends through a gateway](ends-through-a-gateway.md), [readers](readers.md), [consumer groups](consumer-groups.md), [other people's clients](other-clients.md), [topic partitions and ids](topic-partitions.md), [listing topics](listing-topics.md), [access control](access-control.md), [tenants](tenants.md), [unauthenticated connections](unauthenticated-connections.md) |
+| clients | [the protocol](client-protocol.md), [the Java client](client.md), [the gateway](gateway.md), [ends through a gateway](ends-through-a-gateway.md), [readers](readers.md), [consumer groups](consumer-groups.md), [other people's clients](other-clients.md), [topic partitions and ids](topic-partitions.md), [listing topics](listing-topics.md), [listing groups](listing-groups.md), [metadata in an outage](metadata-in-an-outage.md), [access control](access-control.md), [tenants](tenants.md), [unauthenticated connections](unauthenticated-connections.md) |
 | speed | [the baseline](baseline.md), [the comparison with Kafka and Pulsar](comparison.md), [what made writers wait](tail-latency.md), [untidy traffic and owners short of CPU](untidy-traffic.md), [appends that travel alone](lone-appends.md), [higher rates](higher-rates.md), [half a million a second](half-a-million-a-second.md), [400 nodes on many machines](scale.md) and [on one](crowded-machine.md), [a cutover among them](cutover-at-scale.md), [and one with no core to spare](cold-destination.md) |
 | timed runs | [what the fixes for correctness cost](cost-of-the-fixes.md), [on one machine](runs-on-one-machine.md), [on many](runs-at-scale.md) |
 | checking | [the simulator](simulator.md), [the log in the simulator](log-simulator.md), [the checker](checker.md), [the lab's faults](lab-faults.md), [whether the checks can fail](safeguards.md), [the audit](audit.md), [hostile input](fuzzing.md), [steady tests](steady-tests.md), [the build's time and its failures](build-time.md) |
@@ -39,7 +39,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A healthy admin client that sets a value back can have its connection closed](bugs/healthy-edit-refused.md) | partly fixed |
 | [After a topic is created again, kafkajs's first commit for it is refused and not repeated](bugs/kafkajs-commit-dropped.md) | partly fixed |
 | [A send of kafkajs's that repeats another's numbers and contents is stored only once](bugs/kafkajs-same-contents.md) | open |
-| [A list of groups that is asked of the nodes directly can be short](bugs/kb12-group-list-misses.md) | partly fixed |
+| [A list of groups that is asked of the nodes directly can be short](bugs/kb12-group-list-misses.md) | fixed |
 | [An older client writes to another cluster that has taken its cluster's address](bugs/kb14-another-cluster-at-the-address.md) | open |
 | [An exception in a task or a callback leaves work undone in silence](bugs/kb16-swallowed-exceptions.md) | partly fixed |
 | [With one of a log's three disks away, restarting a second makes its partitions wait](bugs/kb17-restart-waits-for-third-disk.md) | open |
@@ -101,7 +101,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [After a new epoch, every move refused a healthy kafkajs consumer's join](bugs/restored-cluster-refuses-kafkajs-joins.md) | fixed |
 | [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
 | [A wiped store is seeded again if every process that is asked is empty too](bugs/second-ring-beside-unlisted-nodes.md) | open |
-| [A slow failover made librdkafka's group rebalance and skip records](bugs/slow-failover-skips-rdkafka.md) | partly fixed |
+| [A slow failover made librdkafka's group rebalance and skip records](bugs/slow-failover-skips-rdkafka.md) | fixed |
 | [On links of 50 Mbit/s or less, heirs are evicted as they take over](bugs/slow-link-evicts-heirs.md) | open |
 | [Two store members that are rolled back together can outvote the one that is right](bugs/two-members-rolled-back.md) | open |
 | [A store member kept a write that was never committed, and acknowledged records were lost](bugs/uncommitted-write-returns.md) | fixed |
@@ -321,6 +321,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Static members never read added partitions](bugs/static-leader.md) | fixed |
 | [A static member that restarted never read the partitions that were added meanwhile](bugs/static-member-misses-growth.md) | fixed |
 | [After a move of its group, a librdkafka consumer never read the partitions that it was given](bugs/rdkafka-stalls-after-move.md) | fixed |
+| [For 5 s after each split, librdkafka's list of groups was short without an error](bugs/rdkafka-list-short-after-split.md) | fixed |
+| [A librdkafka consumer that joined during a short outage read nothing for five minutes](bugs/rdkafka-consumer-stalls-after-outage.md) | fixed |
 | [Sarama never found its group again while the group's former node was dead](bugs/sarama-stays-at-dead-node.md) | fixed |
 | [A tail that followed a quiet topic a second time skipped a new topic's first records](bugs/refollow-misses-new-topic.md) | fixed |
 | [Sarama rebalanced if its group moved twice within a few seconds](bugs/sarama-rejoins-after-two-moves.md) | fixed |

@@ -9,18 +9,14 @@ Status: partly fixed.
 **Cause.** Java's consumer [must not be told](slow-failover-skips.md) that a topic has no owner, so a Java connection is closed unless it is known to be a producer's.
 The producer showed itself only on a bootstrap connection, which it gives up.
 
-**Fix.** The first InitProducerId on what may be a bootstrap connection gets `COORDINATOR_LOAD_IN_PROGRESS`. The producer asks again on the connection that it keeps for metadata.
+**The first fix** made the producer ask for its id twice, so that it showed itself on the connection that it keeps. That didn't help a producer without idempotence, and has been removed.
 
-**Cost.** Such a producer starts one `retry.backoff.ms` later, which is 100 ms. Before Kafka 4.4 it is two or three, because those clients don't say which node they mean.
+**Fix.** [The topic's other partitions answer for it](../metadata-in-an-outage.md), so the answer suits producers and consumers alike.
 
-**What is left.** A producer's Metadata request is the same as a consumer's, byte for byte, and no answer suits both without the topic's true partitions.
-Remembering a host and a client id would fail where a producer and a consumer share them. The consumer could then skip records, which is worse than this wait.
+**What is left** is a wait. If the node that would hold partition 1 is away too, a topic of one partition can't be told from one of two. And nothing shows that a topic of one partition exists,
+which a client that wouldn't create it needs to know. Such a request gets no answer, unless its connection has carried a producer's request. The first case now also holds up new producers that used to be let through
+by a guess, which were librdkafka's and those whose id begins with `producer-`.
 
-Known issue: while one of its topics has no owner for over 4 s, a Java producer with its own `client.id` may get no metadata for its other topics, and so can't begin to write them.
-That happens when none of its connections has carried an append or its request for an id, as when it is new and `enable.idempotence` is false. Nothing is lost, and it goes on
-once the topic has an owner. To avoid it, leave `client.id` unset or begin it with `producer-`.
+Known issue: while a topic has had no owner for over 4 s, a client may get no metadata for its other topics either, in those two cases. Nothing is lost or skipped.
 
-**Tests.** `NamedProducerTest`. Its first test failed before the fix, and `itIsToldOnALaterConnectionToo` is expected to fail.
-
-**What was run.** The tester's script had appends acknowledged, directly and through a gateway, in four of four runs. Through a gateway they are few, as in its control, since each waits behind a request for metadata.
-The scripts of the skipped records and of the one partition still pass.
+**Tests.** `OwnerlessMetadataIT.aNewProducerWithItsOwnIdWritesItsHealthyTopic`, and `SiblingsTest.nothingIsConcludedWhilePartitionOneIsAwayToo` for what is left.

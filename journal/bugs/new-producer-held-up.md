@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** None.
 
 **Test.** `OwnerlessMetadataIT`.
+
+**Since then** [the guess at the client has gone](../metadata-in-an-outage.md).

@@ -13,3 +13,5 @@ Status: fixed.
 **Cost.** Sarama's, kafkajs's and kafka-python's direct lists fail with a lost connection for 5 s after a move.
 
 **Test.** `GroupListsTest`. In the tester's script no list is short now, and 37 of 79 failed in the seconds after a split.
+
+**Since then** [one node gives the whole list](../listing-groups.md), a move causes no error, and every client whose list fails is disconnected.

@@ -15,3 +15,5 @@ Status: fixed.
 kafka-python 2.0's consumer was tried in the same failover of 7 s, and neither rebalanced nor skipped a record.
 
 **Test.** `OwnerlessMetadataIT`.
+
+**Since then** [the guess at the client has gone](../metadata-in-an-outage.md).
