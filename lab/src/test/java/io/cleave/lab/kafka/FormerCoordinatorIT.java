@@ -87,7 +87,11 @@ class FormerCoordinatorIT {
             try (RawClient sarama = new RawClient(former)) {
                 var question = new DescribeGroupsRequestData().setGroups(List.of(group));
                 var described = await().atMost(Stock.TIMEOUT)
-                        .until(() -> sarama.call(question, new DescribeGroupsResponseData(), 0).groups().get(0), each -> each.errorCode() == 0);
+                        .until(
+                                () -> sarama.call(question, new DescribeGroupsResponseData(), 0)
+                                        .groups()
+                                        .get(0),
+                                each -> each.errorCode() == 0);
                 assertThat(described.groupState()).isEqualTo("Empty");
             }
 
