@@ -59,7 +59,7 @@ class GroupLagMonitorTest {
             @Override
             public void listGroups(Consumer<Optional<GroupList>> answer) {
                 answer.accept(Optional.of(new GroupList(
-                        List.of(new GroupResponse.Summary("readers", GroupState.EMPTY, "", 0)), List.of(), true)));
+                        List.of(new GroupResponse.Summary("readers", GroupState.EMPTY, "", 0)), List.of())));
             }
         };
     }
