@@ -51,4 +51,9 @@ stopped in an orderly way during the recording. The archive is about 180 KB, and
 | Use the audit's clients and rules, with the steps of the guide in place of its faults. | Chosen. The lab's workloads run beside them in rounds of 40 s, so its checker also reads the table's whole history. |
 | Run it in every build. | It needs a second build and up to nine minutes. It is a command instead, and `DataFolderIT` guards the stored bytes in every build. |
 
+As a control we made the new build write level 2 from its start. On the way back the old nodes logged "a log entry is in format 5, and only 4 is known", served nothing of those logs, and the command failed.
+
+The first version rested for 1.5 s after each restart. But the audit's clients repeat whatever is refused, so it would have passed even if a mixed cluster had refused every deletion of a topic. It now waits
+until each client has completed a round that began after the restart.
+
 One gateway stays at the old version to the end. The raise doesn't know of gateways, so users will do that too.

@@ -53,6 +53,44 @@ final class GroupClients {
         }
     }
 
+    /** Each of {@code ways} gets one new consumer after another, which joins a group alone, commits once and leaves. */
+    void startNewcomers(Workers workers, List<StockClients> ways) {
+        for (int i = 0; i < ways.size(); i++) {
+            StockClients way = ways.get(i);
+            String name = "newcomer-" + i;
+            AtomicLong groups = new AtomicLong();
+            workers.repeat(name, 100, () -> joinAndCommit(way, name + "-" + groups.incrementAndGet()));
+        }
+    }
+
+    private void joinAndCommit(StockClients way, String group) throws IOException {
+        TopicPartition topic = new TopicPartition(ValueSource.COLD.get(0), 0);
+        try (KafkaConsumer<byte[], byte[]> consumer = consumer(way, group)) {
+            consumer.subscribe(List.of(topic.topic()));
+            while (!joinsAndCommits(consumer, topic)) {
+                Workers.rest(10);
+            }
+            OffsetAndMetadata found =
+                    consumer.committed(Set.of(topic), OwnClients.PATIENT).get(topic);
+            if (found == null || found.offset() != 1) {
+                evidence.complain("commit lost: %s committed 1, and then had %s".formatted(group, found));
+            }
+        }
+    }
+
+    private static boolean joinsAndCommits(KafkaConsumer<byte[], byte[]> consumer, TopicPartition topic) {
+        consumer.poll(Duration.ofMillis(100));
+        if (consumer.assignment().isEmpty()) {
+            return false;
+        }
+        try {
+            consumer.commitSync(Map.of(topic, new OffsetAndMetadata(1)), TIMEOUT);
+            return true;
+        } catch (CommitFailedException | RebalanceInProgressException | TimeoutException notNow) {
+            return false;
+        }
+    }
+
     /** Gives the members time to commit these ends. */
     void awaitEnds(Map<String, Long> ends) {
         if (!Threads.await(

@@ -84,12 +84,13 @@ public final class UpgradeAudit {
         Workers makers = new Workers(evidence);
         Workers watchers = new Workers(evidence);
         startClients(cluster, keys, own, groups, makers, watchers);
-        startWorkloads(cluster, makers);
+        Workers workloads = new Workers(evidence);
+        startWorkloads(cluster, workloads);
         watchers.repeat("looker", 100, operator::look);
         RandomGenerator whims = new SplittableRandom(seed);
         makers.repeat("meddler", 1500, () -> operator.meddle(whims));
 
-        UpgradeSteps steps = new UpgradeSteps(cluster, keys, old, evidence, seed);
+        UpgradeSteps steps = new UpgradeSteps(cluster, keys, old, makers, evidence, seed);
         int level = cluster.admin().format().level();
         awaitASplit(steps, cluster);
         steps.rollTo(Build.THIS);
@@ -109,6 +110,7 @@ public final class UpgradeAudit {
         steps.useTheOldCommands();
 
         makers.finish();
+        workloads.finish();
         steps.await("every append is answered", () -> evidence.answers.size() == evidence.sent.size());
         steps.await("no split is open", () -> cluster.admin().status().openSplits() == 0);
         groups.awaitEnds(own.ends(ValueSource.HOT));
@@ -132,6 +134,7 @@ public final class UpgradeAudit {
         stock.startReaders(watchers);
         behindGateway.startBehindGateway(makers, watchers);
         groups.start(makers, watchers, ways);
+        groups.startNewcomers(makers, ways);
         new Listers(evidence).start(makers, cluster, own, ways);
         PartitionedTopics.start(makers, ways, own, evidence);
         TopicEditor.start(makers, stock, behindGateway, cluster, evidence, false, seed);

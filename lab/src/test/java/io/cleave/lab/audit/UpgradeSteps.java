@@ -23,20 +23,21 @@ import java.util.stream.Collectors;
 final class UpgradeSteps {
     private static final Duration TIMEOUT = Duration.ofSeconds(120);
 
-    /** Every mix of versions gets the clients' whole range of requests. */
-    private static final int DWELL_MS = 1500;
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(60);
 
     private final LocalCluster cluster;
     private final Path keys;
     private final Build old;
+    private final Workers clients;
     private final Evidence evidence;
     private final AdminClient admin;
     private final Random random;
 
-    UpgradeSteps(LocalCluster cluster, Path keys, Build old, Evidence evidence, long seed) {
+    UpgradeSteps(LocalCluster cluster, Path keys, Build old, Workers clients, Evidence evidence, long seed) {
         this.cluster = cluster;
         this.keys = keys;
         this.old = old;
+        this.clients = clients;
         this.evidence = evidence;
         admin = cluster.admin(Duration.ofSeconds(3));
         random = new Random(seed);
@@ -61,7 +62,7 @@ final class UpgradeSteps {
         for (Runnable restart : restarts) {
             restart.run();
             awaitHealthy();
-            Workers.rest(DWELL_MS);
+            awaitEveryClient();
         }
     }
 
@@ -95,7 +96,7 @@ final class UpgradeSteps {
         await("all can read the newest level", () -> admin.format().readableByAll() == FormatLevel.newest());
         evidence.tell("the level is raised");
         cluster.admin().raiseFormatLevel(FormatLevel.newest());
-        Workers.rest(DWELL_MS);
+        awaitEveryClient();
     }
 
     /** Meanwhile an heir replays the node's log, which has entries of both levels. */
@@ -153,6 +154,17 @@ final class UpgradeSteps {
     private void awaitHealthy() {
         cluster.awaitServing();
         await("the cluster is healthy", () -> admin.status().healthy());
+    }
+
+    /** Clients repeat what is refused, so otherwise a mix of builds that can't serve some request would go unnoticed. */
+    private void awaitEveryClient() {
+        long since = System.nanoTime();
+        if (!Threads.await(
+                PROGRESS_TIMEOUT,
+                Duration.ofMillis(100),
+                () -> clients.withoutProgressSince(since).isEmpty())) {
+            evidence.complain("not served: " + clients.withoutProgressSince(since));
+        }
     }
 
     private void checkIsRunning(GatewayProcess gateway) {

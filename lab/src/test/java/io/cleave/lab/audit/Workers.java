@@ -3,6 +3,8 @@ package io.cleave.lab.audit;
 import io.cleave.lab.os.Threads;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,6 +21,7 @@ final class Workers {
 
     private final Evidence evidence;
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
+    private final Map<String, Long> lastStepBeganAt = new ConcurrentHashMap<>();
     private final AtomicBoolean finishing = new AtomicBoolean();
 
     Workers(Evidence evidence) {
@@ -30,10 +33,13 @@ final class Workers {
     }
 
     void repeat(String name, int restMs, Chore step, Chore atLast) {
+        lastStepBeganAt.put(name, System.nanoTime());
         threads.add(Threads.start(name, () -> {
             try {
                 while (!finishing.get()) {
+                    long began = System.nanoTime();
                     step.run();
+                    lastStepBeganAt.put(name, began);
                     rest(restMs);
                 }
                 atLast.run();
@@ -42,6 +48,15 @@ final class Workers {
                 e.printStackTrace(System.out);
             }
         }));
+    }
+
+    /** Those who have completed no step that they began after this time. */
+    List<String> withoutProgressSince(long nanos) {
+        return lastStepBeganAt.entrySet().stream()
+                .filter(each -> each.getValue() - nanos < 0)
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
     }
 
     void finish() throws InterruptedException {
