@@ -2,6 +2,7 @@ package io.cleave.core.format;
 
 import static io.cleave.core.format.Format.map;
 
+import io.cleave.core.ordering.OwnerClock;
 import io.cleave.core.proto.DirectoryProto;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.TopicOrder;
@@ -172,6 +173,9 @@ final class DirectoryMapper {
         if (order.settings().version() != 0) {
             proto.setSettings(toProto(order.settings()));
         }
+        if (order.asker() != null) {
+            proto.setAsker(AskerMapper.toProto(order.asker()));
+        }
         return proto.build();
     }
 
@@ -185,7 +189,8 @@ final class DirectoryMapper {
                 fromProto(proto.getSettings()),
                 new SettingsEdit(
                         settingsIn(proto.getGivenList()),
-                        new TreeSet<>(map(proto.getRemovedList(), DirectoryMapper::settingWith))));
+                        new TreeSet<>(map(proto.getRemovedList(), DirectoryMapper::settingWith))),
+                proto.hasAsker() ? AskerMapper.fromProto(proto.getAsker()) : null);
     }
 
     private static DirectoryProto.TopicSettings toProto(TopicSettings settings) {
@@ -233,6 +238,9 @@ final class DirectoryMapper {
         if (result.settings().version() != 0) {
             proto.setSettings(toProto(result.settings()));
         }
+        if (!result.clock().equals(OwnerClock.NONE)) {
+            proto.setClock(AskerMapper.toProto(result.clock()));
+        }
         return proto.build();
     }
 
@@ -241,7 +249,8 @@ final class DirectoryMapper {
                 fromProto(proto.getOutcome()),
                 proto.hasTopic() ? fromProto(proto.getTopic()) : null,
                 proto.getToken(),
-                fromProto(proto.getSettings()));
+                fromProto(proto.getSettings()),
+                proto.hasClock() ? AskerMapper.fromProto(proto.getClock()) : OwnerClock.NONE);
     }
 
     private static DirectoryProto.TopicInfo toProto(TopicInfo topic) {
@@ -299,6 +308,7 @@ final class DirectoryMapper {
             case DISK_FULL -> DirectoryProto.Outcome.OUTCOME_DISK_FULL;
             case TOO_LARGE -> DirectoryProto.Outcome.OUTCOME_TOO_LARGE;
             case TOPIC_QUOTA_EXCEEDED -> DirectoryProto.Outcome.OUTCOME_TOPIC_QUOTA_EXCEEDED;
+            case LATE -> DirectoryProto.Outcome.OUTCOME_LATE;
             case UNKNOWN -> DirectoryProto.Outcome.OUTCOME_UNKNOWN;
             case NO_SUCH_TOPIC -> DirectoryProto.Outcome.OUTCOME_NO_SUCH_TOPIC;
             case ALREADY_EXISTS -> DirectoryProto.Outcome.OUTCOME_ALREADY_EXISTS;
@@ -322,6 +332,7 @@ final class DirectoryMapper {
             case OUTCOME_DISK_FULL -> Outcome.DISK_FULL;
             case OUTCOME_TOO_LARGE -> Outcome.TOO_LARGE;
             case OUTCOME_TOPIC_QUOTA_EXCEEDED -> Outcome.TOPIC_QUOTA_EXCEEDED;
+            case OUTCOME_LATE -> Outcome.LATE;
             case OUTCOME_UNKNOWN -> Outcome.UNKNOWN;
             case OUTCOME_NO_SUCH_TOPIC -> Outcome.NO_SUCH_TOPIC;
             case OUTCOME_ALREADY_EXISTS -> Outcome.ALREADY_EXISTS;

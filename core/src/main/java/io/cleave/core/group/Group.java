@@ -6,8 +6,10 @@ import io.cleave.core.group.GroupChange.Age;
 import io.cleave.core.group.GroupChange.Enter;
 import io.cleave.core.group.GroupChange.PutMember;
 import io.cleave.core.group.GroupChange.PutOffset;
+import io.cleave.core.ordering.ChangeRecord;
 import io.cleave.core.ring.ItemFlags;
 import io.cleave.core.ring.RingItem;
+import io.cleave.core.table.FormatLevel;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -25,7 +27,7 @@ public final class Group implements RingItem {
     static final int FULL_BYTES = MAX_BYTES - (256 << 10);
 
     /** A group with any other flag is refused. */
-    public static final int KNOWN_FLAGS = ItemFlags.DELETED;
+    public static final int KNOWN_FLAGS = ItemFlags.DELETED | ItemFlags.HAS_CHANGES;
 
     /** With the 8-byte references that ZGC uses, and with what its coordinator keeps beside it. */
     private static final int BASE_HEAP_BYTES = 1024;
@@ -49,6 +51,7 @@ public final class Group implements RingItem {
     private final Map<String, GroupMember> membersByInstance = new HashMap<>();
     private final Map<String, Integer> supportersByProtocol = new HashMap<>();
     private final Map<OffsetKey, PutOffset> offsets = new LinkedHashMap<>();
+    private final GroupRecords changeRecords = new GroupRecords();
     private Enter phase = new Enter(GroupState.EMPTY, 0, "", "", "");
     private Age age = new Age(0, 0);
     private int storedBytes;
@@ -65,7 +68,35 @@ public final class Group implements RingItem {
     }
 
     public Group tombstone() {
-        return new Group(id, hash, true);
+        return new Group(id, hash, true).inheriting(this);
+    }
+
+    /** The record of changes passes from a group to its tombstone, and from that to the next group of the id. */
+    public Group inheriting(@Nullable RingItem earlier) {
+        ChangeRecord record = earlier instanceof Group group ? group.changes() : null;
+        if (record != null) {
+            changeRecords.put(GroupRecords.OTHERS, record);
+        }
+        return this;
+    }
+
+    @Override
+    public @Nullable ChangeRecord changes() {
+        return changeRecords.of(GroupRecords.OTHERS);
+    }
+
+    @Override
+    public boolean hasChanges() {
+        return !changeRecords.isEmpty();
+    }
+
+    @Override
+    public void advanceChanges(long adoptedAtNanos, long nowNanos) {
+        changeRecords.advance(adoptedAtNanos, nowNanos);
+    }
+
+    GroupRecords changeRecords() {
+        return changeRecords;
     }
 
     /** Reads what {@link #writeBody} wrote. */
@@ -74,12 +105,16 @@ public final class Group implements RingItem {
         for (int left = in.count(); left > 0; left--) {
             GroupChange.read(in).applyTo(group);
         }
+        if ((flags & ItemFlags.HAS_CHANGES) != 0) {
+            group.changeRecords.read(in);
+        }
         return group;
     }
 
     @Override
     public int flags(int formatLevel) {
-        return deleted ? ItemFlags.DELETED : 0;
+        return (deleted ? ItemFlags.DELETED : 0)
+                | (hasChanges() && formatLevel >= FormatLevel.SECOND ? ItemFlags.HAS_CHANGES : 0);
     }
 
     /** A whole group is written as the changes that would build it. */
@@ -90,6 +125,9 @@ public final class Group implements RingItem {
         age.writeTo(out);
         members.values().forEach(member -> new PutMember(member).writeTo(out));
         offsets.values().forEach(offset -> offset.writeTo(out));
+        if ((flags & ItemFlags.HAS_CHANGES) != 0) {
+            changeRecords.writeTo(out);
+        }
     }
 
     @Override
@@ -113,6 +151,7 @@ public final class Group implements RingItem {
                 + id.length()
                 + storedBytes
                 + protocolHeapBytes
+                + changeRecords.heapBytes()
                 + members.size() * HEAP_BYTES_PER_MEMBER
                 + offsets.size() * HEAP_BYTES_PER_OFFSET;
     }
@@ -184,6 +223,7 @@ public final class Group implements RingItem {
 
     void removeMember(String memberId) {
         forget(members.remove(memberId));
+        changeRecords.remove(memberId);
     }
 
     private void forget(@Nullable GroupMember member) {

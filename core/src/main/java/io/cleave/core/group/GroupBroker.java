@@ -15,6 +15,9 @@ public interface GroupBroker {
      */
     <R> void coordinate(long ringVersion, GroupRequest<R> request, IntConsumer written, Consumer<R> answer);
 
+    /** The same for a client's change, whose answer is empty if it is late. Its client must then use a new connection. */
+    <R> void change(long ringVersion, ClientsChange<R> change, IntConsumer written, Consumer<Optional<R>> answer);
+
     /** For a sender without a quota. */
     default <R> void coordinate(long ringVersion, GroupRequest<R> request, Consumer<R> answer) {
         coordinate(ringVersion, request, bytes -> {}, answer);

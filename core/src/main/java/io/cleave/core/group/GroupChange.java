@@ -3,6 +3,7 @@ package io.cleave.core.group;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.ordering.Entry;
 
 /** One step in a group's stored state. The owner and a replay both apply these, so they can't come out differently. */
 public sealed interface GroupChange {
@@ -16,6 +17,7 @@ public sealed interface GroupChange {
     int AGE = 6;
     int REJOIN = 7;
     int ASSIGN = 8;
+    int NOTE = 9;
 
     void writeTo(ByteWriter out);
 
@@ -32,6 +34,7 @@ public sealed interface GroupChange {
             case AGE -> new Age(in.varint(), in.varint());
             case REJOIN -> new Rejoin(in.string(), GroupMember.read(in));
             case ASSIGN -> new Assign(in.string(), Bytes.wrap(in.sized()));
+            case NOTE -> new Note(in.string(), Entry.read(in), in.int8());
             default -> throw new MalformedException("a change to a group of unknown kind " + kind);
         };
     }
@@ -89,6 +92,7 @@ public sealed interface GroupChange {
         public void applyTo(Group group) {
             GroupMember earlier = group.member(earlierId);
             if (!earlierId.equals(unassigned.id())) {
+                group.changeRecords().rename(earlierId, unassigned.id());
                 group.removeMember(earlierId);
             }
             group.putMember(earlier == null ? unassigned : unassigned.withAssignment(earlier.assignment()));
@@ -165,6 +169,24 @@ public sealed interface GroupChange {
         @Override
         public void applyTo(Group group) {
             group.setAge(this);
+        }
+    }
+
+    /**
+     * Adds to a record of who has asked for changes. It is logged only from format level 2 on.
+     *
+     * @param memberId whose record it is, or empty for the group's own
+     */
+    record Note(String memberId, Entry entry, int maxEntries) implements GroupChange {
+        @Override
+        public void writeTo(ByteWriter out) {
+            entry.writeTo(out.int8(NOTE).string(memberId));
+            out.int8(maxEntries);
+        }
+
+        @Override
+        public void applyTo(Group group) {
+            group.changeRecords().add(this);
         }
     }
 }

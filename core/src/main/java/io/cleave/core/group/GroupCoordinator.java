@@ -1,7 +1,10 @@
 package io.cleave.core.group;
 
 import io.cleave.core.group.GroupResponse.Description;
+import io.cleave.core.ordering.Tenure;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -64,6 +67,19 @@ public final class GroupCoordinator {
     /** Whether it has no timer but that for its offsets' age, so that a tick now and then is enough. */
     public boolean isIdle() {
         return editor.group.state() == GroupState.EMPTY && sessions.issuedIds() == 0;
+    }
+
+    /** Serves the request unless it is late, in which case the answer is empty. */
+    public <R> void serve(ClientsChange<R> change, Tenure tenure, Consumer<Optional<R>> answer) {
+        new GroupOrdering(editor, change, tenure)
+                .unlessLate(
+                        () -> change.request().serve(this, result -> answer.accept(Optional.of(result))),
+                        () -> answer.accept(Optional.empty()));
+    }
+
+    /** False for a new group that nothing has changed, though somebody's wish may have been noted. */
+    public boolean exists() {
+        return editor.exists;
     }
 
     public boolean isDeleted() {

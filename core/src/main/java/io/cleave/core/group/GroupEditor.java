@@ -1,5 +1,6 @@
 package io.cleave.core.group;
 
+import io.cleave.core.ordering.Tenure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +15,10 @@ final class GroupEditor {
 
     boolean deleted;
     long nowNanos;
+
+    /** When the present generation began, if that was under this coordinator. No member can have named it earlier. */
+    long generationBeganAtNanos = Tenure.NEVER;
+
     GroupCoordinator.Room room = new GroupCoordinator.Room(false, false, 0);
 
     GroupEditor(Group group, boolean exists, long nowNanos) {
@@ -23,9 +28,11 @@ final class GroupEditor {
     }
 
     void apply(GroupChange change) {
+        int generation = group.phase().generation();
         change.applyTo(group);
         changes.add(change);
-        exists = true;
+        exists |= !(change instanceof GroupChange.Note);
+        generationBeganAtNanos = group.phase().generation() == generation ? generationBeganAtNanos : nowNanos;
     }
 
     boolean hasRoomFor(long moreBytes) {

@@ -205,6 +205,14 @@ public final class ItemMap {
         return count;
     }
 
+    public long tombstones(HashRange range) {
+        long count = 0;
+        for (ItemPage page : pagesOver(range)) {
+            count += page.tombstones(page.firstAtOrAfter(range.first()), page.firstAfter(range.last()));
+        }
+        return count;
+    }
+
     /** About how much of the heap all the topics take. */
     public long heapBytes() {
         return heapBytes;

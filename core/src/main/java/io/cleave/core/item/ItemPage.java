@@ -19,6 +19,8 @@ final class ItemPage {
 
     long heapBytes;
 
+    private int tombstones;
+
     /** Written so that the compiler can't leave out the reads in {@link #prefetch}. */
     long prefetched;
 
@@ -45,6 +47,9 @@ final class ItemPage {
             }
             shift(slot, slot + 1);
             sizes[slot] = 0;
+            tombstones += countIn(topic);
+        } else if (!topic.equals(topics[slot])) {
+            tombstones += countIn(topic) - countIn(topics[slot]);
         }
         int bytes = topic.heapBytes();
         heapBytes += bytes - sizes[slot];
@@ -66,6 +71,7 @@ final class ItemPage {
 
     void remove(int slot) {
         heapBytes -= sizes[slot];
+        tombstones -= countIn(topics[slot]);
         shift(slot + 1, slot);
         topics[size] = null;
     }
@@ -73,6 +79,17 @@ final class ItemPage {
     /** Of the slots from {@code from} up to {@code to}, which isn't included. */
     long heapBytes(int from, int to) {
         return to - from == size ? heapBytes : sumOfSizes(from, to);
+    }
+
+    /** Among the same slots. */
+    int tombstones(int from, int to) {
+        return to - from == size || tombstones == 0
+                ? tombstones
+                : Arrays.stream(topics, from, to).mapToInt(ItemPage::countIn).sum();
+    }
+
+    private static int countIn(RingItem item) {
+        return item.isDeleted() ? 1 : 0;
     }
 
     /** Moves the topics from {@code hash} on to a new page. */
@@ -83,6 +100,8 @@ final class ItemPage {
         upper.size = size - slot;
         upper.heapBytes = sumOfSizes(slot, size);
         heapBytes -= upper.heapBytes;
+        upper.tombstones = tombstones(slot, size);
+        tombstones -= upper.tombstones;
         copyFrom(this, 0, slot);
         size = slot;
         return upper;

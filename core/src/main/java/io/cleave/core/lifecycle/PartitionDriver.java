@@ -1,6 +1,8 @@
 package io.cleave.core.lifecycle;
 
 import io.cleave.core.Clock;
+import io.cleave.core.ordering.Asker;
+import io.cleave.core.ordering.ChangeRecord;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.TopicOrder;
@@ -72,6 +74,9 @@ public final class PartitionDriver {
         final Partitioning change;
         final TopicSettings settings;
 
+        /** Who asked for the deletion, so that the other partitions can refuse that client's older changes too. */
+        final @Nullable Asker deleter;
+
         /** The partitions that are still to be created, configured or deleted. */
         final BitSet left = new BitSet();
 
@@ -80,6 +85,8 @@ public final class PartitionDriver {
 
         Job(Topic topic) {
             first = topic.ref();
+            ChangeRecord changes = topic.partitioning().deleting() ? topic.changes() : null;
+            deleter = changes == null ? null : changes.lastDeleter().orElse(null);
             change = topic.partitioning();
             settings = change.deleting() ? TopicSettings.NONE : topic.settings();
             // Growth visits the older partitions too, and so replaces any that an operator has accepted as lost.
@@ -215,8 +222,9 @@ public final class PartitionDriver {
         TopicAction action = job.change.deleting() ? TopicAction.DELETE : TopicAction.PREPARE_PARTITION;
         Table table = owner.table();
         Map<Integer, List<TopicOrder>> byNode = job.left.stream()
-                .mapToObj(
-                        index -> TopicOrder.of(action, job.first.sibling(index)).with(job.settings))
+                .mapToObj(index -> TopicOrder.of(action, job.first.sibling(index))
+                        .with(job.settings)
+                        .askedBy(job.deleter))
                 .collect(Collectors.groupingBy(
                         order -> table.routeOf(order.partition().hash()).node(), TreeMap::new, Collectors.toList()));
         byNode.forEach((node, orders) -> {

@@ -1,5 +1,6 @@
 package io.cleave.core.node;
 
+import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupList;
@@ -330,6 +331,17 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
             answer.accept(request.failure(GroupError.NOT_COORDINATOR));
         } else {
             current.groups.coordinate(ringVersion, request, written, answer);
+        }
+    }
+
+    @Override
+    public <R> void change(
+            long ringVersion, ClientsChange<R> change, IntConsumer written, Consumer<Optional<R>> answer) {
+        Owner current = owner();
+        if (current == null) {
+            answer.accept(Optional.of(change.request().failure(GroupError.NOT_COORDINATOR)));
+        } else {
+            current.groups.change(ringVersion, change, written, answer);
         }
     }
 

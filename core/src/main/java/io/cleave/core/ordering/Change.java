@@ -33,6 +33,11 @@ public record Change(Kind kind, Subjects subjects, long value) {
         /** An offset was lowered or deleted. */
         REWOUND;
 
+        /** Whether an order to a topic's owner may have it as its purpose. */
+        public boolean isAskedOfAnyNode() {
+            return this == CREATION || this == GROWTH || this == EDIT || this == DELETION;
+        }
+
         boolean isEvent() {
             return this == ENDED || this == MISSING || this == REWOUND;
         }

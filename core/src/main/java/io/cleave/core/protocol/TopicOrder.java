@@ -1,11 +1,13 @@
 package io.cleave.core.protocol;
 
+import io.cleave.core.ordering.Asker;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicId;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.settings.SettingsEdit;
 import io.cleave.core.topic.settings.TopicSettings;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One action for the owner of one of a topic's partitions.
@@ -14,18 +16,25 @@ import io.cleave.core.topic.settings.TopicSettings;
  * @param token for {@link TopicAction#CREATE_PARTITION}, or the ticket of an action that takes one
  * @param settings for the actions that create a partition, or copy settings to it
  * @param edit for {@link TopicAction#CONFIGURE}
+ * @param asker null unless the order is a step of a client's request to change the topic
  */
 public record TopicOrder(
-        TopicAction action, PartitionRef partition, int count, long token, TopicSettings settings, SettingsEdit edit) {
+        TopicAction action,
+        PartitionRef partition,
+        int count,
+        long token,
+        TopicSettings settings,
+        SettingsEdit edit,
+        @Nullable Asker asker) {
     /** In place of a ticket: the order changes nothing, and is answered with one if it would have to. */
     public static final long WANTS_TICKET = -1;
 
     public TopicOrder(TopicAction action, PartitionRef partition, int count, long token, TopicSettings settings) {
-        this(action, partition, count, token, settings, SettingsEdit.NONE);
+        this(action, partition, count, token, settings, SettingsEdit.NONE, null);
     }
 
     public static TopicOrder toConfigure(PartitionRef first, SettingsEdit edit) {
-        return new TopicOrder(TopicAction.CONFIGURE, first, 1, WANTS_TICKET, TopicSettings.NONE, edit);
+        return new TopicOrder(TopicAction.CONFIGURE, first, 1, WANTS_TICKET, TopicSettings.NONE, edit, null);
     }
 
     public static TopicOrder of(TopicAction action, PartitionRef partition) {
@@ -37,12 +46,18 @@ public record TopicOrder(
     }
 
     public TopicOrder with(TopicSettings newSettings) {
-        return new TopicOrder(action, partition, count, token, newSettings, edit);
+        return new TopicOrder(action, partition, count, token, newSettings, edit, asker);
+    }
+
+    public TopicOrder askedBy(@Nullable Asker newAsker) {
+        return new TopicOrder(action, partition, count, token, settings, edit, newAsker);
     }
 
     /** The form in which it is first sent. */
     public TopicOrder wantingTicket() {
-        return action.takesTicket() ? new TopicOrder(action, partition, count, WANTS_TICKET, settings, edit) : this;
+        return action.takesTicket()
+                ? new TopicOrder(action, partition, count, WANTS_TICKET, settings, edit, asker)
+                : this;
     }
 
     /** The same order with the ticket in an owner's answer, for the life of the topic that the owner found. */
@@ -50,7 +65,8 @@ public record TopicOrder(
         PartitionRef target = answer.topic() == null
                 ? partition
                 : partition.inLife(answer.found().life());
-        return new TopicOrder(action, target, count, answer.token(), settings, edit);
+        Asker informed = asker == null ? null : asker.knowing(answer.clock());
+        return new TopicOrder(action, target, count, answer.token(), settings, edit, informed);
     }
 
     /** Whether it may change something that a client asked to be changed. */
@@ -69,6 +85,7 @@ public record TopicOrder(
                         == PartitionRef.named(partition.topic(), partition.index())
                                 .hash();
         if ((partition.hasName() && !named)
+                || (asker != null && !asker.purpose().isAskedOfAnyNode())
                 || count < 1
                 || count > TopicNames.MAX_PARTITIONS
                 || partition.index() < 0

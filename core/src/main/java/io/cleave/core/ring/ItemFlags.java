@@ -17,6 +17,9 @@ public final class ItemFlags {
     /** A topic with settings, or with a start that has been moved. */
     public static final int HAS_SETTINGS = 0x0040;
 
+    /** An item with a record of who has lately asked for changes to it. */
+    public static final int HAS_CHANGES = 0x0100;
+
     /** All that format level 1 has. Any other needs level 2. */
     public static final int OF_FIRST_LEVEL = DELETED | HAS_FORGOTTEN | PARTITIONED | HAS_SETTINGS;
 

@@ -1,6 +1,8 @@
 package io.cleave.core.ring;
 
 import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.ordering.ChangeRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Whatever lives at one hash of the ring, and is checkpointed, handed over and inherited with it, such as a topic or a
@@ -11,7 +13,7 @@ public interface RingItem {
 
     String name();
 
-    /** Whether it is a tombstone, which tells a copy that is under way of a deletion. */
+    /** Whether it is a tombstone, which tells a copy that is under way of a deletion, and keeps the item's {@link #changes}. */
     boolean isDeleted();
 
     /** An estimate. */
@@ -22,4 +24,17 @@ public interface RingItem {
 
     /** Writes what follows the header, with exactly the parts that the flags name. */
     void writeBody(ByteWriter out, int flags, int formatLevel);
+
+    /** Who has lately asked for changes to it, or null if nobody has. */
+    default @Nullable ChangeRecord changes() {
+        return null;
+    }
+
+    /** Whether it has that record, or one for any of its parts. */
+    default boolean hasChanges() {
+        return changes() != null;
+    }
+
+    /** Has each of them {@link ChangeRecord#advance}, and drops those that are then empty. */
+    default void advanceChanges(long adoptedAtNanos, long nowNanos) {}
 }

@@ -37,5 +37,7 @@ public enum Outcome {
     /** The topic may have forgotten this producer, so the batch could be a repeat. This attempt stored nothing. */
     UNKNOWN_PRODUCER,
     /** The topic has no room for another producer until some have fallen silent. This attempt stored nothing. */
-    TOO_MANY_PRODUCERS
+    TOO_MANY_PRODUCERS,
+    /** The change may have been given up, and would undo a later one. Its client must ask again over a new connection. */
+    LATE
 }

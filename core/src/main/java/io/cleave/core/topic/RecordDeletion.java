@@ -1,9 +1,24 @@
 package io.cleave.core.topic;
 
+import io.cleave.core.ordering.Attempt;
 import io.cleave.core.ring.PartitionRef;
+import org.jspecify.annotations.Nullable;
 
-/** Makes a partition start at an offset. It does nothing if it starts later already, or ends before that offset. */
-public record RecordDeletion(PartitionRef partition, long beforeOffset) {
-    /** Stands for wherever the topic ends. */
+/**
+ * Moves a partition's start forward. An offset beyond the end changes nothing.
+ *
+ * @param isToTheEnd whether its client asked for the end, which a gateway may have turned into an offset
+ * @param attempt null if no client's connection has carried it
+ */
+public record RecordDeletion(
+        PartitionRef partition,
+        long beforeOffset,
+        boolean isToTheEnd,
+        @Nullable Attempt attempt) {
+    /** Wherever the partition ends when the deletion is carried out. */
     public static final long END = -1;
+
+    public RecordDeletion(PartitionRef partition, long beforeOffset) {
+        this(partition, beforeOffset, beforeOffset == END, null);
+    }
 }

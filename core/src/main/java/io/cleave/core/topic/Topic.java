@@ -5,6 +5,7 @@ import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.RecordPosition;
+import io.cleave.core.ordering.ChangeRecord;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.topic.settings.RecordAges;
@@ -22,6 +23,9 @@ public final class Topic implements RingItem {
 
     /** Its objects' headers and fields and its slot in a page, with the 8-byte references that ZGC uses. */
     private static final int BASE_HEAP_BYTES = 328;
+
+    /** Tombstones are limited by their number, and a deletion must free memory, so this much of their record isn't counted. */
+    private static final int TOMBSTONES_FREE_HEAP_BYTES = 640;
 
     private static final int HEAP_BYTES_PER_PRODUCER = 128;
     private static final int MIN_INDEX_HEAP_BYTES = 128;
@@ -55,6 +59,10 @@ public final class Topic implements RingItem {
     /** When the last write of any forgotten producer was, or -1 if there is none. */
     long forgottenThroughSeconds = -1;
 
+    /** It passes from one life of the name to the next. */
+    @Nullable
+    ChangeRecord changes;
+
     // Measured afresh by each owner, so never written anywhere.
     private double recentRecords;
     private long recentAsOfNanos;
@@ -80,7 +88,27 @@ public final class Topic implements RingItem {
 
     /** Takes a deleted topic's place, so that a copy under way learns of the deletion as of any other change. */
     public Topic tombstone() {
-        return new Topic(ref(), true, new IndexEdge());
+        Topic tombstone = new Topic(ref(), true, new IndexEdge());
+        tombstone.changes = changes;
+        return tombstone;
+    }
+
+    @Override
+    public @Nullable ChangeRecord changes() {
+        return changes;
+    }
+
+    /** The topic must then be written whole. */
+    public void keepChanges(ChangeRecord record) {
+        changes = record;
+    }
+
+    @Override
+    public void advanceChanges(long adoptedAtNanos, long nowNanos) {
+        if (changes != null) {
+            changes.advance(adoptedAtNanos, nowNanos);
+            changes = changes.isEmpty() ? null : changes;
+        }
     }
 
     @Override
@@ -115,7 +143,10 @@ public final class Topic implements RingItem {
                 + Math.max(1, producers.length) * (HEAP_BYTES_PER_PRODUCER + (hasDigests ? LastBatches.HEAP_BYTES : 0))
                 + settings.heapBytes()
                 + (ages == null ? 0 : ages.heapBytes());
-        return BASE_HEAP_BYTES + name.length() + (deleted ? 0 : contents);
+        int record = changes == null ? 0 : changes.heapBytes();
+        return BASE_HEAP_BYTES
+                + name.length()
+                + (deleted ? Math.max(0, record - TOMBSTONES_FREE_HEAP_BYTES) : contents + record);
     }
 
     /** Whether storing the batch would add a producer beyond the first, and so take memory that isn't counted yet. */
@@ -174,12 +205,16 @@ public final class Topic implements RingItem {
         return settings.retentionMs() != TopicSettings.UNLIMITED;
     }
 
+    public boolean hasRecordsToDeleteBefore(long offset) {
+        return offset == RecordDeletion.END ? end > deletedBefore : offset > deletedBefore && offset <= end;
+    }
+
     /** Says whether the start has moved. The topic must then be written whole. */
     public boolean deleteBefore(long offset) {
-        long start = offset == RecordDeletion.END ? end : offset;
-        if (start <= deletedBefore || start > end) {
+        if (!hasRecordsToDeleteBefore(offset)) {
             return false;
         }
+        long start = offset == RecordDeletion.END ? end : offset;
         deletedBefore = start;
         ages = start == end ? null : ages;
         return true;

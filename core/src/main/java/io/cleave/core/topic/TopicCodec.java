@@ -1,6 +1,7 @@
 package io.cleave.core.topic;
 
 import static io.cleave.core.ring.ItemFlags.DELETED;
+import static io.cleave.core.ring.ItemFlags.HAS_CHANGES;
 import static io.cleave.core.ring.ItemFlags.HAS_FORGOTTEN;
 import static io.cleave.core.ring.ItemFlags.HAS_SETTINGS;
 import static io.cleave.core.ring.ItemFlags.PARTITIONED;
@@ -8,14 +9,17 @@ import static io.cleave.core.ring.ItemFlags.PARTITIONED;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.ordering.ChangeRecord;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.settings.RecordAges;
 import io.cleave.core.topic.settings.TopicSettings;
+import java.util.Objects;
 
 /** The stored form of a {@link Topic}, from the end of the header that all items have. */
 public final class TopicCodec {
     /** A topic with any other flag is refused. */
-    public static final int KNOWN_FLAGS = DELETED | HAS_FORGOTTEN | PARTITIONED | HAS_SETTINGS;
+    public static final int KNOWN_FLAGS = HAS_CHANGES | DELETED | HAS_FORGOTTEN | PARTITIONED | HAS_SETTINGS;
 
     private TopicCodec() {}
 
@@ -35,6 +39,9 @@ public final class TopicCodec {
             topic.deletedBefore = in.varint();
             topic.ages = in.int8() == 0 ? null : RecordAges.read(in);
         }
+        if ((flags & HAS_CHANGES) != 0) {
+            topic.changes = ChangeRecord.read(in);
+        }
         topic.end = in.varint();
         topic.bytesAppended = in.varint();
         topic.maxTimestamp = in.signedVarint();
@@ -53,6 +60,7 @@ public final class TopicCodec {
         return (topic.isDeleted() ? DELETED : 0)
                 | (topic.settings.version() > 0 || topic.deletedBefore > 0 ? HAS_SETTINGS : 0)
                 | (topic.partition() > 0 || topic.partitioning.target() > 1 ? PARTITIONED : 0)
+                | (topic.changes != null && formatLevel >= FormatLevel.SECOND ? HAS_CHANGES : 0)
                 | (topic.hasForgotten() ? HAS_FORGOTTEN : 0);
     }
 
@@ -74,6 +82,9 @@ public final class TopicCodec {
             if (topic.ages != null) {
                 topic.ages.writeTo(out);
             }
+        }
+        if ((flags & HAS_CHANGES) != 0) {
+            Objects.requireNonNull(topic.changes).writeTo(out);
         }
         out.varint(topic.end)
                 .varint(topic.bytesAppended)

@@ -166,6 +166,7 @@ public final class HandoverDestination {
         state.topics.paste(range, Objects.requireNonNull(state.stages.remove(partition.id())).topics);
         state.log.expedite();
         local.adopted();
+        state.tenures.adopted(local, environment.clock().nanos());
         if (pauseMicros > 0) {
             pauses.record(pauseMicros * 1000, 1);
         }

@@ -94,7 +94,9 @@ public final class HandoverSource {
     private Handover.Chunk gather(Handover.Pull pull, LocalPartition local) {
         ByteWriter out = new ByteWriter(16 << 10);
         int[] count = {0};
+        long nowNanos = environment.clock().nanos();
         long through = state.topics.scanWhole(pull.range(), pull.since(), (topic, stamp) -> {
+            state.tenures.advanceChanges(topic, stamp, nowNanos);
             ItemCodec.write(topic, stamp, state.log.formatLevel(), out);
             return ++count[0] < pull.limit() && out.size() < CHUNK_BYTES;
         });

@@ -12,6 +12,7 @@ import io.cleave.core.node.state.Stage;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicMemory;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -56,10 +57,12 @@ public final class Checkpointer {
     private final OwnLog log;
     private final Clock clock;
     private final int leastGrowth;
+    private final TopicMemory memory;
 
     private final Deque<Sweep> sweeps = new ArrayDeque<>();
     private final Bookmarks bookmarks;
     private final CheckpointPace pace;
+    private TombstoneSweep tombstones;
     private long maxAgeNanos;
     private long writtenBytes;
     private long beganAtEntry;
@@ -75,6 +78,8 @@ public final class Checkpointer {
         this.log = state.log;
         this.clock = clock;
         leastGrowth = settings.checkpointBytes();
+        memory = settings.memory();
+        tombstones = new TombstoneSweep(state, memory);
         bookmarks = new Bookmarks(leastGrowth / MARKS_PER_LEAST_GROWTH);
         pace = new CheckpointPace(clock.nanos());
         maxAgeNanos = settings.checkpointAge().toNanos();
@@ -172,6 +177,7 @@ public final class Checkpointer {
         beganAtSize = size();
         paidUpToSize = beganAtSize;
         bookmarks.checkpointBegins();
+        tombstones = new TombstoneSweep(state, memory);
         for (LocalPartition local : state.partitions()) {
             if (local.hasUnsettledAdoption()) {
                 log.begin(RecordKind.ADOPTED_EARLIER)
@@ -220,8 +226,9 @@ public final class Checkpointer {
             if (item instanceof Topic topic && topic.forgetIdleProducers(wallMillis, nowNanos)) {
                 state.topics.put(topic, stamp);
             }
+            state.tenures.advanceChanges(item, stamp, nowNanos);
             ItemCodec.write(item, stamp, log.formatLevel(), out);
-            if (item.isDeleted() && !state.mayBeCopying(item.hash())) {
+            if (item.isDeleted() && tombstones.drops(item)) {
                 spentTombstones.add(item);
             }
             return out.size() < limit;

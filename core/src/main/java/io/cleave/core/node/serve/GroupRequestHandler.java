@@ -1,5 +1,6 @@
 package io.cleave.core.node.serve;
 
+import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.Group;
 import io.cleave.core.group.GroupChange;
 import io.cleave.core.group.GroupCoordinator;
@@ -12,7 +13,9 @@ import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
+import io.cleave.core.ordering.Tenure;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.TopicMemory;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +56,24 @@ public final class GroupRequestHandler {
                 hash,
                 request.failure(GroupError.NOT_COORDINATOR),
                 answer,
-                inTurn -> decide(hash, request, written, inTurn));
+                inTurn -> decide(hash, request, written, inTurn, coordinator -> request.serve(coordinator, inTurn)));
+    }
+
+    public <R> void change(
+            long ringVersion, ClientsChange<R> change, IntConsumer written, Consumer<Optional<R>> answer) {
+        GroupRequest<R> request = change.request();
+        long hash = GroupIds.hash(request.groupId());
+        runtime.serve(
+                ringVersion,
+                hash,
+                Optional.of(request.failure(GroupError.NOT_COORDINATOR)),
+                answer,
+                inTurn ->
+                        decide(hash, request, written, refusal -> inTurn.accept(Optional.of(refusal)), coordinator -> {
+                            Tenure tenure = state.tenures.of(
+                                    hash, change.attempt(), environment.clock().nanos());
+                            coordinator.serve(change, tenure, inTurn);
+                        }));
     }
 
     public void list(Consumer<Optional<GroupList>> answer) {
@@ -108,14 +128,20 @@ public final class GroupRequestHandler {
         runtime.abandon();
     }
 
-    private <R> void decide(long hash, GroupRequest<R> request, IntConsumer written, Consumer<R> answer) {
+    private <R> void decide(
+            long hash,
+            GroupRequest<R> request,
+            IntConsumer written,
+            Consumer<R> refusal,
+            Consumer<GroupCoordinator> decision) {
         if (runtime.collides(hash, request.groupId()) || !GroupIds.isLegal(request.groupId())) {
-            answer.accept(request.failure(GroupError.INVALID_GROUP_ID));
+            refusal.accept(request.failure(GroupError.INVALID_GROUP_ID));
             return;
         }
         GroupCoordinator coordinator = Objects.requireNonNullElseGet(
-                runtime.machineOf(hash), () -> coordinatorOf(Group.created(request.groupId()), false));
-        run(coordinator, () -> request.serve(coordinator, answer), written);
+                runtime.machineOf(hash),
+                () -> coordinatorOf(Group.created(request.groupId()).inheriting(state.topics.item(hash)), false));
+        run(coordinator, () -> decision.accept(coordinator), written);
     }
 
     private GroupCoordinator coordinatorOf(Group group, boolean exists) {
@@ -133,15 +159,24 @@ public final class GroupRequestHandler {
         sweep.changed(group, group.heapBytes() - heapBefore, coordinator.subscriptionBytes() - subscriptionsBefore);
 
         List<GroupChange> changes = coordinator.takeChanges();
+        List<GroupChange> logged = state.log.formatLevel() >= FormatLevel.SECOND
+                ? changes
+                : changes.stream()
+                        .filter(change -> !(change instanceof GroupChange.Note))
+                        .toList();
         if (coordinator.isDeleted()) {
             written.accept(runtime.delete(coordinator, group.tombstone()));
             sweep.changed(group, -group.heapBytes(), 0);
+        } else if (!coordinator.exists() && !changes.isEmpty()) {
+            // What was asked of a missing group is kept in a tombstone.
+            written.accept(runtime.delete(coordinator, group.tombstone()));
+            sweep.changed(group, heapBefore - group.heapBytes(), 0);
         } else if (isNew && !changes.isEmpty()) {
             written.accept(runtime.create(coordinator));
             sweep.changed(group, heapBefore, 0);
-        } else if (!changes.isEmpty()) {
+        } else if (!logged.isEmpty()) {
             written.accept(
-                    runtime.change(coordinator, RecordKind.GROUP, out -> changes.forEach(each -> each.writeTo(out))));
+                    runtime.change(coordinator, RecordKind.GROUP, out -> logged.forEach(each -> each.writeTo(out))));
         }
         runtime.settle(coordinator);
     }

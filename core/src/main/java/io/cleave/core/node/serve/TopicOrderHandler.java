@@ -36,6 +36,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     private final TopicStore store;
     private final CreationTokens tokens;
     private final LossSweep lossSweep;
+    private final TopicOrdering ordering;
     private final Tickets tickets = new Tickets();
 
     public TopicOrderHandler(OwnerState state, NodeEnvironment environment, RequestHandler handler, TopicStore store) {
@@ -44,6 +45,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         this.handler = handler;
         this.store = store;
         tokens = new CreationTokens(environment.random());
+        ordering = new TopicOrdering(state, store, environment.clock());
         lossSweep = new LossSweep(state, this::reconcile);
         driver = new PartitionDriver(this, environment.network(), environment.clock(), environment.random());
     }
@@ -75,7 +77,17 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
                         }
                         Topic topic = store.find(order.partition());
                         long epoch = local.servingEpoch();
-                        return topic == null ? performOnMissing(order, epoch) : perform(order, topic, epoch);
+                        return ordering.order(
+                                order,
+                                topic,
+                                () -> topic == null ? performOnMissing(order, epoch) : perform(order, topic, epoch));
+                    }
+
+                    @Override
+                    void answering(List<TopicResult> results) {
+                        for (int i = 0; i < results.size(); i++) {
+                            results.set(i, ordering.dated(orders.get(i), results.get(i)));
+                        }
                     }
 
                     @Override
@@ -109,7 +121,10 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
                         ? Outcome.OK
                         : Outcome.PENDING;
         };
-        return resultFor(topic, outcome);
+        TopicResult result = resultFor(topic, outcome);
+        return order.action() == TopicAction.CHECK && outcome == Outcome.OK
+                ? ordering.withLastDeletion(topic, result)
+                : result;
     }
 
     private static TopicResult resultFor(Topic topic, Outcome outcome) {

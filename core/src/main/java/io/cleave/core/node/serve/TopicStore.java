@@ -5,10 +5,13 @@ import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
+import io.cleave.core.ordering.Change;
+import io.cleave.core.ordering.ChangeRecord;
 import io.cleave.core.quota.TopicQuotas;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.ring.TopicId;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicMemory;
@@ -30,6 +33,7 @@ public final class TopicStore {
     private final TopicQuotas quotas;
     private final Runnable cutEntry;
     private final TailNotifier tails;
+    private long wholeWrites;
     private long nextTwinReportNanos = Long.MIN_VALUE;
 
     public TopicStore(
@@ -114,11 +118,49 @@ public final class TopicStore {
             Topic deleted = Objects.requireNonNull(state.topics.get(topic.hash()));
             quotas.deleted(topic.name(), topic.hash(), deleted.partitioning().target());
         }
+        if (topic.isDeleted()) {
+            ChangeRecord record = recordAt(topic.hash());
+            record.add(record.entryFor(Change.Kind.ENDED), maxChanges());
+            topic.keepChanges(record);
+        }
         writeWhole(topic);
         changed(topic);
     }
 
+    /** The record of changes of whatever has the hash, brought up to now, or a new one. */
+    ChangeRecord recordAt(long hash) {
+        Topic holder = state.topics.get(hash);
+        ChangeRecord kept = holder == null ? null : holder.changes();
+        ChangeRecord record = kept == null ? new ChangeRecord() : kept;
+        record.advance(state.tenures.adoptedAtNanos(hash), environment.clock().nanos());
+        return record;
+    }
+
+    int maxChanges() {
+        return hasRoomForPromisedPartition() ? ChangeRecord.USUAL_ENTRIES : ChangeRecord.FEW_ENTRIES;
+    }
+
+    /** For a topic of which only that record has changed. Full disks confirm no change that the record would protect. */
+    void storeChanges(Topic topic) {
+        if (state.log.formatLevel() >= FormatLevel.SECOND && !state.log.isOutOfSpace()) {
+            writeWhole(topic);
+            if (state.log.isFull()) {
+                cutEntry.run();
+            }
+        }
+    }
+
+    long wholeWrites() {
+        return wholeWrites;
+    }
+
+    /** A new life takes over the record of changes from its tombstone. */
     void writeWhole(Topic topic) {
+        Topic earlier = topic.hasChanges() ? null : state.topics.get(topic.hash());
+        if (earlier != null && earlier.hasChanges()) {
+            topic.keepChanges(recordAt(topic.hash()));
+        }
+        wholeWrites++;
         ItemCodec.write(topic, state.log.stamp(), state.log.formatLevel(), state.log.begin(RecordKind.TOPICS));
         state.log.end();
     }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Moves topics' starts forward, on request or by their own retention. Each change writes the
@@ -27,6 +28,7 @@ public final class TopicTrimmer {
     private final RequestHandler handler;
     private final TopicStore store;
     private final Clock clock;
+    private final TopicOrdering ordering;
 
     private long sweptAtNanos;
     private long nextHash = Long.MIN_VALUE;
@@ -36,6 +38,7 @@ public final class TopicTrimmer {
         this.state = state;
         this.handler = handler;
         this.clock = clock;
+        ordering = new TopicOrdering(state, store, clock);
         sweptAtNanos = clock.nanos();
     }
 
@@ -49,7 +52,9 @@ public final class TopicTrimmer {
 
             @Override
             TopicStateResult serve(RecordDeletion deletion, LocalPartition local) {
-                return apply(deletion);
+                Topic found = store.find(deletion.partition());
+                Topic topic = found == null || found.partitioning().deleting() ? null : found;
+                return ordering.trim(deletion, topic, () -> apply(deletion, topic));
             }
 
             @Override
@@ -112,9 +117,8 @@ public final class TopicTrimmer {
         return found;
     }
 
-    private TopicStateResult apply(RecordDeletion deletion) {
-        Topic topic = store.find(deletion.partition());
-        if (topic == null || topic.partitioning().deleting()) {
+    private TopicStateResult apply(RecordDeletion deletion, @Nullable Topic topic) {
+        if (topic == null) {
             return RequestHandler.MISSING;
         }
         if (state.log.isOutOfSpace()) {

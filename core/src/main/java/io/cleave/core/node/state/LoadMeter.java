@@ -58,7 +58,7 @@ public final class LoadMeter {
         recordsOfBusiest = 0;
         Control.PartitionLoad load = new Control.PartitionLoad(
                 partition.id(),
-                topics.count(partition.range()),
+                topics.count(partition.range()) - topics.tombstones(partition.range()),
                 topics.heapBytes(partition.range()),
                 lastPerSecond,
                 bytes / seconds,

@@ -19,18 +19,26 @@ public final class LocalPartition {
     private Partition partition;
     private boolean sealed;
     private long adoptedAtEpoch = -1;
+    private long epochBeganAtNanos;
 
     LocalPartition(Incarnation self, Partition partition, long nowNanos) {
         this.self = self;
         this.partition = partition;
         meter = new LoadMeter(nowNanos);
+        epochBeganAtNanos = nowNanos;
     }
 
     public Partition partition() {
         return partition;
     }
 
-    void update(Partition newer) {
+    /** When this incarnation heard of the partition's present epoch. */
+    long epochBeganAtNanos() {
+        return epochBeganAtNanos;
+    }
+
+    void update(Partition newer, long nowNanos) {
+        epochBeganAtNanos = newer.epoch() == partition.epoch() ? epochBeganAtNanos : nowNanos;
         partition = newer;
     }
 

@@ -19,6 +19,7 @@ public final class OwnerState {
     public final OwnLog log;
     public final ItemMap topics = new ItemMap();
     public final TransferLog transfers;
+    public final Tenures tenures = new Tenures(this);
 
     /** By partition id: metadata on its way in. */
     public final Map<Long, Stage> stages = new TreeMap<>();
@@ -74,6 +75,7 @@ public final class OwnerState {
 
     public void follow(Table newer, long nowNanos) {
         log.raiseFormatLevel(newer.formatLevel());
+        tenures.levelIs(newer.formatLevel(), nowNanos);
         firstSettingsVersion = Losses.firstSettingsVersion(newer);
         if (newer.partitions() == table.partitions()) {
             table = newer;
@@ -85,7 +87,7 @@ public final class OwnerState {
                 LocalPartition known = partitionOf(partition.range().first());
                 boolean same = known != null && known.partition().id() == partition.id();
                 LocalPartition local = known != null && same ? known : new LocalPartition(self, partition, nowNanos);
-                local.update(partition);
+                local.update(partition, nowNanos);
                 next.add(local);
             }
         }

@@ -1,0 +1,12 @@
+package io.cleave.core.group;
+
+import io.cleave.core.ordering.Attempt;
+import java.util.Map;
+
+/**
+ * A request that may change a group, as it came over a client's connection.
+ *
+ * @param topicsEndedBy for those of a commit's topics whose names have lately been deleted, when that was at the latest, by
+ *     the same clock as the attempt
+ */
+public record ClientsChange<R>(GroupRequest<R> request, Attempt attempt, Map<String, Long> topicsEndedBy) {}

@@ -1,0 +1,222 @@
+package io.cleave.core.group;
+
+import io.cleave.core.group.GroupChange.PutOffset;
+import io.cleave.core.group.GroupChange.RemoveOffset;
+import io.cleave.core.group.GroupRequest.Sender;
+import io.cleave.core.ordering.Attempt;
+import io.cleave.core.ordering.Change;
+import io.cleave.core.ordering.Change.Kind;
+import io.cleave.core.ordering.ChangeRecord;
+import io.cleave.core.ordering.Effect;
+import io.cleave.core.ordering.Entry;
+import io.cleave.core.ordering.LateRule;
+import io.cleave.core.ordering.Subjects;
+import io.cleave.core.ordering.Tenure;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Puts one change to a group before the {@link LateRule}, and notes it with the group or its member if it passes. */
+final class GroupOrdering {
+    private static final long FNV_BASIS = 0xcbf29ce484222325L;
+    private static final long FNV_PRIME = 0x100000001b3L;
+
+    private final GroupEditor editor;
+    private final Group group;
+    private final ClientsChange<?> asked;
+    private final Tenure tenure;
+
+    GroupOrdering(GroupEditor editor, ClientsChange<?> asked, Tenure tenure) {
+        this.editor = editor;
+        this.asked = asked;
+        this.tenure = tenure;
+        group = editor.group;
+    }
+
+    void unlessLate(Runnable serve, Runnable refuse) {
+        boolean isServed = true;
+        if (asked.request() instanceof GroupRequest.CommitOffsets commit) {
+            isServed = commit(commit, serve);
+        } else if (asked.request() instanceof GroupRequest.Join join) {
+            isServed = join(join.sender(), serve);
+        } else if (asked.request() instanceof GroupRequest.Leave leave) {
+            isServed = leave(leave.members(), serve);
+        } else if (asked.request() instanceof GroupRequest.DeleteOffsets deletion
+                && !deletion.keys().isEmpty()) {
+            boolean deletes = deletion.keys().stream().anyMatch(group.offsets()::containsKey);
+            isServed = takeAway(changeTo(deletion.keys()), deletes, serve);
+        } else if (asked.request() instanceof GroupRequest.Delete) {
+            isServed = takeAway(Change.of(Kind.DELETION), editor.exists && group.state() == GroupState.EMPTY, serve);
+        } else {
+            serve.run();
+        }
+        if (!isServed) {
+            refuse.run();
+        }
+    }
+
+    private boolean commit(GroupRequest.CommitOffsets commit, Runnable serve) {
+        String memberId = commit.sender().memberId();
+        boolean isMember = !memberId.isEmpty();
+        if (commit.offsets().isEmpty() || (isMember && !isCurrent(commit.sender()))) {
+            serve.run();
+            return true;
+        }
+        LateRule rule = isMember ? ruleFor(memberId, editor.generationBeganAtNanos) : ruleForOthers();
+        Change change =
+                isMember ? Change.of(Kind.OFFSETS) : changeTo(commit.offsets().keySet());
+        Effect effect = commit.offsets().entrySet().stream()
+                .map(each -> effectOf(each.getKey(), each.getValue()))
+                .max(Comparator.naturalOrder())
+                .orElseThrow();
+        boolean followsItsOwn = rule.record().wasLastChangedOver(rule.attempt().connection(), change);
+        if (rule.isLate(change, effect) || mayBeForDeletedTopic(commit.offsets(), rule, followsItsOwn)) {
+            return false;
+        }
+        serve.run();
+        // An idle consumer's commits needn't fill the log.
+        if (!isMember || effect != Effect.NONE || !followsItsOwn) {
+            note(memberId, rule, change, effect == Effect.DESTROYS && hasChangedOffsets() ? Kind.REWOUND : null);
+        }
+        return true;
+    }
+
+    /** A commit names its topics only by name, so this needs no sign that its client has gone on. */
+    private boolean mayBeForDeletedTopic(
+            Map<OffsetKey, CommittedOffset> offsets, LateRule rule, boolean followsItsOwn) {
+        Set<String> doubted = new HashSet<>();
+        asked.topicsEndedBy().forEach((topic, endedBy) -> {
+            if (rule.mayFollow(endedBy)) {
+                doubted.add(topic);
+            }
+        });
+        // A deletion looks more recent after its topic's failover. That is no reason to doubt a connection afresh.
+        if (followsItsOwn && !doubted.isEmpty()) {
+            offsets.forEach((key, offset) -> {
+                if (storedInLifeOf(key, offset) != null) {
+                    doubted.remove(key.topic());
+                }
+            });
+        }
+        return !doubted.isEmpty();
+    }
+
+    private boolean isCurrent(Sender sender) {
+        return group.member(sender.memberId()) != null
+                && sender.generation() == group.phase().generation();
+    }
+
+    private Effect effectOf(OffsetKey key, CommittedOffset wanted) {
+        CommittedOffset stored = storedInLifeOf(key, wanted);
+        if (stored == null || stored.offset() < wanted.offset()) {
+            return Effect.OVERWRITES;
+        }
+        return stored.offset() == wanted.offset() && stored.metadata().equals(wanted.metadata())
+                ? Effect.NONE
+                : Effect.DESTROYS;
+    }
+
+    private @Nullable CommittedOffset storedInLifeOf(OffsetKey key, CommittedOffset wanted) {
+        PutOffset stored = group.offsets().get(key);
+        return stored != null && stored.committed().topicLife() == wanted.topicLife() ? stored.committed() : null;
+    }
+
+    /** One that names an instance alone fences whoever has the instance's place. */
+    private boolean join(Sender sender, Runnable serve) {
+        Change change = Change.of(Kind.JOIN);
+        Effect effect = sender.memberId().isEmpty() ? Effect.DESTROYS : Effect.OVERWRITES;
+        GroupMember earlier = memberFor(sender);
+        if (earlier != null && ruleFor(earlier.id(), Tenure.NEVER).isLate(change, effect)) {
+            return false;
+        }
+        serve.run();
+        GroupMember member = memberFor(sender);
+        if (member != null) {
+            note(member.id(), ruleFor(member.id(), Tenure.NEVER), change, null);
+        }
+        return true;
+    }
+
+    private @Nullable GroupMember memberFor(Sender sender) {
+        return sender.memberId().isEmpty() ? group.staticMember(sender.instanceId()) : group.member(sender.memberId());
+    }
+
+    /** A member's id is never used again, but an instance's is. */
+    private boolean leave(List<Sender> leavers, Runnable serve) {
+        List<String> instances = leavers.stream()
+                .filter(leaver -> leaver.memberId().isEmpty())
+                .map(Sender::instanceId)
+                .toList();
+        if (instances.isEmpty()) {
+            serve.run();
+            return true;
+        }
+        Change change = new Change(Kind.LEAVE, Subjects.of(instances.stream().mapToLong(GroupOrdering::hashOf)), 0);
+        return takeAway(change, instances.stream().anyMatch(instance -> group.staticMember(instance) != null), serve);
+    }
+
+    private boolean takeAway(Change change, boolean findsAny, Runnable serve) {
+        LateRule rule = ruleForOthers();
+        if (rule.isLate(change, findsAny ? Effect.DESTROYS : Effect.NONE)) {
+            return false;
+        }
+        serve.run();
+        Kind event = hasChangedOffsets() ? Kind.REWOUND : null;
+        note(GroupRecords.OTHERS, rule, change, editor.deleted ? Kind.ENDED : event);
+        return true;
+    }
+
+    private boolean hasChangedOffsets() {
+        return editor.changes.stream()
+                .anyMatch(change -> change instanceof PutOffset || change instanceof RemoveOffset);
+    }
+
+    private LateRule ruleForOthers() {
+        return new LateRule(
+                recordOf(GroupRecords.OTHERS), tenure, asked.attempt(), LateRule.Sender.TO_OWNER, Tenure.NEVER);
+    }
+
+    private LateRule ruleFor(String memberId, long notBeforeNanos) {
+        Attempt attempt = asked.attempt().asMember();
+        return new LateRule(recordOf(memberId), tenure, attempt, LateRule.Sender.MEMBER, notBeforeNanos);
+    }
+
+    private ChangeRecord recordOf(String memberId) {
+        return group.changeRecords().advanced(memberId, tenure.adoptedAtNanos(), tenure.nowNanos());
+    }
+
+    /** On full disks nothing is noted of a request that has changed nothing. */
+    private void note(String memberId, LateRule rule, Change change, @Nullable Kind event) {
+        if (!editor.room.onDisk() && editor.changes.isEmpty() && !editor.deleted) {
+            return;
+        }
+        ChangeRecord record = rule.record();
+        int room = memberId.isEmpty() && editor.room.inMemory() ? ChangeRecord.USUAL_ENTRIES : ChangeRecord.FEW_ENTRIES;
+        group.changeRecords().put(memberId, record);
+        Entry entry = record.entryFor(change, rule.attempt(), tenure);
+        editor.apply(new GroupChange.Note(memberId, entry, room));
+        if (event != null) {
+            editor.apply(new GroupChange.Note(memberId, record.entryFor(event), room));
+        }
+    }
+
+    private static Change changeTo(Collection<OffsetKey> keys) {
+        return new Change(
+                Kind.OFFSETS,
+                Subjects.of(keys.stream().mapToLong(key -> hashOf(key.topic()) * FNV_PRIME + key.partition())),
+                0);
+    }
+
+    /** It is stored, and a collision can only cause a refusal. */
+    private static long hashOf(String name) {
+        long hash = FNV_BASIS;
+        for (int i = 0; i < name.length(); i++) {
+            hash = (hash ^ name.charAt(i)) * FNV_PRIME;
+        }
+        return hash;
+    }
+}
