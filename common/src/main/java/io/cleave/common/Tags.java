@@ -116,6 +116,12 @@ public final class Tags {
      */
     public static final int REVOKED_TOKENS = 10_041;
 
+    /** With {@link #CLIENT_CONNECTION}: an id of the gateway's run, and when the connection began by its own clock, as 8 bytes each. */
+    public static final int CLIENT_GATEWAY = 10_050;
+
+    /** With {@link #CLIENT_CONNECTION}, 8 bytes: the connection's age in nanoseconds when the node had answered the greeting. */
+    public static final int CLIENT_AGE_WHEN_GREETED = 10_051;
+
     private Tags() {}
 
     /** Whether it is in the range that these are taken from. A node or a gateway skips any other field of a request. */

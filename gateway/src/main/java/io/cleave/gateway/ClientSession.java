@@ -21,7 +21,7 @@ import io.cleave.server.kafka.admin.AdminApis;
 import io.cleave.server.kafka.admin.RecordDeletions;
 import io.cleave.server.kafka.api.CoordinatorApis;
 import io.cleave.server.kafka.api.OwnerlessTopics;
-import io.cleave.server.kafka.order.Precedence;
+import io.cleave.server.kafka.order.Sender;
 import io.cleave.server.kafka.order.TopicTurns;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ApiVersionsApi;
@@ -71,10 +71,7 @@ final class ClientSession implements ConnectionHandler {
     /** The kernel takes a connection and its first bytes for a stopped process. */
     private final long earliestArrivalNanos;
 
-    // These are set before the first query.
-    private volatile long clientKey;
-    private volatile long connectedAtNanos;
-    private volatile long backlogNanos;
+    /** It is set before the first query. */
     private volatile Deletions.@Nullable Client deleter;
 
     // These belong to the connection's I/O thread.
@@ -85,7 +82,7 @@ final class ClientSession implements ConnectionHandler {
 
     private Optional<String> token = Optional.empty();
     private @Nullable Upstream acquired;
-    private final Precedence.Sender sender;
+    private final Sender sender;
     private final TopicTurns turns = new TopicTurns();
     private final ImpatientProducers impatient = new ImpatientProducers();
     private boolean hasAppended;
@@ -96,7 +93,7 @@ final class ClientSession implements ConnectionHandler {
     private @Nullable FetchRouter fetches;
     private @Nullable GroupRouter groups;
 
-    ClientSession(Upstreams upstreams, SingleBroker broker, PauseDetector pauses, Precedence.Sender sender) {
+    ClientSession(Upstreams upstreams, SingleBroker broker, PauseDetector pauses, Sender sender) {
         this.sender = sender;
         this.pauses = pauses;
         this.upstreams = upstreams;
@@ -141,16 +138,19 @@ final class ClientSession implements ConnectionHandler {
             return;
         }
         if (deleter == null) {
-            clientKey = sender.clientKey(request);
-            connectedAtNanos = request.lateness().followsGreeting() ? unansweredAtNanos : acceptedAtNanos;
-            backlogNanos = request.lateness().followsGreeting() ? 0 : acceptedAtNanos - earliestArrivalNanos;
-            deleter = upstream.deletions.newClient(connectedAtNanos - backlogNanos);
+            boolean followsGreeting = request.lateness().followsGreeting();
+            deleter = upstream.deletions.newClient(new Guest(
+                    sender.clientKey(request),
+                    ThreadLocalRandom.current().nextLong(),
+                    sender.server(),
+                    followsGreeting ? unansweredAtNanos : acceptedAtNanos,
+                    followsGreeting ? 0 : acceptedAtNanos - earliestArrivalNanos));
         }
         if (request.api().changesTopics()) {
             Retirable socket = request.lateness().retirable();
             upstream.onQueryThread(() -> upstream.deletions.changesTopics(deleter(), socket));
         }
-        var unused = sender.admit(request, task -> submit(upstream.queryEngine, request, task));
+        sender.admit(request, task -> submit(upstream.queryEngine, request, task));
         inTurn(upstream, request, () -> query(request, route));
     }
 
@@ -359,8 +359,7 @@ final class ClientSession implements ConnectionHandler {
     private Forwarder forwarder(Upstream upstream) {
         if (forwarder == null) {
             forwarder = upstream.newForwarder();
-            forwarder.actFor(
-                    new Guest(clientKey, ThreadLocalRandom.current().nextLong(), connectedAtNanos, backlogNanos));
+            forwarder.actFor(deleter().guest());
         }
         return forwarder;
     }

@@ -6,8 +6,7 @@ import io.cleave.gateway.fetch.FetchMemory;
 import io.cleave.server.kafka.login.KafkaPort;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.memory.MemoryPools;
-import io.cleave.server.kafka.order.OtherNodes;
-import io.cleave.server.kafka.order.Precedence;
+import io.cleave.server.kafka.order.Senders;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.RequestMetrics;
 import io.cleave.server.metrics.Metric;
@@ -39,7 +38,7 @@ public final class Gateway implements Monitored, AutoCloseable {
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("gateway-pause", true));
 
     private final PauseDetector pauses = PauseDetector.startedOn(pauseThread);
-    private final Precedence precedence = new Precedence(OtherNodes.NONE);
+    private final Senders senders = new Senders();
     private final GatewayOptions options;
     private final Upstreams upstreams;
     private final KafkaPort port;
@@ -67,7 +66,7 @@ public final class Gateway implements Monitored, AutoCloseable {
                 options.keys()
                         .map(keys -> new KafkaPort.Security(
                                 keys, new GatewayAuthenticator(upstreams, loginThread.next(), keys))),
-                () -> new ClientSession(upstreams, broker, pauses, precedence.connected()));
+                () -> new ClientSession(upstreams, broker, pauses, senders.connected()));
     }
 
     /** Listens at once, even if no node can be reached yet. Requests wait for one. */

@@ -49,13 +49,9 @@ final class DirectoryMapper {
                     .setId(readEnds.id())
                     .addAllPartitions(map(readEnds.partitions(), DirectoryMapper::toProto));
         } else if (directory instanceof Directory.Told told) {
-            proto.setTold(NewsMapper.toProto(told));
+            proto.getToldBuilder().setId(told.id());
         } else if (directory instanceof Directory.Heard heard) {
-            proto.getHeardBuilder()
-                    .setId(heard.id())
-                    .setNode(heard.node())
-                    .setLiveNodes(heard.liveNodes())
-                    .setEcho(heard.echo());
+            proto.getHeardBuilder().setId(heard.id()).setNode(heard.node()).setLiveNodes(heard.liveNodes());
         } else if (directory instanceof Directory.PassedHeartbeat passed) {
             proto.getPassedHeartbeatBuilder()
                     .setId(passed.id())
@@ -104,13 +100,12 @@ final class DirectoryMapper {
             case ENDS ->
                 new Directory.Ends(
                         proto.getEnds().getId(), List.copyOf(proto.getEnds().getOffsetsList()));
-            case TOLD -> NewsMapper.fromProto(proto.getTold());
+            case TOLD -> new Directory.Told(proto.getTold().getId());
             case HEARD ->
                 new Directory.Heard(
                         proto.getHeard().getId(),
                         proto.getHeard().getNode(),
-                        proto.getHeard().getLiveNodes(),
-                        proto.getHeard().getEcho());
+                        proto.getHeard().getLiveNodes());
             case PASSED_HEARTBEAT ->
                 new Directory.PassedHeartbeat(
                         proto.getPassedHeartbeat().getId(),

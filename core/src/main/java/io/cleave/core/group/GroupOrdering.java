@@ -1,5 +1,6 @@
 package io.cleave.core.group;
 
+import java.util.HashMap;
 import io.cleave.core.group.GroupChange.PutOffset;
 import io.cleave.core.group.GroupChange.RemoveOffset;
 import io.cleave.core.group.GroupRequest.Sender;
@@ -204,10 +205,12 @@ final class GroupOrdering {
         }
     }
 
+    /** A long name is hashed once, however many partitions follow it. */
     private static Change changeTo(Collection<OffsetKey> keys) {
+        Map<String, Long> topics = new HashMap<>();
         return new Change(
                 Kind.OFFSETS,
-                Subjects.of(keys.stream().mapToLong(key -> hashOf(key.topic()) * FNV_PRIME + key.partition())),
+                Subjects.of(keys.stream().mapToLong(key -> topics.computeIfAbsent(key.topic(), GroupOrdering::hashOf) * FNV_PRIME + key.partition())),
                 0);
     }
 

@@ -336,7 +336,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
 
     @Override
     public <R> void change(
-            long ringVersion, ClientsChange<R> change, IntConsumer written, Consumer<Optional<R>> answer) {
+            long ringVersion, ClientsChange<R> change, Written written, Consumer<Optional<R>> answer) {
         Owner current = owner();
         if (current == null) {
             answer.accept(Optional.of(change.request().failure(GroupError.NOT_COORDINATOR)));

@@ -73,7 +73,7 @@ public record LateRule(ChangeRecord record, Tenure tenure, Attempt attempt, Send
         ClientConnection other = entry.connection();
         long noted = record.nanosOf(entry.at());
         if (other.server() == own.server()) {
-            return noted >= notBeforeNanos
+            return mayFollow(noted)
                     && other.beganAt() + entry.ageNanos() >= own.beganAt() - attempt.backlogNanos();
         }
         if (!record.precedesTenure(entry)) {

@@ -20,50 +20,11 @@ public sealed interface Directory extends Message {
 
     record Managed(long id, List<TopicResult> results) implements Directory {}
 
-    /** What a node tells the others of its clients' changes. */
-    sealed interface News {}
+    /** News of a client's change, which only nodes of commit 5ad369d send. They send it again until it is answered. */
+    record Told(long id) implements Directory {}
 
-    /**
-     * Tells the other nodes what a client has asked to have set, in case it has left a first attempt with one of them.
-     *
-     * @param settings each a hash of a topic and one of its settings
-     * @param edits for each of those, a hash of the client and what it asked for
-     * @param others such hashes for creations, growth and deletions of records
-     * @param source an id of the client's connection
-     */
-    record Edited(List<Long> settings, List<Long> edits, List<Long> others, long source) implements News {}
-
-    /** Tells the other nodes that topics' lives are ending, by hashes of their names, or by other hashes that a change has found them missing. */
-    record Deleted(List<Long> topics) implements News {}
-
-    /**
-     * Tells the other nodes what gateways' clients have changed, since any of them may get those clients' next requests.
-     *
-     * @param asOfNanos when the connections had those ages, by the sender's monotonic clock
-     */
-    record Guests(List<Change> changes, long asOfNanos) implements News {
-        /**
-         * @param kind of the subject, or 100 with only an age, which says how far back the news of a welcome was whole
-         * @param subject a hash of who changed what
-         * @param asker a hash that stands for the client once the subject has been forgotten
-         * @param connection an id of the client's connection to its gateway
-         */
-        public record Change(int kind, long subject, long asker, long connection, long ageNanos) {}
-    }
-
-    /**
-     * It is sent again until it is answered.
-     *
-     * @param sentAtNanos when this copy was sent, by the sender's monotonic clock
-     * @param echo what the receiver last asked for in a {@link Heard}, or 0
-     */
-    record Told(long id, News news, long sentAtNanos, long echo) implements Directory {}
-
-    /**
-     * @param liveNodes a hash of the incarnations that the answering node takes to be live
-     * @param echo unless it is 0, the news hasn't been taken yet, and must be sent again with this
-     */
-    record Heard(long id, int node, long liveNodes, long echo) implements Directory {}
+    /** @param liveNodes a hash of the incarnations that the answering node takes to be live */
+    record Heard(long id, int node, long liveNodes) implements Directory {}
 
     /** A member's heartbeat, from the node that its group has left. */
     record PassedHeartbeat(long id, String group, String member, int generation) implements Directory {}

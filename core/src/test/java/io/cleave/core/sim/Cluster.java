@@ -38,6 +38,9 @@ public final class Cluster {
     private final List<Host> hosts = new ArrayList<>();
     private final boolean verifiesStore;
 
+    /** Set it before the world runs. */
+    boolean staysAtFirstLevel;
+
     Cluster(World world, ClusterShape shape) {
         this(world, shape, cluster -> new FakeLogs(world, cluster.wire, cluster.store::table));
     }

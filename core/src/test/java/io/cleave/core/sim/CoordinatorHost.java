@@ -201,7 +201,7 @@ public final class CoordinatorHost extends FollowingHost {
         List<Change> changes = new ArrayList<>();
         if (before.version() == 0) {
             changes.add(new Change.Seed("cluster" + fence, cluster.shape.partitions()));
-            changes.add(new Change.RaiseFormatLevel(FormatLevel.newest()));
+            if (!cluster.staysAtFirstLevel) {changes.add(new Change.RaiseFormatLevel(FormatLevel.newest()));}
             changes.addAll(cluster.logs.foundingChanges());
         }
         changes.add(new Change.Lead(new Leader(fence, toString(), address(), address())));

@@ -55,6 +55,10 @@ public final class Nemesis {
         }
     }
 
+    boolean isAtWork() {
+        return striking && mostAtOnce > 0;
+    }
+
     void stop() {
         striking = false;
     }

@@ -1,5 +1,7 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.group.ClientsChange;
+import java.util.Optional;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
@@ -92,6 +94,10 @@ public final class NodeHost extends FollowingHost {
             onArrival.run();
             node.coordinate(request, answer);
         });
+    }
+
+    <R> void change(long ringVersion, ClientsChange<R> change, Consumer<Optional<R>> answer) {
+        after(wire.latency(), () -> node.change(ringVersion, change, (bytes, changesGroup) -> {}, answer));
     }
 
     /** From within one of this host's own tasks, so that requests arrive in a known order. */

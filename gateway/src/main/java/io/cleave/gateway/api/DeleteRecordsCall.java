@@ -46,7 +46,7 @@ public final class DeleteRecordsCall implements Call<RecordDeletions.Item> {
 
     @Override
     public OptionalLong hashOf(RecordDeletions.Item item) {
-        return OptionalLong.of(item.deletion().partition().hash());
+        return OptionalLong.of(item.partition().hash());
     }
 
     @Override

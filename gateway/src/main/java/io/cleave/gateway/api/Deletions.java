@@ -2,6 +2,7 @@ package io.cleave.gateway.api;
 
 import io.cleave.client.internal.net.ClientLoop;
 import io.cleave.client.internal.transport.Activity;
+import io.cleave.client.internal.transport.Guest;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.core.Clock;
 import io.cleave.core.ring.TopicNames;
@@ -63,6 +64,7 @@ public final class Deletions implements Activity {
 
     /** What one client connection deletes over. */
     public static final class Client {
+        private final Guest guest;
         private final long connectedAtNanos;
         private final OptionalLong stamp;
         private @Nullable Link link;
@@ -70,9 +72,14 @@ public final class Deletions implements Activity {
         /** If it is librdkafka's admin client, which would report its next deletion's refusal. */
         private @Nullable Retirable socket;
 
-        private Client(long connectedAtNanos, OptionalLong stamp) {
+        private Client(Guest guest, long connectedAtNanos, OptionalLong stamp) {
+            this.guest = guest;
             this.connectedAtNanos = connectedAtNanos;
             this.stamp = stamp;
+        }
+
+        public Guest guest() {
+            return guest;
         }
     }
 
@@ -105,11 +112,12 @@ public final class Deletions implements Activity {
         return ready;
     }
 
-    /** For any thread. The client must have sent none of its requests before that time. */
-    public Client newClient(long connectedAtNanos) {
+    /** For any thread. */
+    public Client newClient(Guest guest) {
+        long connectedAtNanos = guest.connectedAtNanos() - guest.backlogNanos();
         Map.Entry<Long, Long> earlier = stamps.lowerEntry(connectedAtNanos);
         return new Client(
-                connectedAtNanos, earlier == null ? OptionalLong.empty() : OptionalLong.of(earlier.getValue()));
+                guest, connectedAtNanos, earlier == null ? OptionalLong.empty() : OptionalLong.of(earlier.getValue()));
     }
 
     /** Call it before {@link #delete}, and for any other change to topics. */
@@ -145,6 +153,7 @@ public final class Deletions implements Activity {
         }
         if (link != null) {
             link.socket = client.socket;
+            link.transport.actFor(client.guest);
         }
         return link;
     }

@@ -35,7 +35,7 @@ public final class EndsCall implements Call<Item> {
 
     @Override
     public OptionalLong hashOf(Item item) {
-        return OptionalLong.of(item.deletion().partition().hash());
+        return OptionalLong.of(item.partition().hash());
     }
 
     @Override
@@ -74,6 +74,10 @@ public final class EndsCall implements Call<Item> {
                     .get(0);
             switch (Errors.forCode(found.errorCode())) {
                 case NONE -> withOffsets.add(new Item(item.topic(), item.index(), found.offset(), true, item.answer()));
+                // The owner must hear of it all the same, or an earlier attempt could hit the topic that is created
+                // next.
+                case UNKNOWN_TOPIC_OR_PARTITION ->
+                    withOffsets.add(new Item(item.topic(), item.index(), 0, true, item.answer()));
                 case NOT_LEADER_OR_FOLLOWER -> refused.add(item);
                 default -> item.refuse(Errors.forCode(found.errorCode()));
             }

@@ -12,7 +12,6 @@ import io.cleave.server.kafka.group.FindCoordinatorApi;
 import io.cleave.server.kafka.group.GroupLists;
 import io.cleave.server.kafka.group.OffsetDeleteRequest;
 import io.cleave.server.kafka.memory.MemoryPool;
-import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RepeatedCommits;
 import java.time.Duration;
@@ -117,9 +116,10 @@ public final class GroupRouter {
         forwardAfterOffsets(
                 request,
                 promptCall(
-                        request,
-                        group,
-                        raw -> raw.parse(new LeaveGroupResponseData()).errorCode()));
+                                request,
+                                group,
+                                raw -> raw.parse(new LeaveGroupResponseData()).errorCode())
+                        .onAnswer(response -> pass(request, response)));
     }
 
     public void commit(KafkaRequest request) {
@@ -194,7 +194,7 @@ public final class GroupRouter {
         call.refusedIf(raw -> errorOf.apply(raw) == NOT_COORDINATOR)
                 .onAnswer(response -> {
                     share.giveBack(bytes);
-                    request.answer(response);
+                    pass(request, response);
                 })
                 .onFailure(() -> {
                     share.giveBack(bytes);
@@ -273,8 +273,14 @@ public final class GroupRouter {
     /** A node may have refused a change for the age of the client's connection, and would go on refusing. */
     private static void pass(KafkaRequest request, RawMessage response) {
         short unavailable = Errors.COORDINATOR_NOT_AVAILABLE.code();
-        if ((request.api() == Api.OFFSET_COMMIT && commitHas(response, unavailable))
-                || (request.api() == Api.OFFSET_DELETE && response.body().getShort() == unavailable)) {
+        boolean mayBeLate = switch (request.api()) {
+            case OFFSET_COMMIT -> commitHas(response, unavailable);
+            case OFFSET_DELETE -> response.body().getShort() == unavailable;
+            case JOIN_GROUP -> response.parse(new JoinGroupResponseData()).errorCode() == unavailable;
+            case LEAVE_GROUP -> response.parse(new LeaveGroupResponseData()).errorCode() == unavailable;
+            default -> false;
+        };
+        if (mayBeLate) {
             request.closeAfterAnswer();
         }
         request.answer(response);

@@ -16,7 +16,7 @@ public final class ImpatientProducers {
     private CompletableFuture<Void> ahead = CompletableFuture.completedFuture(null);
 
     public void noteMetadata(KafkaRequest request) {
-        ahead = CompletableFuture.allOf(ahead, request.lateness().progress().whenAnswered());
+        ahead = CompletableFuture.allOf(ahead, request.lateness().whenAnswered());
     }
 
     /** Starts the connection's appends in the order that they came. */

@@ -35,9 +35,9 @@ import io.cleave.server.kafka.memory.AppendGate;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.memory.WideRequests;
-import io.cleave.server.kafka.order.Announcer;
-import io.cleave.server.kafka.order.Precedence;
-import io.cleave.server.kafka.order.Returns;
+import io.cleave.server.kafka.order.FirstLevelNews;
+import io.cleave.server.kafka.order.Sender;
+import io.cleave.server.kafka.order.Senders;
 import io.cleave.server.kafka.order.TopicTurns;
 import io.cleave.server.kafka.produce.ProduceApi;
 import io.cleave.server.kafka.topic.Caller;
@@ -67,7 +67,6 @@ import io.netty.util.concurrent.EventExecutor;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -94,7 +93,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
 
     private final PauseDetector pauses = PauseDetector.startedOn(pauseThread);
     private final Watches watches = new Watches();
-    private final Precedence precedence;
+    private final Senders senders = new Senders();
     private final Supplier<Table> tables;
     private final TopicDirectory directory;
     private final Controller controller;
@@ -118,15 +117,13 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 ? Limits.SMALL
                 : Limits.forCores(Runtime.getRuntime().availableProcessors());
         tables = context.tables()::current;
-        Announcer announcer = new Announcer(self.id(), context.peers(), SystemClock.INSTANCE);
-        precedence = new Precedence(announcer);
         queryThreads = new FairThreads(limits.threads(), "kafka-query");
         inflaters = new FairThreads(limits.threads(), "kafka-inflate");
         RingUpdates ringUpdates = new RingUpdates(tables);
         MemoryPools budgets = MemoryPools.of(limits, gate, WideRequests.forThisProcess());
         EventExecutor directoryThread = queryThreads.next();
         directory = new TopicDirectory(self.id(), broker, context.peers(), tables, directoryThread);
-        controller = new Controller(self.id(), broker, directory, tables, precedence::deleting, directoryThread);
+        controller = new Controller(self.id(), broker, directory, tables, directoryThread);
         TopicAuthorizer authorizer = new TopicAuthorizer(directory);
         produce = new ProduceApi(self.id(), broker, relaying, authorizer, tables, ringUpdates, logs, inflaters::laneOf);
         fetch = new FetchApi(
@@ -170,14 +167,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 Dispatcher::new);
         context.peers().on(Directory.class, directory::receive);
         context.peers().on(Directory.class, lister::receive);
-        context.peers().on(Directory.class, (from, message) -> announcer.receive(from, message, precedence));
-        context.peers().repeat(Announcer.TICK, announcer::tick);
-        context.tables().onChange(table -> announcer.tableChanged(table, precedence));
-        Returns returns = new Returns(self.id());
-        context.tables()
-                .onChange(table -> returns.in(table).forEach(range -> precedence.moved(range, table.ringVersion())));
-        context.tables().onChange(table -> precedence.leaving(returns.leavingIn(table)));
-        context.tables().onChange(table -> controller.tableChanged(table, precedence::controllerChanged));
+        context.peers().on(Directory.class, new FirstLevelNews(self.id(), context.peers(), tables)::receive);
+        context.tables().onChange(table -> controller.tableChanged(table, senders::controllerChanged));
     }
 
     private static NodeAuthenticator authenticatorOf(ProcessContext context, Keys keys) {
@@ -216,12 +207,11 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     @Override
     public void left(HashRange range) {
         watches.left(range);
-        precedence.moved(range, tables.get().ringVersion());
     }
 
     @Override
     public void deposed() {
-        precedence.evicted(tables.get().ringVersion());
+        senders.evicted(tables.get().ringVersion());
     }
 
     @Override
@@ -246,7 +236,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         private final GroupApis groups = groupApis.apply(thread);
         private final ApiVersionsApi greeting = new ApiVersionsApi();
         private final LateRequestGuard lateRequests = new LateRequestGuard(pauses);
-        private final Precedence.Sender sender = precedence.connected();
+        private final Sender sender = senders.connected();
         private final TopicTurns turns = new TopicTurns();
         private boolean justFetched;
 
@@ -262,7 +252,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 request.hangUp(LateRequestGuard.REASON);
                 return;
             }
-            CompletableFuture<Void> announced = sender.admit(request, task -> request.on(thread, task));
+            sender.admit(request, task -> request.on(thread, task));
             if (justFetched && request.api() != Api.FETCH) {
                 hurry();
             }
@@ -270,8 +260,6 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
             Runnable work = handlerOf(request);
             if (request.api() == Api.PRODUCE || request.api() == Api.API_VERSIONS) {
                 work.run();
-            } else if (request.api().isHarmfulIfLate()) {
-                request.after(CompletableFuture.allOf(announced, turns.turnOf(request)), thread, work);
             } else if (request.api().changesTopics()) {
                 request.after(turns.turnOf(request), thread, work);
             } else {

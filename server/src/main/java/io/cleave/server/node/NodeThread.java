@@ -1,5 +1,6 @@
 package io.cleave.server.node;
 
+import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
@@ -170,6 +171,12 @@ final class NodeThread implements Broker, GroupBroker, Relaying, AutoCloseable {
     @Override
     public <R> void coordinate(long ringVersion, GroupRequest<R> request, IntConsumer written, Consumer<R> answer) {
         postForClient(node -> node.coordinate(ringVersion, request, written, answer), 0);
+    }
+
+    @Override
+    public <R> void change(
+            long ringVersion, ClientsChange<R> change, Written written, Consumer<Optional<R>> answer) {
+        postForClient(node -> node.change(ringVersion, change, written, answer), 0);
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -46,7 +47,6 @@ final class Connection {
     private final ClientLoop engine;
     private final Address address;
     private final int node;
-    private final @Nullable Guest guest;
     private final Channel channel;
     private final ArrayDeque<Expected> expected = new ArrayDeque<>(4);
     private int correlation;
@@ -56,8 +56,10 @@ final class Connection {
     private long firstTriedNanos = quietSinceNanos;
     private boolean everAnswered;
 
-    /** Whether the node has answered the greeting that gave the guest's age. */
-    private boolean knowsGuest;
+    private @Nullable Guest guest;
+
+    /** When the node answered the greeting that gave the guest's age. */
+    private OptionalLong guestGreetedAtNanos = OptionalLong.empty();
 
     private long introducedRing = -1;
 
@@ -153,13 +155,21 @@ final class Connection {
         write(request, timeoutNanos, reply);
     }
 
+    /** For a connection that was opened before its guest came. */
+    void actFor(Guest client) {
+        guest = client;
+        introducedRing = -1;
+    }
+
     /** Says who makes the next change, and on which ring, unless the node has been told so on this connection. */
     void introduce(long timeoutNanos) {
         long ring = engine.ring().version();
         if (ring != introducedRing) {
             introducedRing = ring;
             send(
-                    guest == null ? Frames.introduction(engine.clientKey(), ring) : Frames.introduction(guest, ring),
+                    guest == null
+                            ? Frames.introduction(engine.clientKey(), ring)
+                            : Frames.introduction(guest, ring, guestGreetedAtNanos),
                     timeoutNanos,
                     Transport.Reply.IGNORED);
         }
@@ -170,7 +180,7 @@ final class Connection {
         if (!everAnswered && expected.isEmpty()) {
             send(new ApiVersionsRequestData(), CONNECT_TIMEOUT_NANOS, Transport.Reply.IGNORED);
         }
-        return guest == null ? everAnswered : knowsGuest;
+        return guest == null ? everAnswered : guestGreetedAtNanos.isPresent();
     }
 
     /**
@@ -196,7 +206,7 @@ final class Connection {
         write(Frames.withAge(greeting, client), CONNECT_TIMEOUT_NANOS, new Transport.Reply() {
             @Override
             public void answered(ApiMessage response) {
-                knowsGuest = true;
+                guestGreetedAtNanos = OptionalLong.of(System.nanoTime());
             }
 
             @Override

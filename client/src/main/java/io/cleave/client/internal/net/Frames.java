@@ -11,6 +11,7 @@ import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.EnumSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.kafka.common.message.ApiMessageType;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -54,8 +55,15 @@ final class Frames {
         return request;
     }
 
-    static ApiMessage introduction(Guest guest, long ringVersion) {
-        return withAge(introduction(guest.clientKey(), ringVersion), guest);
+    /** @param greetedAtNanos when the node answered a greeting that gave the guest's age */
+    static ApiMessage introduction(Guest guest, long ringVersion, OptionalLong greetedAtNanos) {
+        ApiMessage request = withAge(introduction(guest.clientKey(), ringVersion), guest);
+        ByteBuffer origin =
+                ByteBuffer.allocate(2 * Long.BYTES).putLong(guest.gateway()).putLong(guest.connectedAtNanos());
+        request.unknownTaggedFields().add(new RawTaggedField(Tags.CLIENT_GATEWAY, origin.array()));
+        greetedAtNanos.ifPresent(nanos ->
+                request.unknownTaggedFields().add(tag(Tags.CLIENT_AGE_WHEN_GREETED, nanos - guest.connectedAtNanos())));
+        return request;
     }
 
     /** Adds how old the guest's connection is now. */

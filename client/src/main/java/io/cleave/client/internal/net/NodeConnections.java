@@ -78,6 +78,7 @@ final class NodeConnections implements Transport {
     @Override
     public void actFor(Guest client) {
         guest = client;
+        byNode.values().forEach(connection -> connection.actFor(client));
     }
 
     @Override

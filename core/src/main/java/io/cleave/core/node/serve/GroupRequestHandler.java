@@ -1,5 +1,6 @@
 package io.cleave.core.node.serve;
 
+import io.cleave.core.group.GroupBroker.Written;
 import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.Group;
 import io.cleave.core.group.GroupChange;
@@ -56,11 +57,11 @@ public final class GroupRequestHandler {
                 hash,
                 request.failure(GroupError.NOT_COORDINATOR),
                 answer,
-                inTurn -> decide(hash, request, written, inTurn, coordinator -> request.serve(coordinator, inTurn)));
+                inTurn -> decide(hash, request, (bytes, changesGroup) -> written.accept(bytes), inTurn, coordinator -> request.serve(coordinator, inTurn)));
     }
 
     public <R> void change(
-            long ringVersion, ClientsChange<R> change, IntConsumer written, Consumer<Optional<R>> answer) {
+            long ringVersion, ClientsChange<R> change, Written written, Consumer<Optional<R>> answer) {
         GroupRequest<R> request = change.request();
         long hash = GroupIds.hash(request.groupId());
         runtime.serve(
@@ -131,7 +132,7 @@ public final class GroupRequestHandler {
     private <R> void decide(
             long hash,
             GroupRequest<R> request,
-            IntConsumer written,
+            Written written,
             Consumer<R> refusal,
             Consumer<GroupCoordinator> decision) {
         if (runtime.collides(hash, request.groupId()) || !GroupIds.isLegal(request.groupId())) {
@@ -149,7 +150,7 @@ public final class GroupRequestHandler {
                 group, exists, environment.random(), environment.clock().nanos());
     }
 
-    private void run(GroupCoordinator coordinator, Runnable decision, IntConsumer written) {
+    private void run(GroupCoordinator coordinator, Runnable decision, Written written) {
         Group group = coordinator.group();
         boolean isNew = !runtime.machines().containsKey(group.hash());
         coordinator.begin(environment.clock().nanos(), roomFor(group.name(), isNew));
@@ -159,24 +160,23 @@ public final class GroupRequestHandler {
         sweep.changed(group, group.heapBytes() - heapBefore, coordinator.subscriptionBytes() - subscriptionsBefore);
 
         List<GroupChange> changes = coordinator.takeChanges();
-        List<GroupChange> logged = state.log.formatLevel() >= FormatLevel.SECOND
-                ? changes
-                : changes.stream()
-                        .filter(change -> !(change instanceof GroupChange.Note))
-                        .toList();
+        List<GroupChange> edits = changes.stream()
+                .filter(change -> !(change instanceof GroupChange.Note))
+                .toList();
+        List<GroupChange> logged = state.log.formatLevel() >= FormatLevel.SECOND ? changes : edits;
         if (coordinator.isDeleted()) {
-            written.accept(runtime.delete(coordinator, group.tombstone()));
+            written.logged(runtime.delete(coordinator, group.tombstone()), true);
             sweep.changed(group, -group.heapBytes(), 0);
         } else if (!coordinator.exists() && !changes.isEmpty()) {
             // What was asked of a missing group is kept in a tombstone.
-            written.accept(runtime.delete(coordinator, group.tombstone()));
+            written.logged(runtime.delete(coordinator, group.tombstone()), false);
             sweep.changed(group, heapBefore - group.heapBytes(), 0);
         } else if (isNew && !changes.isEmpty()) {
-            written.accept(runtime.create(coordinator));
+            written.logged(runtime.create(coordinator), true);
             sweep.changed(group, heapBefore, 0);
         } else if (!logged.isEmpty()) {
-            written.accept(
-                    runtime.change(coordinator, RecordKind.GROUP, out -> logged.forEach(each -> each.writeTo(out))));
+            int bytes = runtime.change(coordinator, RecordKind.GROUP, out -> logged.forEach(each -> each.writeTo(out)));
+            written.logged(bytes, !edits.isEmpty());
         }
         runtime.settle(coordinator);
     }
@@ -205,7 +205,7 @@ public final class GroupRequestHandler {
             if (afterStall) {
                 coordinator.restartTimers(environment.clock().nanos());
             }
-            run(coordinator, coordinator::tick, bytes -> {});
+            run(coordinator, coordinator::tick, (bytes, changesGroup) -> {});
         }
 
         @Override

@@ -7,6 +7,7 @@ import io.cleave.core.topic.settings.SettingsEdit;
 import io.cleave.server.kafka.common.ConfigMessages;
 import io.cleave.server.kafka.common.Entries;
 import io.cleave.server.kafka.common.Refusal;
+import io.cleave.server.kafka.common.Requester;
 import io.cleave.server.kafka.common.SchemaReader;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
@@ -60,21 +61,11 @@ record AlterConfigsApi(SettingsEditor editor, Supplier<SettingRules> rules) {
             }
         }
         var unusedChain = editor.apply(
-                        List.copyOf(changes.values()),
-                        (Boolean) asked.get("validate_only"),
-                        request.lateness()::isStillWanted)
+                        List.copyOf(changes.values()), (Boolean) asked.get("validate_only"), Requester.of(request))
                 .thenRun(() -> thread.execute(() -> {
                     changes.values().forEach(change -> audit(request, change));
                     changes.forEach((resource, change) -> outcomes.put(resource, change.refusal));
-                    var unused = request.lateness()
-                            .foundMissing(changes.values().stream()
-                                    .filter(change -> change.proposed != null
-                                            && errorOf(change.refusal) == Errors.UNKNOWN_TOPIC_OR_PARTITION)
-                                    .map(change -> change.topic)
-                                    .toList())
-                            .thenRun(() -> thread.execute(() -> request.answer(
-                                    isIncremental(request) ? incrementalResponse(outcomes) : response(outcomes))))
-                            .exceptionally(request::fail);
+                    request.answer(isIncremental(request) ? incrementalResponse(outcomes) : response(outcomes));
                 }))
                 .exceptionally(request::fail);
     }

@@ -3,12 +3,14 @@ package io.cleave.server.kafka.admin;
 import com.google.common.collect.Lists;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.state.Broker;
+import io.cleave.core.ordering.Attempt;
+import io.cleave.core.ordering.ClientConnection;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
 import io.cleave.server.kafka.common.Refusal;
-import io.cleave.server.kafka.wire.ChangeClaim;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.List;
 import java.util.Objects;
@@ -33,9 +35,9 @@ record DeleteRecordsApi(Broker broker, LogReader logs) {
 
     private CompletableFuture<Void> delete(KafkaRequest request, List<RecordDeletions.Item> items, Executor thread) {
         CompletableFuture<List<TopicStateResult>> stored = new CompletableFuture<>();
+        Attempt attempt = request.lateness().attempt();
         List<RecordDeletion> deletions =
-                items.stream().map(RecordDeletions.Item::deletion).toList();
-        // The check and the place in the node's queue are one step, so no retry can come between them.
+                items.stream().map(item -> item.deletion(attempt)).toList();
         var unused = request.lateness()
                 .catchUpWithClient()
                 .thenRun(() -> {
@@ -43,33 +45,23 @@ record DeleteRecordsApi(Broker broker, LogReader logs) {
                             .actUnlessLate(() ->
                                     broker.deleteRecords(request.lateness().senderRing(), deletions, stored::complete));
                     if (doubt != null) {
-                        request.closeAfterAnswer();
-                        Errors error = doubt.equals(ChangeClaim.GUEST_OVERTAKEN)
-                                ? RecordDeletions.CLIENT_MUST_RECONNECT
-                                : Errors.NOT_LEADER_OR_FOLLOWER;
-                        items.forEach(item -> item.refuse(error));
+                        items.forEach(item -> refuseAsLate(request, item));
                         stored.complete(List.of());
                     }
                 })
                 .exceptionally(request::fail);
         return stored.thenComposeAsync(
-                results -> {
-                    CompletableFuture<Void> told = request.lateness()
-                            .foundMissing(IntStream.range(0, results.size())
-                                    .filter(i ->
-                                            errorOf(items.get(i), results.get(i)) == Errors.UNKNOWN_TOPIC_OR_PARTITION)
-                                    .mapToObj(i -> items.get(i).topic())
-                                    .distinct()
-                                    .toList());
-                    return CompletableFuture.allOf(IntStream.range(0, results.size())
-                                    .mapToObj(i -> answer(request, items.get(i), results.get(i)))
-                                    .toArray(CompletableFuture[]::new))
-                            .thenCompose(done -> told);
-                },
+                results -> CompletableFuture.allOf(IntStream.range(0, results.size())
+                        .mapToObj(i -> answer(request, items.get(i), results.get(i)))
+                        .toArray(CompletableFuture[]::new)),
                 thread);
     }
 
     private CompletableFuture<?> answer(KafkaRequest request, RecordDeletions.Item item, TopicStateResult result) {
+        if (result.outcome() == Outcome.LATE) {
+            refuseAsLate(request, item);
+            return CompletableFuture.completedFuture(null);
+        }
         TopicView view = result.view();
         Errors error = errorOf(item, result);
         if (error == Errors.NONE || error == Errors.REQUEST_TIMED_OUT) {
@@ -84,6 +76,14 @@ record DeleteRecordsApi(Broker broker, LogReader logs) {
         return view.start(logs)
                 .exceptionally(failure -> view.deletedBefore())
                 .thenAccept(start -> item.answer(Errors.NONE, start));
+    }
+
+    private static void refuseAsLate(KafkaRequest request, RecordDeletions.Item item) {
+        request.closeAfterAnswer();
+        item.refuse(
+                request.lateness().attempt().connection().route() == ClientConnection.Route.GATEWAY
+                        ? RecordDeletions.CLIENT_MUST_RECONNECT
+                        : Errors.NOT_LEADER_OR_FOLLOWER);
     }
 
     private static Errors errorOf(RecordDeletions.Item item, TopicStateResult result) {

@@ -1,6 +1,8 @@
 package io.cleave.server.kafka.admin;
 
+import io.cleave.common.Tags;
 import io.cleave.core.access.Permission;
+import io.cleave.core.ordering.Attempt;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.server.kafka.common.Entries;
@@ -28,8 +30,13 @@ public final class RecordDeletions {
      */
     public record Item(
             String topic, int index, long beforeOffset, boolean isFoundEnd, DeleteRecordsPartitionResult answer) {
-        public RecordDeletion deletion() {
-            return new RecordDeletion(PartitionRef.named(topic, index), beforeOffset);
+        public PartitionRef partition() {
+            return PartitionRef.named(topic, index);
+        }
+
+        RecordDeletion deletion(Attempt attempt) {
+            return new RecordDeletion(
+                    partition(), beforeOffset, isFoundEnd || beforeOffset == RecordDeletion.END, attempt);
         }
 
         public void answer(Errors error, long lowWatermark) {
@@ -55,7 +62,9 @@ public final class RecordDeletions {
                 var answer = Unkeyed.trimmedPartition(answers.partitions().size())
                         .setPartitionIndex(partition.partitionIndex());
                 answers.partitions().add(answer);
-                Item item = new Item(topic.name(), partition.partitionIndex(), partition.offset(), false, answer);
+                boolean isFoundEnd =
+                        partition.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.FOUND_END);
+                Item item = new Item(topic.name(), partition.partitionIndex(), partition.offset(), isFoundEnd, answer);
                 Refusal refusal = Refusal.ofAccess(request, Permission.MANAGE, item.topic(), item.index());
                 if (refusal != null) {
                     item.refuse(refusal.error());

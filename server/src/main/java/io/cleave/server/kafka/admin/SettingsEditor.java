@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.admin;
 
+import static io.cleave.core.ordering.Change.Kind.EDIT;
+
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
 import io.cleave.core.ring.PartitionRef;
@@ -39,9 +41,11 @@ record SettingsEditor(TopicDirectory directory) {
             this.edit = edit;
         }
 
-        private TopicOrder order(boolean validateOnly) {
+        private TopicOrder order(boolean validateOnly, Requester requester) {
             PartitionRef first = PartitionRef.named(topic);
-            return validateOnly ? TopicOrder.of(TopicAction.CHECK, first) : TopicOrder.toConfigure(first, edit);
+            return validateOnly
+                    ? TopicOrder.of(TopicAction.CHECK, first)
+                    : TopicOrder.toConfigure(first, edit).askedBy(requester.asking(EDIT));
         }
 
         private void take(TopicResult result, boolean validateOnly) {
@@ -53,8 +57,9 @@ record SettingsEditor(TopicDirectory directory) {
 
     /** When the future completes, each change says how it ended. */
     CompletableFuture<Void> apply(List<Change> changes, boolean validateOnly, Requester requester) {
-        List<TopicOrder> orders =
-                changes.stream().map(change -> change.order(validateOnly)).toList();
+        List<TopicOrder> orders = changes.stream()
+                .map(change -> change.order(validateOnly, requester))
+                .toList();
         return directory
                 .submitEdits(orders, System.nanoTime() + TIMEOUT.toNanos(), requester)
                 .thenAccept(results -> {

@@ -34,6 +34,10 @@ final class Inquiry {
         return mayResend && System.nanoTime() - progressAtNanos >= silenceNanos;
     }
 
+    void wasLate() {
+        requester.wasLate();
+    }
+
     /** A change is sent only while its requester is still waiting. It completes on any thread. */
     CompletableFuture<Boolean> maySend(List<TrackedOrder> items) {
         return items.stream().anyMatch(item -> item.order.isChangeForClient())

@@ -183,8 +183,12 @@ final class OwnerQuestions {
         }
 
         private void give(Asker asker, List<TopicResult> results) {
+            long now = System.nanoTime();
             for (int i = 0; i < results.size(); i++) {
-                asker.items().get(i).result = results.get(i);
+                asker.items().get(i).result = results.get(i).receivedAt(now);
+            }
+            if (results.stream().anyMatch(result -> result.outcome() == Outcome.LATE)) {
+                asker.inquiry().wasLate();
             }
             if (asker.items().stream().anyMatch(item -> !item.isOpen() || item.hasFirstTicket())) {
                 asker.inquiry().progressed();

@@ -73,7 +73,7 @@ public record Refusal(Errors error, String message) {
     public static @Nullable Refusal of(Outcome outcome) {
         return switch (outcome) {
             case OK -> null;
-            case NOT_OWNER, NEEDS_TICKET -> NOT_OWNER;
+            case NOT_OWNER, NEEDS_TICKET, LATE -> NOT_OWNER;
             case PENDING -> PENDING;
             case UNKNOWN -> UNKNOWN;
             case DISK_FULL -> DISK_FULL;

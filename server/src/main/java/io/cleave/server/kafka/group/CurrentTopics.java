@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.group;
 
 import io.cleave.core.group.OffsetKey;
+import io.cleave.core.ordering.Tenure;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
 import io.cleave.core.ring.PartitionRef;
@@ -23,9 +24,10 @@ import java.util.stream.Collectors;
  * was given an earlier life would be lost.
  *
  * @param existing by name
+ * @param endedBy for those whose names have lately been deleted, when that was at the latest
  * @param isComplete whether every owner answered. If not, nothing is known.
  */
-record CurrentTopics(Map<String, TopicInfo> existing, boolean isComplete) {
+record CurrentTopics(Map<String, TopicInfo> existing, Map<String, Long> endedBy, boolean isComplete) {
     /** Rides out a failover. It holds up the answers to heartbeats, so it is well under the shortest session. */
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
@@ -43,6 +45,12 @@ record CurrentTopics(Map<String, TopicInfo> existing, boolean isComplete) {
                                 .filter(result -> result.outcome() == Outcome.OK)
                                 .map(TopicResult::found)
                                 .collect(Collectors.toMap(TopicInfo::name, topic -> topic)),
+                        results.stream()
+                                .filter(result -> result.outcome() == Outcome.OK
+                                        && result.clock().endedByNanos() != Tenure.NEVER)
+                                .collect(Collectors.toMap(
+                                        result -> result.found().name(),
+                                        result -> result.clock().endedByNanos())),
                         results.stream().allMatch(CurrentTopics::isKnown)));
     }
 

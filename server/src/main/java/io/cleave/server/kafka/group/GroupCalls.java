@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.group;
 
 import io.cleave.core.access.Permission;
+import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupRequest;
@@ -8,6 +9,8 @@ import io.cleave.core.node.state.Broker;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -26,6 +29,19 @@ record GroupCalls(GroupBroker broker, Executor thread) {
 
     <R> void ask(KafkaRequest request, GroupRequest<R> question, Function<R, ApiMessage> response) {
         coordinate(request, question, answer -> request.on(thread, () -> request.answer(response.apply(answer))));
+    }
+
+    /** @param topicsEndedBy as in {@link ClientsChange} */
+    void commit(
+            KafkaRequest request,
+            GroupRequest.CommitOffsets commit,
+            Map<String, Long> topicsEndedBy,
+            Function<GroupError, ApiMessage> response) {
+        coordinate(
+                request,
+                commit,
+                topicsEndedBy,
+                error -> request.on(thread, () -> request.answer(response.apply(error))));
     }
 
     /**
@@ -88,43 +104,69 @@ record GroupCalls(GroupBroker broker, Executor thread) {
                 }));
     }
 
-    /** Every request about a group passes here, and one of a new kind needs the stronger permission. */
     <R> void coordinate(KafkaRequest request, GroupRequest<R> question, Consumer<R> answer) {
+        coordinate(request, question, Map.of(), answer);
+    }
+
+    /** Every request about a group passes here, and one of a new kind needs the stronger permission. */
+    private <R> void coordinate(
+            KafkaRequest request, GroupRequest<R> question, Map<String, Long> topicsEndedBy, Consumer<R> answer) {
         boolean onlyLooks = question instanceof GroupRequest.Describe || question instanceof GroupRequest.FetchOffsets;
         IntConsumer written = request.access().principal()::chargeGroupWrite;
         if (!request.access().may(onlyLooks ? Permission.DESCRIBE_GROUP : Permission.USE_GROUP, question.groupId())) {
             answer.accept(question.failure(GroupError.GROUP_AUTHORIZATION_FAILED));
         } else if (!request.api().ordering().takesClaim() || isOwnLeave(question)) {
             broker.coordinate(0, question, written, answer);
-        } else if (request.lateness().actUnlessLate(() -> change(request, question, written, answer)) != null) {
-            // Every client retries this. NOT_COORDINATOR would make a gateway do so, without asking its own client.
-            request.closeAfterAnswer();
-            answer.accept(question.failure(GroupError.COORDINATOR_NOT_AVAILABLE));
+        } else {
+            var change = new ClientsChange<>(question, request.lateness().attempt(), topicsEndedBy);
+            Consumer<Optional<R>> unlessLate = unlessLate(request, question, answer);
+            if (request.lateness().actUnlessLate(() -> change(request, change, written, unlessLate)) != null) {
+                unlessLate.accept(Optional.empty());
+            }
         }
+    }
+
+    /** The result may be kept for minutes, so it refers neither to the question nor to a closed connection. */
+    private static <R> Consumer<Optional<R>> unlessLate(
+            KafkaRequest request, GroupRequest<R> question, Consumer<R> answer) {
+        // Every client retries this. NOT_COORDINATOR would make a gateway do so, without asking its own client.
+        R refusal = question.failure(GroupError.COORDINATOR_NOT_AVAILABLE);
+        Runnable close = request.lateness().closerAfterAnswer();
+        return result -> {
+            if (result.isEmpty()) {
+                close.run();
+            }
+            answer.accept(result.orElse(refusal));
+        };
     }
 
     /**
      * A node that is deposed with a change in its log says NOT_COORDINATOR, as Kafka does. A gateway or Cleave's client would
      * take that for a refusal, and pass the heir's on as the whole truth. So they get no answer.
      */
-    private <R> void change(KafkaRequest request, GroupRequest<R> question, IntConsumer written, Consumer<R> answer) {
+    private <R> void change(
+            KafkaRequest request, ClientsChange<R> change, IntConsumer written, Consumer<Optional<R>> answer) {
+        GroupRequest<R> question = change.request();
         boolean concernsOffsets = question instanceof GroupRequest.CommitOffsets
                 || question instanceof GroupRequest.DeleteOffsets
                 || question instanceof GroupRequest.Delete;
-        if (!concernsOffsets || request.lateness().senderRing() == Broker.NO_RING) {
-            broker.coordinate(request.lateness().senderRing(), question, written, answer);
+        long ring = request.lateness().senderRing();
+        if (!concernsOffsets || ring == Broker.NO_RING) {
+            broker.change(ring, change, (bytes, changesGroup) -> written.accept(bytes), answer);
             return;
         }
         AtomicBoolean isInLog = new AtomicBoolean();
-        broker.coordinate(
-                request.lateness().senderRing(), question, written.andThen(bytes -> isInLog.set(true)), result -> {
-                    if (isInLog.get()
-                            && question.failure(GroupError.NOT_COORDINATOR).equals(result)) {
-                        request.hangUp("this node was deposed before it knew whether the change was stored");
-                    } else {
-                        answer.accept(result);
-                    }
-                });
+        GroupBroker.Written watched = (bytes, changesGroup) -> {
+            written.accept(bytes);
+            isInLog.set(changesGroup);
+        };
+        broker.change(ring, change, watched, result -> {
+            if (isInLog.get() && result.equals(Optional.of(question.failure(GroupError.NOT_COORDINATOR)))) {
+                request.hangUp("this node was deposed before it knew whether the change was stored");
+            } else {
+                answer.accept(result);
+            }
+        });
     }
 
     /** A consumer that is closing may not wait for the answer. Its id is never used again, so a late leave does no harm. */

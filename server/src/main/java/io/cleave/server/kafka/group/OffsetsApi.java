@@ -95,12 +95,17 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
             }
             offsets.replaceAll((key, offset) -> offset.inLife(topics.lifeOf(key)));
             offsets.values().removeIf(offset -> offset.topicLife() == TopicId.NO_LIFE);
-            calls.ask(request, new GroupRequest.CommitOffsets(asked.groupId(), sender, offsets), error -> {
-                short missing = error == GroupError.NONE ? Errors.UNKNOWN_TOPIC_OR_PARTITION.code() : codeOf(error);
-                undecided.forEach(each ->
-                        each.getValue().setErrorCode(offsets.containsKey(each.getKey()) ? codeOf(error) : missing));
-                return response;
-            });
+            calls.commit(
+                    request,
+                    new GroupRequest.CommitOffsets(asked.groupId(), sender, offsets),
+                    topics.endedBy(),
+                    error -> {
+                        short missing =
+                                error == GroupError.NONE ? Errors.UNKNOWN_TOPIC_OR_PARTITION.code() : codeOf(error);
+                        undecided.forEach(each -> each.getValue()
+                                .setErrorCode(offsets.containsKey(each.getKey()) ? codeOf(error) : missing));
+                        return response;
+                    });
         });
     }
 

@@ -55,6 +55,11 @@ final class IdleAdmins {
         byClient.values().forEach(all -> all.forEach(admin -> admin.socket.retireNow()));
     }
 
+    /** Whether a change over that connection is of any interest here. */
+    synchronized boolean mayConcern(long connection, long client) {
+        return byConnection.containsKey(connection) || byClient.containsKey(client);
+    }
+
     synchronized void changed(long connection, LongList topics) {
         Admin admin = byConnection.get(connection);
         if (admin != null && !topics.isEmpty()) {

@@ -27,8 +27,7 @@ public final class TopicTurns {
             kind = request.api();
             turn = allAnswered;
         }
-        allAnswered = CompletableFuture.allOf(
-                allAnswered, request.lateness().progress().whenAnswered());
+        allAnswered = CompletableFuture.allOf(allAnswered, request.lateness().whenAnswered());
         return turn;
     }
 }

@@ -1,5 +1,5 @@
 /**
- * Keeps a change that its client has given up from undoing a later one. {@code Ordering} says what orders each request,
- * {@code Subjects} what a change is about, and {@code Precedence} which connection has had the last word on that.
+ * What a node or a gateway knows of the connection that a change came on. The item's owner judges the change by that, in
+ * {@code core/ordering}. Start at {@link io.cleave.server.kafka.order.Sender}.
  */
 package io.cleave.server.kafka.order;

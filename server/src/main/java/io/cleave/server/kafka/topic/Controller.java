@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.topic;
 
 import io.cleave.core.node.state.Broker;
+import io.cleave.core.ordering.Change;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
 import io.cleave.core.ring.PartitionRef;
@@ -13,7 +14,6 @@ import io.cleave.core.topic.TopicInfo;
 import io.cleave.server.kafka.common.Requester;
 import io.cleave.server.kafka.common.TopicDirectory;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,7 +23,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,26 +54,14 @@ public final class Controller {
     private final Broker broker;
     private final TopicDirectory directory;
     private final Supplier<Table> tables;
-    private final Function<List<String>, CompletableFuture<Boolean>> deleting;
     private final Executor thread;
     private final RecentDeletions recent = new RecentDeletions(MAX_REMEMBERED_NAMES);
     private final IssuedStamps stamps = new IssuedStamps(MAX_STAMPS);
 
     private long seatEpoch;
 
-    /**
-     * @param deleting told the names both before and after each order to delete, since a connection may begin in between. It says whether
-     *     every node has heard.
-     * @param thread one thread, which owns this object's state
-     */
-    public Controller(
-            int self,
-            Broker broker,
-            TopicDirectory directory,
-            Supplier<Table> tables,
-            Function<List<String>, CompletableFuture<Boolean>> deleting,
-            Executor thread) {
-        this.deleting = deleting;
+    /** @param thread one thread, which owns this object's state */
+    public Controller(int self, Broker broker, TopicDirectory directory, Supplier<Table> tables, Executor thread) {
         this.self = self;
         this.broker = broker;
         this.directory = directory;
@@ -122,6 +109,11 @@ public final class Controller {
         }
     }
 
+    /** For any thread. Whether clients are sent to another node with their deletions. */
+    boolean isElsewhere() {
+        return seatIn(tables.get()).filter(seat -> seat.owner().node() != self).isPresent();
+    }
+
     /** Until the partition is settled, its source may still be confirming deletions. */
     private Optional<Partition> ownSeatIn(Table table) {
         return seatIn(table).filter(seat -> seat.owner().node() == self && seat.isSettled());
@@ -163,7 +155,8 @@ public final class Controller {
             var unused = directory
                     .submit(
                             topics.stream()
-                                    .map(topic -> TopicOrder.of(TopicAction.CHECK, topic))
+                                    .map(topic -> TopicOrder.of(TopicAction.CHECK, topic)
+                                            .askedBy(requester.asking(Change.Kind.DELETION)))
                                     .toList(),
                             timeout)
                     .thenCompose(found -> isStillTheController()
@@ -220,13 +213,9 @@ public final class Controller {
                     .map(life ->
                             TopicOrder.of(TopicAction.DELETE, life.getValue().partition(0)))
                     .toList();
-            List<String> names =
-                    lives.stream().map(life -> life.getValue().name()).toList();
             // These lives were read while the client still waited, so their deletion is harmless however late.
-            var unused = deleting.apply(names)
-                    .thenCompose(
-                            told -> directory.submit(orders, timeout, () -> CompletableFuture.completedFuture(told)))
-                    .thenCompose(deleted -> onceAllKnow(names, deleted))
+            var unused = directory
+                    .submit(orders, timeout, () -> CompletableFuture.completedFuture(true))
                     .thenAcceptAsync(
                             deleted -> {
                                 for (int i = 0; i < lives.size(); i++) {
@@ -256,15 +245,6 @@ public final class Controller {
         private @Nullable Void fail(Throwable cause) {
             result.completeExceptionally(cause);
             return null;
-        }
-
-        /** An order whose fate is unknown may have been carried out too, but its next round needn't wait. */
-        private CompletableFuture<List<TopicResult>> onceAllKnow(List<String> names, List<TopicResult> deleted) {
-            CompletableFuture<List<TopicResult>> told = deleting.apply(names)
-                    .thenApply(heard -> heard ? deleted : Collections.nCopies(deleted.size(), TopicResult.UNKNOWN));
-            return deleted.stream().anyMatch(TopicResult::isDecided)
-                    ? told
-                    : CompletableFuture.completedFuture(deleted);
         }
 
         void doubt() {

@@ -2,6 +2,7 @@ package io.cleave.server.kafka.topic;
 
 import io.cleave.core.access.Permission;
 import io.cleave.server.kafka.common.Refusal;
+import io.cleave.server.kafka.common.Requester;
 import io.cleave.server.kafka.common.SchemaReader;
 import io.cleave.server.kafka.topic.TopicCreator.Change;
 import io.cleave.server.kafka.wire.KafkaRequest;
@@ -38,19 +39,12 @@ public record CreatePartitionsApi(TopicCreator creator) {
                         List.copyOf(changes.values()),
                         validateOnly,
                         TopicCreator.timeout((Integer) asked.get("timeout_ms")),
-                        request.lateness()::isStillWanted)
+                        Requester.of(request))
                 .thenRun(() -> request.on(thread, () -> {
                     if (!validateOnly) {
                         changes.values().forEach(change -> audit(request, change));
                     }
-                    var unused = request.lateness()
-                            .foundMissing(changes.values().stream()
-                                    .filter(change ->
-                                            !validateOnly && errorOf(change) == Errors.UNKNOWN_TOPIC_OR_PARTITION)
-                                    .map(Change::topic)
-                                    .toList())
-                            .thenRun(() -> request.on(thread, () -> request.answer(response(changes.values()))))
-                            .exceptionally(request::fail);
+                    request.answer(response(changes.values()));
                 }))
                 .exceptionally(request::fail);
     }

@@ -13,6 +13,7 @@ import io.cleave.server.kafka.common.ConfigMessages;
 import io.cleave.server.kafka.common.InternalTopics;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.common.ReplicaSet;
+import io.cleave.server.kafka.common.Requester;
 import io.cleave.server.kafka.common.TopicIds;
 import io.cleave.server.kafka.common.Unkeyed;
 import io.cleave.server.kafka.topic.CreateTopicsRequest.NewTopic;
@@ -74,7 +75,7 @@ public final class TopicAdminApi {
                         List.copyOf(changes.values()),
                         validateOnly,
                         TopicCreator.timeout(asked.timeoutMs()),
-                        request.lateness()::isStillWanted)
+                        Requester.of(request))
                 .thenRun(() -> request.on(thread, () -> {
                     if (!validateOnly) {
                         changes.values().forEach(change -> auditSettings(request, change, rules));
@@ -160,12 +161,13 @@ public final class TopicAdminApi {
             }
         }
         controller
-                .delete(caller, legal, TopicCreator.timeout(asked.timeoutMs()), request.lateness()::isStillWanted)
+                .delete(caller, legal, TopicCreator.timeout(asked.timeoutMs()), Requester.of(request))
                 .thenAccept(result -> request.on(thread, () -> {
                     result.results().forEach((topic, outcome) -> audit(request, topic, outcome));
                     DeleteTopicsResponseData response = asked.response(
                             topic -> refused.containsKey(topic) ? refused.get(topic) : refusalOf(topic, result));
-                    if (result.doubted().isEmpty()) {
+                    // kafka-python looks for the controller over this same connection.
+                    if (result.doubted().isEmpty() || controller.isElsewhere()) {
                         request.answer(response);
                     } else {
                         // Only a new connection shows that the next request was sent after this answer.

@@ -1,5 +1,8 @@
 package io.cleave.server.kafka.topic;
 
+import io.cleave.core.ordering.Asker;
+import io.cleave.core.ordering.Change.Kind;
+import io.cleave.core.ordering.OwnerClock;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
 import io.cleave.core.ring.PartitionRef;
@@ -46,6 +49,7 @@ public final class TopicCreator {
         private final TopicSettings settings;
         private @Nullable Refusal refusal;
         private @Nullable TopicInfo found;
+        private OwnerClock clock = OwnerClock.NONE;
 
         /** @param objection what is wrong with the rest of the topic's entry, if anything */
         public Change(String topic, int count, @Nullable Refusal objection) {
@@ -122,12 +126,13 @@ public final class TopicCreator {
     /** When the future completes, each change says how it ended. */
     public CompletableFuture<Void> create(
             List<Change> changes, boolean validateOnly, Duration timeout, Requester requester) {
+        Asker asker = validateOnly ? null : requester.asking(Kind.CREATION);
         // A topic that exists must be told so, whether or not there would be room for it.
         List<Change> toCheck = changes.stream()
                 .filter(change -> validateOnly || change.count > 1)
                 .toList();
         CompletableFuture<Void> tried = ask(
-                        TopicAction.CHECK, toCheck, change -> 1, timeout, requester, (change, result) -> {
+                        TopicAction.CHECK, toCheck, change -> 1, timeout, requester, asker, (change, result) -> {
                             if (result.outcome() != Outcome.NO_SUCH_TOPIC) {
                                 change.refuse(Refusal.ofOrder(
                                         result.outcome() == Outcome.OK ? Outcome.ALREADY_EXISTS : readOutcome(result)));
@@ -137,7 +142,13 @@ public final class TopicCreator {
         return validateOnly
                 ? tried
                 : tried.thenCompose(done -> ask(
-                                TopicAction.CREATE, changes, Change::count, timeout, requester, (change, result) -> {
+                                TopicAction.CREATE,
+                                changes,
+                                Change::count,
+                                timeout,
+                                requester,
+                                asker,
+                                (change, result) -> {
                                     // Somebody else has created and deleted the topic since the request came.
                                     change.refuse(
                                             result.outcome() == Outcome.NO_SUCH_TOPIC
@@ -151,16 +162,23 @@ public final class TopicCreator {
     /** The same, for adding partitions to topics. */
     public CompletableFuture<Void> grow(
             List<Change> changes, boolean validateOnly, Duration timeout, Requester requester) {
+        Asker asker = validateOnly ? null : requester.asking(Kind.GROWTH);
         CompletableFuture<Void> tried = ask(
-                        TopicAction.CHECK, changes, change -> 1, timeout, requester, (change, result) -> {
+                        TopicAction.CHECK, changes, change -> 1, timeout, requester, asker, (change, result) -> {
                             change.take(new TopicResult(readOutcome(result), result.topic(), 0, result.settings()));
                             change.refuse(change.firstNew() < change.count ? null : noGrowth(change));
                         })
                 .thenCompose(done -> tryPartitions(changes, timeout));
         return validateOnly
                 ? tried
-                : tried.thenCompose(done ->
-                                ask(TopicAction.GROW, changes, Change::count, timeout, requester, (change, result) -> {
+                : tried.thenCompose(done -> ask(
+                                TopicAction.GROW,
+                                changes,
+                                Change::count,
+                                timeout,
+                                requester,
+                                asker,
+                                (change, result) -> {
                                     change.refuse(result.outcome() == Outcome.ALREADY_EXISTS ? noGrowth(change) : null);
                                     change.take(result);
                                 }))
@@ -221,16 +239,19 @@ public final class TopicCreator {
             ToIntFunction<Change> count,
             Duration timeout,
             Requester requester,
+            @Nullable Asker asker,
             BiConsumer<Change, TopicResult> onResult) {
         List<Change> open = stillOpen(changes);
         List<TopicOrder> orders = open.stream()
                 .map(change -> TopicOrder.of(action, change.first(), count.applyAsInt(change))
-                        .with(change.settings))
+                        .with(change.settings)
+                        .askedBy(asker == null ? null : asker.knowing(change.clock)))
                 .toList();
         var answered =
                 action == TopicAction.CHECK ? query(orders, timeout) : directory.submit(orders, timeout, requester);
         return answered.thenAccept(results -> {
             for (int i = 0; i < results.size(); i++) {
+                open.get(i).clock = results.get(i).clock();
                 onResult.accept(open.get(i), results.get(i));
             }
         });

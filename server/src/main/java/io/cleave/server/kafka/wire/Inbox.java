@@ -42,7 +42,6 @@ final class Inbox {
     /** While this is set, the client is over its quota, and no request of its is begun. */
     private @Nullable ScheduledFuture<?> throttled;
 
-    private long stalls;
     private long reads;
     private boolean closed;
 
@@ -81,11 +80,6 @@ final class Inbox {
     @Nullable
     Slot arriving() {
         return arriving;
-    }
-
-    /** It rises whenever there is no room to begin a request. */
-    long stalls() {
-        return stalls;
     }
 
     void throttle(long nanos) {
@@ -134,7 +128,6 @@ final class Inbox {
             connection.hangUp(String.valueOf(e.getMessage()));
         }
         frames.tidy();
-        stalls += hasRoom() ? 0 : 1;
         channel.config().setAutoRead(arriving != null || hasRoom());
     }
 

@@ -1,8 +1,9 @@
 package io.cleave.server.kafka.wire;
 
 import io.cleave.core.node.state.Broker;
+import io.cleave.core.ordering.Attempt;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
-import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,7 @@ public final class Lateness {
     private final Slot slot;
     private final RingTags tags;
     private final boolean followsGreeting;
-    private volatile ChangeClaim claim = ChangeClaim.UNCONTESTED;
+    private volatile @Nullable ChangeClaim claim;
 
     Lateness(Connection connection, Slot slot, RingTags tags, boolean followsGreeting) {
         this.connection = connection;
@@ -33,7 +34,12 @@ public final class Lateness {
 
     /** For a change: the ring on which its sender chose this node, as a {@link Broker} takes it. */
     public long senderRing() {
-        return Math.max(tags.ring(), claim.ring());
+        return Math.max(tags.ring(), claim().ring());
+    }
+
+    /** For a change. */
+    public Attempt attempt() {
+        return claim().attempt();
     }
 
     /** Completes on the I/O thread, once {@link #actUnlessLate} knows of any hang-up that has reached this machine. */
@@ -43,17 +49,14 @@ public final class Lateness {
 
     /** Returns null if it ran the task, and otherwise why the client may have given this request up. */
     public @Nullable String actUnlessLate(Runnable act) {
-        return connection.isOpen() ? claim.actUnlessLate(act) : "its client has hung up";
+        return connection.isOpen() ? claim().actUnlessLate(act) : "its client has hung up";
     }
 
-    /** As in {@link ChangeClaim#foundMissing}. */
-    public CompletableFuture<Void> foundMissing(List<String> topics) {
-        return claim.foundMissing(topics, () -> connection.hangUp("not every node knows that its topic is missing"));
-    }
-
-    /** For the I/O thread. */
-    public Progress progress() {
-        return new Progress(connection, slot);
+    /** For the I/O thread. A hang-up counts as an answer. Whoever keeps the result doesn't keep the request. */
+    public CompletableFuture<Void> whenAnswered() {
+        CompletableFuture<Void> answered = new CompletableFuture<>();
+        slot.whenReleased(() -> answered.complete(null));
+        return answered;
     }
 
     /** If not, the connection is closed. A client that does still want the change then asks again on a new one. */
@@ -66,8 +69,23 @@ public final class Lateness {
         });
     }
 
+    /** The request must still be answered, so that it gives its memory back. */
+    public void dropConnection(String reason) {
+        connection.hangUp(reason);
+    }
+
+    /** Has the connection closed after this request's answer. Whoever keeps the result doesn't keep the connection. */
+    public Runnable closerAfterAnswer() {
+        Slot own = slot;
+        return () -> own.last = true;
+    }
+
     /** Its connection, if closing that in time spares its client an error. I/O thread only. */
     public @Nullable Retirable retirable() {
         return connection.retirable().applies() ? connection.retirable() : null;
+    }
+
+    private ChangeClaim claim() {
+        return Objects.requireNonNull(claim, "a request that changes nothing has no claim");
     }
 }

@@ -10,7 +10,7 @@ public enum Ordering {
     /** The group's generation. */
     GENERATION,
 
-    /** A {@code Precedence} claim, and a ticket from the topic's owner. */
+    /** A {@link ChangeClaim}, and a ticket from the topic's owner. */
     CLAIM_AND_TICKET,
 
     /** A claim, and the life of the topic as it was read while the client still waited. */

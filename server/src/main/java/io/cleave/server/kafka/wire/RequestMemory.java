@@ -36,12 +36,7 @@ public final class RequestMemory {
 
     /** Counts so many topics, partitions or groups against the heap until the answer. If there is no room, this throws. */
     public void holdEntries(long count) {
-        slot.whenReleased(borrowEntries(count));
-    }
-
-    /** The same, for what may outlast the answer. Run the result once to give them back. */
-    public Runnable borrowEntries(long count) {
-        return connection.budgets.takeEntries(count);
+        slot.whenReleased(connection.budgets.takeEntries(count));
     }
 
     /** Counts memory that is kept for the response until it is encoded. If there is none, this throws. */

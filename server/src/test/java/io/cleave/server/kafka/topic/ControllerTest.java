@@ -46,12 +46,11 @@ class ControllerTest implements Broker {
 
     private final EmbeddedChannel thread = new EmbeddedChannel();
     private final List<TopicAction> done = new ArrayList<>();
-    private CompletableFuture<Boolean> heard = CompletableFuture.completedFuture(true);
     private Table table = Table.UNSEEDED;
     private final TopicDirectory directory =
             new TopicDirectory(DESTINATION.node(), this, this::loopBack, () -> table, thread.eventLoop());
     private final Controller controller =
-            new Controller(DESTINATION.node(), this, directory, () -> table, names -> heard, thread.eventLoop());
+            new Controller(DESTINATION.node(), this, directory, () -> table, thread.eventLoop());
 
     /** Until it seals, the source may confirm a retry of the very deletion that is stuck on this connection. */
     @Test
@@ -84,23 +83,6 @@ class ControllerTest implements Broker {
         thread.runPendingTasks();
 
         assertThat(result).isCompletedExceptionally();
-    }
-
-    @Test
-    void noTopicIsDeletedUntilTheOtherNodesKnow() {
-        seat();
-        heard = new CompletableFuture<>();
-        CompletableFuture<Controller.Result> result = controller.delete(
-                controller.newCaller(),
-                List.of(TOPIC),
-                Duration.ofMinutes(1),
-                () -> CompletableFuture.completedFuture(true));
-        thread.runPendingTasks();
-        assertThat(done).containsExactly(TopicAction.CHECK);
-
-        heard.complete(true);
-        thread.runPendingTasks();
-        assertThat(result.getNow(null).results()).containsEntry(TOPIC, FOUND);
     }
 
     @Test

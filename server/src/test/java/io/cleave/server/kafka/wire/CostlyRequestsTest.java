@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.wire;
 
+import io.cleave.core.group.ClientsChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.common.SystemClock;
@@ -19,8 +20,7 @@ import io.cleave.server.kafka.group.HeartbeatRelay;
 import io.cleave.server.kafka.memory.CostlyRequests;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
-import io.cleave.server.kafka.order.OtherNodes;
-import io.cleave.server.kafka.order.Precedence;
+import io.cleave.server.kafka.order.Senders;
 import io.cleave.server.listing.GroupShares;
 import io.cleave.server.security.Principal;
 import io.cleave.server.security.Throttles;
@@ -76,7 +76,6 @@ class CostlyRequestsTest implements GroupBroker {
     private String software = "apache-kafka-java";
     private int bytesWrittenByEach;
     private @Nullable Throttles throttles;
-    private @Nullable Precedence precedence;
 
     static List<ApiMessage> costly() {
         return List.of(
@@ -134,7 +133,6 @@ class CostlyRequestsTest implements GroupBroker {
     void oneThatFailsWhileItWaitsForItsTurnKeepsNoTurnsForThoseBehindIt() {
         ApiMessage deletion = new OffsetDeleteRequestData().setGroupId("g");
         sendOnManyConnections(deletion);
-        precedence = new Precedence(OtherNodes.NONE);
         ByteBuf burst = UnansweredRequestsTest.truncated(UnansweredRequestsTest.frame(deletion));
         for (int i = 0; i < CostlyRequests.AT_ONCE; i++) {
             burst.writeBytes(UnansweredRequestsTest.frame(new ListGroupsRequestData()));
@@ -365,9 +363,7 @@ class CostlyRequestsTest implements GroupBroker {
             @Override
             public void handle(KafkaRequest request) {
                 request.connection.noteSoftware(software);
-                if (precedence != null) {
-                    var unused = precedence.connected().admit(request, task -> request.on(channel.eventLoop(), task));
-                }
+new Senders().connected().admit(request, task -> request.on(channel.eventLoop(), task));
                 GroupRequests.servedBy(groups, channel.eventLoop()).accept(request);
             }
 
@@ -393,6 +389,11 @@ class CostlyRequestsTest implements GroupBroker {
             written.accept(bytesWrittenByEach);
             answer.accept(request.failure(error));
         });
+    }
+
+    @Override
+    public <R> void change(long ringVersion, ClientsChange<R> change, Written written, Consumer<Optional<R>> answer) {
+        coordinate(ringVersion, change.request(), bytes -> written.logged(bytes, true), result -> answer.accept(Optional.of(result)));
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.wire;
 
+import io.cleave.core.ordering.Attempt;
+import io.cleave.core.ordering.ClientConnection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -31,9 +33,15 @@ class DeposedCoordinatorTest {
             return 2;
         }
 
+@Override
+public Attempt attempt() {
+return Attempt.arrivingAt(System.nanoTime(), new ClientConnection(1, 1, System.nanoTime(), ClientConnection.Route.GATEWAY));
+}
+
         @Override
         public @Nullable String actUnlessLate(Runnable act) {
-            return UNCONTESTED.actUnlessLate(act);
+            act.run();
+return null;
         }
     };
 

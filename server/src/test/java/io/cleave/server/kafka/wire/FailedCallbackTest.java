@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.wire;
 
+import io.cleave.core.ordering.Attempt;
+import io.cleave.core.ordering.ClientConnection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
@@ -57,6 +59,11 @@ class FailedCallbackTest implements ChangeClaim {
     public long ring() {
         return 0;
     }
+
+@Override
+public Attempt attempt() {
+return Attempt.arrivingAt(System.nanoTime(), new ClientConnection(1, 1, System.nanoTime(), ClientConnection.Route.DIRECT));
+}
 
     @Override
     public String actUnlessLate(Runnable act) {

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
-import io.cleave.server.kafka.order.OtherNodes;
-import io.cleave.server.kafka.order.Precedence;
+import io.cleave.server.kafka.order.Sender;
+import io.cleave.server.kafka.order.Senders;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.ByteBuffer;
@@ -24,7 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /** librdkafka shows a refused admin call to its caller, so its connection must be closed before it makes one. */
 class IdleAdminsTest {
-    private final Precedence precedence = new Precedence(OtherNodes.NONE);
+    private final Senders senders = new Senders();
 
     @Test
     void anEvictionClosesOnlyLibrdkafkasAdminConnections() {
@@ -32,7 +32,7 @@ class IdleAdminsTest {
         Client member = new Client("librdkafka", "two").send(new HeartbeatRequestData());
         Client other = new Client("kafka-python", "three");
 
-        precedence.evicted(1);
+        senders.evicted(1);
 
         assertThat(List.of(admin.isOpen(), member.isOpen(), other.isOpen())).containsExactly(false, true, true);
     }
@@ -42,7 +42,7 @@ class IdleAdminsTest {
         Client admin = new Client("librdkafka", "one").send(deletion("t"));
         Client mayBeAConsumer = new Client("librdkafka", "two");
 
-        precedence.controllerChanged();
+        senders.controllerChanged();
 
         assertThat(List.of(admin.isOpen(), mayBeAConsumer.isOpen())).containsExactly(false, true);
     }
@@ -50,7 +50,7 @@ class IdleAdminsTest {
     @Test
     void anEvictionCostsNoOtherClientAChange() {
         Client other = new Client("kafka-python", "one");
-        precedence.evicted(1);
+        senders.evicted(1);
         other.send(deletion("t"));
 
         KnownBug.stillShows(
@@ -82,7 +82,7 @@ class IdleAdminsTest {
 
     private final class Client implements ConnectionHandler {
         final EmbeddedChannel channel = new EmbeddedChannel();
-        private final Precedence.Sender sender = precedence.connected();
+        private final Sender sender = senders.connected();
         private final String id;
         int refusals;
 
@@ -110,8 +110,8 @@ class IdleAdminsTest {
 
         @Override
         public void handle(KafkaRequest request) {
-            var unused = sender.admit(request, Runnable::run);
-            refusals += request.lateness().actUnlessLate(() -> {}) == null ? 0 : 1;
+            sender.admit(request, Runnable::run);
+            refusals += !request.api().changesTopics() || request.lateness().actUnlessLate(() -> {}) == null ? 0 : 1;
             if (request.api() == Api.API_VERSIONS) {
                 new ApiVersionsApi().answer(request, "cluster", 0);
             } else {

@@ -1,5 +1,8 @@
 package io.cleave.server.kafka.wire;
 
+import io.cleave.server.kafka.order.Sender;
+import io.cleave.server.kafka.order.Senders;
+import org.jspecify.annotations.Nullable;
 import io.cleave.core.Clock;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.Node;
@@ -71,7 +74,9 @@ final class LoneNode implements ConnectionHandler, Clock {
     final MemoryPools budgets = MemoryPools.of(Limits.SMALL);
     final EmbeddedChannel channel = new EmbeddedChannel();
     final List<KafkaRequest> started = new ArrayList<>();
-    ChangeClaim claim = ChangeClaim.UNCONTESTED;
+
+    /** Takes the place of the real one. */
+    @Nullable ChangeClaim claim;
 
     /** What ListOffsets is told about every log. */
     Supplier<CompletableFuture<Long>> firstKept = () -> CompletableFuture.completedFuture(0L);
@@ -80,6 +85,7 @@ final class LoneNode implements ConnectionHandler, Clock {
     Executor inflater = channel.eventLoop();
 
     private final EventExecutor thread = channel.eventLoop();
+    private final Sender sender = new Senders().connected();
     private final MemoryLogs logs = new MemoryLogs();
     private final Watches watches = new Watches();
     private final RingUpdates ringUpdates = new RingUpdates(() -> TABLE);
@@ -118,7 +124,7 @@ final class LoneNode implements ConnectionHandler, Clock {
         produce = new ProduceApi(
                 0, node, node, new TopicAuthorizer(directory), () -> TABLE, ringUpdates, logs, token -> inflater);
         controller = new Controller(
-                0, node, directory, () -> TABLE, names -> CompletableFuture.completedFuture(true), thread);
+                0, node, directory, () -> TABLE, thread);
         caller = controller.newCaller();
         node.manage(List.of(TopicOrder.of(TopicAction.CREATE, PartitionRef.named("t"))), outcomes -> {});
         channel.pipeline().addLast(new Connection(channel, Limits.SMALL, budgets, this));
@@ -170,7 +176,8 @@ final class LoneNode implements ConnectionHandler, Clock {
     @Override
     public void handle(KafkaRequest request) {
         started.add(request);
-        request.lateness().orderBy(claim);
+        sender.admit(request, thread);
+        if (claim != null) {request.lateness().orderBy(claim);}
         switch (request.api()) {
             case PRODUCE -> produce.handle(request);
             case API_VERSIONS -> new ApiVersionsApi().answer(request, "lone", 0);

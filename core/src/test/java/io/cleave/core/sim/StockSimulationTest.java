@@ -1,0 +1,94 @@
+package io.cleave.core.sim;
+
+import static io.cleave.core.sim.World.MS;
+import static io.cleave.core.sim.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.group.GroupRequest;
+import io.cleave.core.group.OffsetKey;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.sim.StockConnection.Answer;
+import io.cleave.core.topic.RecordDeletion;
+import io.cleave.core.topic.settings.TopicSetting;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Stock clients' changes are held up through splits, failovers and restarts. {@link ImpatientAdmin} checks. */
+class StockSimulationTest {
+    private static final long HEALTHY_CLIENT = 3;
+
+    private final Map<ImpatientAdmin.Work, Integer> refusals = new ConcurrentHashMap<>();
+
+    @Test
+    void aHeldChangeThatWasRepeatedDoesNothingAndAClientWithOneConnectionIsNeverRefused() throws IOException {
+        runAll(300, false);
+    }
+
+    /** No record is stored then, so a new owner refuses every older connection. */
+    @Test
+    void norDoesItAtTheFirstFormatLevel() throws IOException {
+        runAll(100, true);
+    }
+
+    private void runAll(int seeds, boolean atFirstLevel) throws IOException {
+        Seeds.runAll(seeds, "mvn -pl core test -Dtest=StockSimulationTest", (seed, trace) -> run(seed, trace, atFirstLevel));
+
+        if (!Seeds.isReplay()) {
+            assertThat(refusals.values()).hasSize(ImpatientAdmin.Work.values().length).doesNotContain(0);
+        }
+    }
+
+    private void run(long seed, @Nullable Consumer<String> trace, boolean atFirstLevel) {
+        World world = new World(seed, trace);
+        Cluster cluster = new Cluster(world, ClusterShape.draw(world));
+        cluster.staysAtFirstLevel = atFirstLevel;
+        cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
+        List<ImpatientAdmin> admins = new ArrayList<>();
+        for (ImpatientAdmin.Work work : ImpatientAdmin.Work.values()) {
+            admins.add(new ImpatientAdmin(cluster, work, work + "/" + seed));
+        }
+if (!atFirstLevel) {stayHealthy(StockConnection.toGateway(cluster, 1, HEALTHY_CLIENT), world, seed);}
+
+        cluster.traffic.touchAll();
+        cluster.traffic.start(world.between(100 * MS, 2 * SECOND), 0);
+        Operator operator = new Operator(cluster, cluster.traffic.topics(), world.between(100 * MS, SECOND));
+        cluster.wire.setWeather(BackgroundFaults.draw(world));
+        cluster.nemesis.start(world.between(300 * MS, 3 * SECOND));
+        world.runFor(world.between(5 * SECOND, 25 * SECOND));
+        operator.stop();
+        cluster.heal();
+        cluster.settleAndReadBack();
+
+        cluster.restartEverything();
+        List<Integer> before = admins.stream().map(ImpatientAdmin::rounds).toList();
+        cluster.await(
+                "every admin gets its way",
+                () -> admins.stream().allMatch(admin -> admin.rounds() > before.get(admins.indexOf(admin)) + 2),
+                2 * Cluster.RECOVERY_BOUND);
+        for (ImpatientAdmin.Work work : ImpatientAdmin.Work.values()) {
+            refusals.merge(work, admins.get(work.ordinal()).refusals(), Integer::sum);
+        }
+    }
+
+    /** It sets values back and forth, on a topic that another client edits too. */
+    private static void stayHealthy(StockConnection connection, World world, long seed) {
+        String own = "healthy/" + seed;
+        long value = 1000 + world.random.nextInt(2);
+        Consumer<Answer> next = answer -> {
+            world.require(answer != Answer.REFUSED, () -> "a healthy client was refused");
+            world.after(world.between(MS, 300 * MS), () -> stayHealthy(connection, world, seed));
+        };
+        switch (world.random.nextInt(4)) {
+            case 0 -> connection.create(own, 1, next);
+            case 1 -> connection.edit(ImpatientAdmin.Work.EDITS + "/" + seed, TopicSetting.MAX_MESSAGE_BYTES, value, next);
+            case 2 -> connection.trim(PartitionRef.named(own), RecordDeletion.END, next);
+            default -> connection.commit(own, GroupRequest.Sender.NO_MEMBER, new OffsetKey(own, 0), value, next);
+        }
+    }
+}

@@ -1,0 +1,61 @@
+package io.cleave.server.kafka.order;
+
+import io.cleave.common.Tags;
+import io.cleave.core.ordering.Attempt;
+import io.cleave.core.ordering.ClientConnection;
+import java.nio.ByteBuffer;
+
+/**
+ * What a gateway has told this node of its client's connection. The gateway gives that connection's age when it sends its
+ * greeting, and again when the answer has come. The first can only date it too late, and the second too early.
+ */
+final class GatewayClient {
+    /** Keeps sums of dates and ages from overflowing. */
+    private static final long MAX_AGE_NANOS = 1L << 58;
+
+    final long id;
+
+    private final long greetedAtNanos;
+    private long beganByNanos = Long.MAX_VALUE;
+    private long beganAfterNanos = Long.MAX_VALUE;
+    private long backlogNanos;
+
+    // Without word of these, each connection counts as one to a gateway of its own.
+    private long gateway;
+    private long beganAtGateway;
+
+    GatewayClient(long id, long greetedAtNanos) {
+        this.id = id;
+        this.greetedAtNanos = greetedAtNanos;
+        gateway = id;
+    }
+
+    void hasAge(long ageNanos, long nowNanos) {
+        beganByNanos = Math.min(beganByNanos, nowNanos - bounded(ageNanos));
+    }
+
+    void hear(int tag, ByteBuffer data) {
+        if (tag == Tags.CLIENT_BACKLOG && data.remaining() == Long.BYTES) {
+            backlogNanos = bounded(data.getLong());
+        } else if (tag == Tags.CLIENT_GATEWAY && data.remaining() == 2 * Long.BYTES) {
+            gateway = data.getLong();
+            beganAtGateway = data.getLong();
+        } else if (tag == Tags.CLIENT_AGE_WHEN_GREETED && data.remaining() == Long.BYTES) {
+            beganAfterNanos = greetedAtNanos - bounded(data.getLong());
+        }
+    }
+
+    Attempt attemptAt(long nowNanos, long client) {
+        long beganAfter = Math.min(beganAfterNanos, beganByNanos);
+        return new Attempt(
+                new ClientConnection(client, gateway, beganAtGateway, ClientConnection.Route.GATEWAY),
+                nowNanos - beganAfter,
+                backlogNanos,
+                beganAfter,
+                beganByNanos);
+    }
+
+    private static long bounded(long ageNanos) {
+        return Math.max(0, Math.min(ageNanos, MAX_AGE_NANOS));
+    }
+}
