@@ -1,6 +1,5 @@
 package io.cleave.core.group;
 
-import java.util.HashMap;
 import io.cleave.core.group.GroupChange.PutOffset;
 import io.cleave.core.group.GroupChange.RemoveOffset;
 import io.cleave.core.group.GroupRequest.Sender;
@@ -15,6 +14,7 @@ import io.cleave.core.ordering.Subjects;
 import io.cleave.core.ordering.Tenure;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -210,7 +210,9 @@ final class GroupOrdering {
         Map<String, Long> topics = new HashMap<>();
         return new Change(
                 Kind.OFFSETS,
-                Subjects.of(keys.stream().mapToLong(key -> topics.computeIfAbsent(key.topic(), GroupOrdering::hashOf) * FNV_PRIME + key.partition())),
+                Subjects.of(keys.stream()
+                        .mapToLong(key -> topics.computeIfAbsent(key.topic(), GroupOrdering::hashOf) * FNV_PRIME
+                                + key.partition())),
                 0);
     }
 

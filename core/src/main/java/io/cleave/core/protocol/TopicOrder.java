@@ -88,6 +88,8 @@ public record TopicOrder(
                 || (asker != null && !asker.purpose().isAskedOfAnyNode())
                 || count < 1
                 || count > TopicNames.MAX_PARTITIONS
+                || settings.partitions() < 0
+                || settings.partitions() > TopicNames.MAX_PARTITIONS
                 || partition.index() < 0
                 || partition.index() >= TopicNames.MAX_PARTITIONS) {
             return false;

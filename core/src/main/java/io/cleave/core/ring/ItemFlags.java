@@ -20,6 +20,9 @@ public final class ItemFlags {
     /** An item with a record of who has lately asked for changes to it. */
     public static final int HAS_CHANGES = 0x0100;
 
+    /** One of several partitions that knows how many its topic has. */
+    public static final int HAS_COUNT = 0x0400;
+
     /** All that format level 1 has. Any other needs level 2. */
     public static final int OF_FIRST_LEVEL = DELETED | HAS_FORGOTTEN | PARTITIONED | HAS_SETTINGS;
 

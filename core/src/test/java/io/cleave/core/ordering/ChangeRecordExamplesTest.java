@@ -24,8 +24,9 @@ import org.junit.jupiter.api.Test;
 /** Pins the stored record of an item's changes, with every kind of entry and route. */
 class ChangeRecordExamplesTest {
     private static final String FILE = "change-records.txt";
-    private static final List<Entry> ENTRIES =
-            Arrays.stream(Change.Kind.values()).map(ChangeRecordExamplesTest::entryOf).toList();
+    private static final List<Entry> ENTRIES = Arrays.stream(Change.Kind.values())
+            .map(ChangeRecordExamplesTest::entryOf)
+            .toList();
     private static final GroupChange.Note NOTE = new GroupChange.Note("member", ENTRIES.get(5), 6);
 
     @Test
@@ -50,7 +51,8 @@ class ChangeRecordExamplesTest {
 
                 assertThat(Objects.requireNonNull(item.changes()).entries())
                         .allMatch(entry -> entry.at() == entryOf(entry.kind()).at()
-                                && entry.connection().equals(entryOf(entry.kind()).connection()))
+                                && entry.connection()
+                                        .equals(entryOf(entry.kind()).connection()))
                         .isNotEmpty();
                 assertThat(bytesOf(item, FormatLevel.SECOND)).isEqualTo(bytes);
             }

@@ -69,8 +69,10 @@ class ChangeRecordTest {
 
         assertThat(dropped.untilNanosFor(connect(flooder))).isBetween(busy.beganAt(), now);
         assertThat(dropped.untilNanosFor(busy)).isEqualTo(Tenure.NEVER);
-        assertThat(dropped.untilNanosFor(connect(ClientConnection.clientKey(1, 0)))).isEqualTo(Tenure.NEVER);
-        assertThat(dropped.untilNanosFor(connect(ClientConnection.clientKey(2, -1)))).isEqualTo(Tenure.NEVER);
+        assertThat(dropped.untilNanosFor(connect(ClientConnection.clientKey(1, 0))))
+                .isEqualTo(Tenure.NEVER);
+        assertThat(dropped.untilNanosFor(connect(ClientConnection.clientKey(2, -1))))
+                .isEqualTo(Tenure.NEVER);
     }
 
     private ClientConnection connect(long client) {

@@ -1,6 +1,5 @@
 package io.cleave.core.sim;
 
-import java.util.function.BooleanSupplier;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
@@ -22,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
@@ -146,7 +146,9 @@ final class ImpatientAdmin {
     }
 
     private NodeHost ownerInSomeTable() {
-        Table table = world.chance(0.7) ? cluster.store.table() : world.any(cluster.nodes).table();
+        Table table = world.chance(0.7)
+                ? cluster.store.table()
+                : world.any(cluster.nodes).table();
         Table old = cluster.store.tableAt(world.between(1, cluster.store.table().version()));
         table = world.chance(0.2) ? old : table;
         return cluster.hostOf((table.partitions().isEmpty() ? cluster.store.table() : table)
@@ -189,14 +191,16 @@ final class ImpatientAdmin {
                 case COMMITS ->
                     owner.coordinate(0, new GroupRequest.FetchOffsets(name, List.of(key)), fetched -> {
                         if (fetched.error() == GroupError.NONE) {
-                            done.accept(fetched.offsets().values().iterator().next().offset());
+                            done.accept(
+                                    fetched.offsets().values().iterator().next().offset());
                         }
                     });
                 case EDITS, CREATIONS ->
                     owner.call(broker -> broker.manage(List.of(TopicOrder.of(TopicAction.CHECK, topic)), seen -> {
                         if (seen.get(0).isDecided()) {
                             long exists = seen.get(0).outcome() == Outcome.OK ? 1 : 0;
-                            done.accept(work == Work.EDITS ? seen.get(0).settings().retentionMs() : exists);
+                            done.accept(
+                                    work == Work.EDITS ? seen.get(0).settings().retentionMs() : exists);
                         }
                     }));
             }
@@ -217,14 +221,16 @@ final class ImpatientAdmin {
     /** By somebody else. An attempt may not outlive the round, since only the controller would stop it. */
     private void delete(Runnable then) {
         persist(
-                life -> persist(gone -> then.run(), (owner, done) -> owner.call(broker -> broker.manage(
-                        List.of(TopicOrder.of(TopicAction.DELETE, topic.inLife(life))), results -> {
-                            if (results.get(0).isDecided()) {
-                                done.accept(0);
-                            }
-                        }))),
-                (owner, done) -> owner.call(
-                        broker -> broker.manage(List.of(TopicOrder.of(TopicAction.CHECK, topic)), results -> {
+                life -> persist(
+                        gone -> then.run(),
+                        (owner, done) -> owner.call(broker -> broker.manage(
+                                List.of(TopicOrder.of(TopicAction.DELETE, topic.inLife(life))), results -> {
+                                    if (results.get(0).isDecided()) {
+                                        done.accept(0);
+                                    }
+                                }))),
+                (owner, done) -> owner.call(broker ->
+                        broker.manage(List.of(TopicOrder.of(TopicAction.CHECK, topic)), results -> {
                             if (results.get(0).outcome() == Outcome.OK) {
                                 done.accept(results.get(0).found().life());
                             }
@@ -244,7 +250,8 @@ final class ImpatientAdmin {
 
     private void askUntil(BooleanSupplier isOver, BiConsumer<NodeHost, LongConsumer> question, LongConsumer done) {
         if (!isOver.getAsBoolean()) {
-            question.accept(cluster.hostOf(cluster.store.table().partitionOf(hash).owner()), done);
+            question.accept(
+                    cluster.hostOf(cluster.store.table().partitionOf(hash).owner()), done);
             world.after(200 * MS, () -> askUntil(isOver, question, done));
         }
     }

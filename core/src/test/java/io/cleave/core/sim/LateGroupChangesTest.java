@@ -62,8 +62,8 @@ class LateGroupChangesTest {
             StockConnection first = s.gateway(1, ONE);
             StockConnection second = s.gateway(1, ONE);
             for (long offset : List.of(5L, 9L, 2L)) {
-                Answer other = s.scenario.awaitAnswer(
-                        answer -> second.commit(GROUP, Sender.NO_MEMBER, new OffsetKey(KEY.topic(), 1), offset, answer));
+                Answer other = s.scenario.awaitAnswer(answer ->
+                        second.commit(GROUP, Sender.NO_MEMBER, new OffsetKey(KEY.topic(), 1), offset, answer));
                 assertThat(List.of(s.commit(first, offset), other)).containsOnly(SERVED);
             }
         });
@@ -79,7 +79,8 @@ class LateGroupChangesTest {
             s.commit(healthy, member, 30);
             s.failOver(GROUPS_HASH);
 
-            assertThat(List.of(s.commit(old, member, 20), s.commit(old, member, 40))).containsOnly(REFUSED);
+            assertThat(List.of(s.commit(old, member, 20), s.commit(old, member, 40)))
+                    .containsOnly(REFUSED);
             assertThat(List.of(s.commit(healthy, member, 50), s.commit(healthy, member, 5)))
                     .containsOnly(SERVED);
         });
@@ -129,7 +130,8 @@ class LateGroupChangesTest {
             s.deleteAndCreateAgain();
             Sender member = joined(s, old);
 
-            assertThat(List.of(s.commit(old, member, 30), s.commit(old, member, 20))).containsOnly(SERVED);
+            assertThat(List.of(s.commit(old, member, 30), s.commit(old, member, 20)))
+                    .containsOnly(SERVED);
         });
     }
 
@@ -143,13 +145,15 @@ class LateGroupChangesTest {
             s.deleteAndCreateAgain();
             s.failOver(TOPICS_HASH);
             for (int i = 0; i < 2; i++) {
-                assertThat(ask(s, old, new GroupRequest.Heartbeat(GROUP, member))).contains(GroupError.NONE);
+                assertThat(ask(s, old, new GroupRequest.Heartbeat(GROUP, member)))
+                        .contains(GroupError.NONE);
             }
 
             Answer answer = s.commit(old, member, 20);
             assertThat(answer).isEqualTo(REFUSED);
             // These are the same bytes as those of a consumer that has read the new topic.
-            KnownBug.stillShows("kafkajs-commit-dropped", () -> assertThat(answer).isEqualTo(SERVED));
+            KnownBug.stillShows(
+                    "kafkajs-commit-dropped", () -> assertThat(answer).isEqualTo(SERVED));
         });
     }
 
@@ -171,7 +175,8 @@ class LateGroupChangesTest {
             s.deleteAndCreateAgain();
             Answer answer = s.commit(s.gateway(1, ONE), 500);
 
-            KnownBug.stillShows("commit-reaches-new-topic", () -> assertThat(answer).isEqualTo(REFUSED));
+            KnownBug.stillShows(
+                    "commit-reaches-new-topic", () -> assertThat(answer).isEqualTo(REFUSED));
         });
     }
 
@@ -205,7 +210,8 @@ class LateGroupChangesTest {
 
             assertThat(ask(s, joiner, join())).isEmpty();
             assertThat(ask(s, remover, leave)).isEmpty();
-            assertThat(ask(s, joiner, new GroupRequest.Heartbeat(GROUP, member))).contains(GroupError.NONE);
+            assertThat(ask(s, joiner, new GroupRequest.Heartbeat(GROUP, member)))
+                    .contains(GroupError.NONE);
             assertThat(ask(s, s.gateway(1, ONE), join())).isPresent();
         });
     }

@@ -1,7 +1,5 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.topic.settings.TopicSetting;
-import java.util.Objects;
 import static io.cleave.core.sim.StockConnection.Answer.MISSING;
 import static io.cleave.core.sim.StockConnection.Answer.REFUSED;
 import static io.cleave.core.sim.StockConnection.Answer.SERVED;
@@ -12,10 +10,11 @@ import static io.cleave.core.sim.StockScript.TOPICS_HASH;
 import static io.cleave.core.sim.StockScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
+import io.cleave.core.topic.settings.TopicSetting;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** Which of a stock client's changes to a topic its owner refuses as late, and which it must serve. */
@@ -205,7 +204,8 @@ class LateTopicChangesTest {
             s.edit(s.node(1, ONE), 1);
             StockConnection busy = s.node(2, OTHER);
             for (int days = 2; days < 300; days++) {
-                assertThat(List.of(s.edit(busy, days), s.edit(s.node(2, 4), days))).containsOnly(SERVED);
+                assertThat(List.of(s.edit(busy, days), s.edit(s.node(2, 4), days)))
+                        .containsOnly(SERVED);
             }
 
             assertThat(s.edit(held, 1)).isEqualTo(REFUSED);

@@ -1,7 +1,6 @@
 package io.cleave.core.sim;
 
 import io.cleave.core.group.ClientsChange;
-import java.util.Optional;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
@@ -21,6 +20,7 @@ import io.cleave.core.topic.TopicView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Drives the shipped {@link Node}, as the server's node role does. */

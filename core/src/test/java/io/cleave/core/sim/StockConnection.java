@@ -111,7 +111,8 @@ final class StockConnection {
 
     void trim(PartitionRef partition, long beforeOffset, Consumer<Answer> answer) {
         atOwner(partition.hash(), answer, (owner, done) -> {
-            var trim = new RecordDeletion(partition, beforeOffset, beforeOffset == RecordDeletion.END, attemptAt(owner));
+            var trim =
+                    new RecordDeletion(partition, beforeOffset, beforeOffset == RecordDeletion.END, attemptAt(owner));
             owner.call(broker -> broker.deleteRecords(
                     ringOf(owner),
                     List.of(trim),
@@ -128,7 +129,8 @@ final class StockConnection {
                     return;
                 }
                 long endedBy = topic.clock().endedByNanos();
-                var committed = new CommittedOffset(offset, -1, "", topic.found().life());
+                var committed =
+                        new CommittedOffset(offset, -1, "", topic.found().life());
                 var commit = new ClientsChange<>(
                         new GroupRequest.CommitOffsets(group, sender, Map.of(key, committed)),
                         attempt,
@@ -199,7 +201,8 @@ final class StockConnection {
         boolean isRough = cluster.nemesis.isAtWork() && world.chance(0.1);
         if (isRough && order.isChangeForClient()) {
             world.after(
-                    world.between(MS, 5 * SECOND), () -> owner.call(broker -> broker.manage(List.of(order), all -> {})));
+                    world.between(MS, 5 * SECOND),
+                    () -> owner.call(broker -> broker.manage(List.of(order), all -> {})));
         }
         world.after(
                 isRough ? world.between(MS, 2 * SECOND) : 0,
@@ -211,12 +214,18 @@ final class StockConnection {
     }
 
     private void atAnyNode(Consumer<Answer> answer, BiConsumer<NodeHost, Consumer<Answer>> steps) {
-        List<NodeHost> serving = cluster.nodes.stream().filter(NodeHost::isServing).toList();
+        List<NodeHost> serving =
+                cluster.nodes.stream().filter(NodeHost::isServing).toList();
         at(node != null ? node : world.any(serving.isEmpty() ? cluster.nodes : serving), answer, steps);
     }
 
     private void atOwner(long hash, Consumer<Answer> answer, BiConsumer<NodeHost, Consumer<Answer>> steps) {
-        at(node != null ? node : cluster.hostOf(cluster.store.table().partitionOf(hash).owner()), answer, steps);
+        at(
+                node != null
+                        ? node
+                        : cluster.hostOf(cluster.store.table().partitionOf(hash).owner()),
+                answer,
+                steps);
     }
 
     private void at(NodeHost front, Consumer<Answer> answer, BiConsumer<NodeHost, Consumer<Answer>> steps) {

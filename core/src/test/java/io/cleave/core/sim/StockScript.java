@@ -3,12 +3,12 @@ package io.cleave.core.sim;
 import static io.cleave.core.sim.World.MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.coordinator.request.OperatorAnswer;
+import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.OffsetKey;
 import io.cleave.core.node.state.Broker;
-import io.cleave.core.protocol.OperatorAnswer;
-import io.cleave.core.protocol.OperatorRequest;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.sim.StockConnection.Answer;

@@ -8,6 +8,7 @@ import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.OffsetKey;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.sim.StockConnection.Answer;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.settings.TopicSetting;
 import java.io.IOException;
@@ -37,23 +38,28 @@ class StockSimulationTest {
     }
 
     private void runAll(int seeds, boolean atFirstLevel) throws IOException {
-        Seeds.runAll(seeds, "mvn -pl core test -Dtest=StockSimulationTest", (seed, trace) -> run(seed, trace, atFirstLevel));
+        Seeds.runAll(
+                seeds, "mvn -pl core test -Dtest=StockSimulationTest", (seed, trace) -> run(seed, trace, atFirstLevel));
 
         if (!Seeds.isReplay()) {
-            assertThat(refusals.values()).hasSize(ImpatientAdmin.Work.values().length).doesNotContain(0);
+            assertThat(refusals.values())
+                    .hasSize(ImpatientAdmin.Work.values().length)
+                    .doesNotContain(0);
         }
     }
 
     private void run(long seed, @Nullable Consumer<String> trace, boolean atFirstLevel) {
         World world = new World(seed, trace);
-        Cluster cluster = new Cluster(world, ClusterShape.draw(world));
-        cluster.staysAtFirstLevel = atFirstLevel;
+        Cluster cluster = new Cluster(
+                world, ClusterShape.draw(world).foundedAt(atFirstLevel ? FormatLevel.FIRST : FormatLevel.newest()));
         cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
         List<ImpatientAdmin> admins = new ArrayList<>();
         for (ImpatientAdmin.Work work : ImpatientAdmin.Work.values()) {
             admins.add(new ImpatientAdmin(cluster, work, work + "/" + seed));
         }
-if (!atFirstLevel) {stayHealthy(StockConnection.toGateway(cluster, 1, HEALTHY_CLIENT), world, seed);}
+        if (!atFirstLevel) {
+            stayHealthy(StockConnection.toGateway(cluster, 1, HEALTHY_CLIENT), world, seed);
+        }
 
         cluster.traffic.touchAll();
         cluster.traffic.start(world.between(100 * MS, 2 * SECOND), 0);
@@ -86,7 +92,8 @@ if (!atFirstLevel) {stayHealthy(StockConnection.toGateway(cluster, 1, HEALTHY_CL
         };
         switch (world.random.nextInt(4)) {
             case 0 -> connection.create(own, 1, next);
-            case 1 -> connection.edit(ImpatientAdmin.Work.EDITS + "/" + seed, TopicSetting.MAX_MESSAGE_BYTES, value, next);
+            case 1 ->
+                connection.edit(ImpatientAdmin.Work.EDITS + "/" + seed, TopicSetting.MAX_MESSAGE_BYTES, value, next);
             case 2 -> connection.trim(PartitionRef.named(own), RecordDeletion.END, next);
             default -> connection.commit(own, GroupRequest.Sender.NO_MEMBER, new OffsetKey(own, 0), value, next);
         }

@@ -19,6 +19,7 @@ import io.cleave.server.kafka.admin.AdminApis;
 import io.cleave.server.kafka.api.CoordinatorApis;
 import io.cleave.server.kafka.api.ListOffsetsApi;
 import io.cleave.server.kafka.api.MetadataApi;
+import io.cleave.server.kafka.api.OwnerlessTopics;
 import io.cleave.server.kafka.api.RingWaits;
 import io.cleave.server.kafka.api.TopicListApi;
 import io.cleave.server.kafka.common.RingUpdates;
@@ -238,6 +239,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         private final LateRequestGuard lateRequests = new LateRequestGuard(pauses);
         private final Sender sender = senders.connected();
         private final TopicTurns turns = new TopicTurns();
+        private final OwnerlessTopics ownerless = new OwnerlessTopics();
         private boolean justFetched;
 
         @Override
@@ -274,7 +276,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 case API_VERSIONS -> () -> greet(request);
                 case FETCH -> () -> fetcher.handle(request);
                 case LIST_OFFSETS -> () -> listOffsets.handle(request, thread);
-                case METADATA -> () -> metadata.handle(request, lateRequests, thread);
+                case METADATA -> () -> metadata.handle(request, lateRequests, ownerless, thread);
                 case CREATE_TOPICS -> () -> topicAdmin.create(request, thread);
                 case CREATE_PARTITIONS -> () -> createPartitions.handle(request, thread);
                 case DELETE_TOPICS -> () -> topicAdmin.delete(request, caller, thread);

@@ -174,8 +174,7 @@ final class NodeThread implements Broker, GroupBroker, Relaying, AutoCloseable {
     }
 
     @Override
-    public <R> void change(
-            long ringVersion, ClientsChange<R> change, Written written, Consumer<Optional<R>> answer) {
+    public <R> void change(long ringVersion, ClientsChange<R> change, Written written, Consumer<Optional<R>> answer) {
         postForClient(node -> node.change(ringVersion, change, written, answer), 0);
     }
 

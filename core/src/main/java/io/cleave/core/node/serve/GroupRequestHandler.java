@@ -1,8 +1,8 @@
 package io.cleave.core.node.serve;
 
-import io.cleave.core.group.GroupBroker.Written;
 import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.Group;
+import io.cleave.core.group.GroupBroker.Written;
 import io.cleave.core.group.GroupChange;
 import io.cleave.core.group.GroupCoordinator;
 import io.cleave.core.group.GroupError;
@@ -57,11 +57,15 @@ public final class GroupRequestHandler {
                 hash,
                 request.failure(GroupError.NOT_COORDINATOR),
                 answer,
-                inTurn -> decide(hash, request, (bytes, changesGroup) -> written.accept(bytes), inTurn, coordinator -> request.serve(coordinator, inTurn)));
+                inTurn -> decide(
+                        hash,
+                        request,
+                        (bytes, changesGroup) -> written.accept(bytes),
+                        inTurn,
+                        coordinator -> request.serve(coordinator, inTurn)));
     }
 
-    public <R> void change(
-            long ringVersion, ClientsChange<R> change, Written written, Consumer<Optional<R>> answer) {
+    public <R> void change(long ringVersion, ClientsChange<R> change, Written written, Consumer<Optional<R>> answer) {
         GroupRequest<R> request = change.request();
         long hash = GroupIds.hash(request.groupId());
         runtime.serve(

@@ -1,10 +1,10 @@
 package io.cleave.server.kafka.wire;
 
-import io.cleave.core.group.ClientsChange;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.common.SystemClock;
 import io.cleave.core.access.Scope;
+import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupList;
@@ -363,7 +363,7 @@ class CostlyRequestsTest implements GroupBroker {
             @Override
             public void handle(KafkaRequest request) {
                 request.connection.noteSoftware(software);
-new Senders().connected().admit(request, task -> request.on(channel.eventLoop(), task));
+                new Senders().connected().admit(request, task -> request.on(channel.eventLoop(), task));
                 GroupRequests.servedBy(groups, channel.eventLoop()).accept(request);
             }
 
@@ -393,7 +393,11 @@ new Senders().connected().admit(request, task -> request.on(channel.eventLoop(),
 
     @Override
     public <R> void change(long ringVersion, ClientsChange<R> change, Written written, Consumer<Optional<R>> answer) {
-        coordinate(ringVersion, change.request(), bytes -> written.logged(bytes, true), result -> answer.accept(Optional.of(result)));
+        coordinate(
+                ringVersion,
+                change.request(),
+                bytes -> written.logged(bytes, true),
+                result -> answer.accept(Optional.of(result)));
     }
 
     @Override

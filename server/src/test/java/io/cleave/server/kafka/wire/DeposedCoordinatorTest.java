@@ -1,9 +1,9 @@
 package io.cleave.server.kafka.wire;
 
-import io.cleave.core.ordering.Attempt;
-import io.cleave.core.ordering.ClientConnection;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.ordering.Attempt;
+import io.cleave.core.ordering.ClientConnection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -33,15 +33,16 @@ class DeposedCoordinatorTest {
             return 2;
         }
 
-@Override
-public Attempt attempt() {
-return Attempt.arrivingAt(System.nanoTime(), new ClientConnection(1, 1, System.nanoTime(), ClientConnection.Route.GATEWAY));
-}
+        @Override
+        public Attempt attempt() {
+            return Attempt.arrivingAt(
+                    System.nanoTime(), new ClientConnection(1, 1, System.nanoTime(), ClientConnection.Route.GATEWAY));
+        }
 
         @Override
         public @Nullable String actUnlessLate(Runnable act) {
             act.run();
-return null;
+            return null;
         }
     };
 

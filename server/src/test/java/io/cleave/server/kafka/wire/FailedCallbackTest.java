@@ -1,9 +1,9 @@
 package io.cleave.server.kafka.wire;
 
-import io.cleave.core.ordering.Attempt;
-import io.cleave.core.ordering.ClientConnection;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.ordering.Attempt;
+import io.cleave.core.ordering.ClientConnection;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -60,10 +60,11 @@ class FailedCallbackTest implements ChangeClaim {
         return 0;
     }
 
-@Override
-public Attempt attempt() {
-return Attempt.arrivingAt(System.nanoTime(), new ClientConnection(1, 1, System.nanoTime(), ClientConnection.Route.DIRECT));
-}
+    @Override
+    public Attempt attempt() {
+        return Attempt.arrivingAt(
+                System.nanoTime(), new ClientConnection(1, 1, System.nanoTime(), ClientConnection.Route.DIRECT));
+    }
 
     @Override
     public String actUnlessLate(Runnable act) {

@@ -1,8 +1,5 @@
 package io.cleave.server.kafka.wire;
 
-import io.cleave.server.kafka.order.Sender;
-import io.cleave.server.kafka.order.Senders;
-import org.jspecify.annotations.Nullable;
 import io.cleave.core.Clock;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.Node;
@@ -30,6 +27,7 @@ import io.cleave.server.kafka.admin.AdminApis;
 import io.cleave.server.kafka.api.CoordinatorApis;
 import io.cleave.server.kafka.api.ListOffsetsApi;
 import io.cleave.server.kafka.api.MetadataApi;
+import io.cleave.server.kafka.api.OwnerlessTopics;
 import io.cleave.server.kafka.api.RingWaits;
 import io.cleave.server.kafka.api.TopicListApi;
 import io.cleave.server.kafka.common.RingUpdates;
@@ -43,6 +41,8 @@ import io.cleave.server.kafka.group.FindCoordinatorApi;
 import io.cleave.server.kafka.group.GroupApis;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
+import io.cleave.server.kafka.order.Sender;
+import io.cleave.server.kafka.order.Senders;
 import io.cleave.server.kafka.produce.ProduceApi;
 import io.cleave.server.kafka.topic.Caller;
 import io.cleave.server.kafka.topic.Controller;
@@ -64,6 +64,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The real node and its Kafka APIs behind one connection, all on the caller's thread, with a log in memory. */
 final class LoneNode implements ConnectionHandler, Clock {
@@ -76,7 +77,8 @@ final class LoneNode implements ConnectionHandler, Clock {
     final List<KafkaRequest> started = new ArrayList<>();
 
     /** Takes the place of the real one. */
-    @Nullable ChangeClaim claim;
+    @Nullable
+    ChangeClaim claim;
 
     /** What ListOffsets is told about every log. */
     Supplier<CompletableFuture<Long>> firstKept = () -> CompletableFuture.completedFuture(0L);
@@ -123,8 +125,7 @@ final class LoneNode implements ConnectionHandler, Clock {
                 thread);
         produce = new ProduceApi(
                 0, node, node, new TopicAuthorizer(directory), () -> TABLE, ringUpdates, logs, token -> inflater);
-        controller = new Controller(
-                0, node, directory, () -> TABLE, thread);
+        controller = new Controller(0, node, directory, () -> TABLE, thread);
         caller = controller.newCaller();
         node.manage(List.of(TopicOrder.of(TopicAction.CREATE, PartitionRef.named("t"))), outcomes -> {});
         channel.pipeline().addLast(new Connection(channel, Limits.SMALL, budgets, this));
@@ -177,7 +178,9 @@ final class LoneNode implements ConnectionHandler, Clock {
     public void handle(KafkaRequest request) {
         started.add(request);
         sender.admit(request, thread);
-        if (claim != null) {request.lateness().orderBy(claim);}
+        if (claim != null) {
+            request.lateness().orderBy(claim);
+        }
         switch (request.api()) {
             case PRODUCE -> produce.handle(request);
             case API_VERSIONS -> new ApiVersionsApi().answer(request, "lone", 0);
@@ -193,7 +196,11 @@ final class LoneNode implements ConnectionHandler, Clock {
                                 ringUpdates,
                                 new RingWaits(Duration.ZERO),
                                 budgets.responses())
-                        .handle(request, new LateRequestGuard(new PauseDetector(System.nanoTime())), thread);
+                        .handle(
+                                request,
+                                new LateRequestGuard(new PauseDetector(System.nanoTime())),
+                                new OwnerlessTopics(),
+                                thread);
             case CREATE_TOPICS ->
                 new TopicAdminApi(new TopicCreator(directory), controller, new TopicAuthorizer(directory), () -> TABLE)
                         .create(request, thread);

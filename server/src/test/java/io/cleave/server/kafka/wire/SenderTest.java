@@ -116,7 +116,10 @@ class SenderTest {
         }
 
         Link actingFor(long clientKey, long connection) {
-            greet(tag(Tags.RING_VERSION, 5), tag(Tags.CLIENT_KEY, clientKey), tag(Tags.CLIENT_CONNECTION, connection, 0));
+            greet(
+                    tag(Tags.RING_VERSION, 5),
+                    tag(Tags.CLIENT_KEY, clientKey),
+                    tag(Tags.CLIENT_CONNECTION, connection, 0));
             return this;
         }
 
