@@ -21,7 +21,7 @@ public record Change(Kind kind, Subjects subjects, long value) {
         /** Stands for any change over its connection, once the record has had no room for the details. */
         UNKNOWN,
 
-        /** Stands for any change of some clients, whose {@link ClientConnection#clientBit}s are its value. */
+        /** Stands for any change of some clients, which are in it as {@link ClientConnection#asForgotten} says. */
         FORGOTTEN,
 
         /** The item was deleted. This and the next two are events, and have no client. */
@@ -53,6 +53,11 @@ public record Change(Kind kind, Subjects subjects, long value) {
 
     boolean isSameAs(Change other) {
         return kind == other.kind && value == other.value && subjects.overlaps(other.subjects);
+    }
+
+    /** For two of the kind {@link Kind#FORGOTTEN}. */
+    boolean includes(Change client) {
+        return subjects.overlaps(client.subjects) && (value & client.value) != 0;
     }
 
     /** Whether both have a say on some part of the item. A deletion has one on all. */

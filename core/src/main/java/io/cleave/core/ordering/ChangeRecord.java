@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Who has lately asked for which changes to one item, and over which connections. It is stored and moved with the item.
@@ -96,12 +97,16 @@ public final class ChangeRecord {
         return Entry.withoutClient(Change.of(event), clock);
     }
 
-    /** The owner and a replay both go through here. */
+    /**
+     * The owner and a replay both go through here.
+     *
+     * @param maxEntries doesn't count those without a client, of which there are 19 at most
+     */
     public void add(Entry entry, int maxEntries) {
         clock = Math.max(clock, entry.at());
         dropWhatIsImpliedBy(entry);
         entries.add(entry.kind() == Kind.EDIT ? inPlaceOfSameEdits(entry) : mergedWithSameKind(entry));
-        while (entries.size() > maxEntries || subjects() > MAX_SUBJECTS) {
+        while (count(Kind::hasClient) > maxEntries || subjects() > MAX_SUBJECTS) {
             loseDetail(maxEntries);
         }
     }
@@ -160,6 +165,10 @@ public final class ChangeRecord {
         return entries.stream().filter(entry -> entry.kind() == kind).reduce((earlier, later) -> later);
     }
 
+    private long count(Predicate<Kind> counts) {
+        return entries.stream().map(Entry::kind).filter(counts).count();
+    }
+
     private int subjects() {
         int count = 0;
         for (Entry entry : entries) {
@@ -172,7 +181,9 @@ public final class ChangeRecord {
     private Entry mergedWithSameKind(Entry entry) {
         for (int i = 0; i < entries.size(); i++) {
             Entry earlier = entries.get(i);
-            if (earlier.kind() == entry.kind() && isOfOneAsker(earlier, entry)) {
+            if (earlier.kind() == entry.kind()
+                    && isOfOneAsker(earlier, entry)
+                    && (entry.kind() != Kind.FORGOTTEN || earlier.change().contests(entry.change()))) {
                 entries.remove(i);
                 Change change = earlier.change();
                 Change both = new Change(
@@ -219,21 +230,14 @@ public final class ChangeRecord {
 
     /** A change first loses its details, and then its connection. Events stay. */
     private void loseDetail(int maxEntries) {
-        long unknown =
-                entries.stream().filter(entry -> entry.kind() == Kind.UNKNOWN).count();
         int oldestKnown = firstThat(true);
-        boolean dropsConnection = oldestKnown < 0 || unknown > maxEntries / 2;
+        boolean dropsConnection = oldestKnown < 0 || count(Kind.UNKNOWN::equals) > maxEntries / 2;
         int place = dropsConnection ? firstThat(false) : oldestKnown;
         Entry oldest = entries.remove(place);
         int before = entries.size();
         Entry vaguer = mergedWithSameKind(
                 dropsConnection
-                        ? Entry.withoutClient(
-                                new Change(
-                                        Kind.FORGOTTEN,
-                                        Subjects.WHOLE_ITEM,
-                                        oldest.connection().clientBit()),
-                                oldest.at())
+                        ? Entry.withoutClient(oldest.connection().asForgotten(), oldest.at())
                         : oldest.with(Change.of(Kind.UNKNOWN)));
         entries.add(Math.max(0, place - (before - entries.size())), vaguer);
     }

@@ -1,5 +1,7 @@
 package io.cleave.core.ordering;
 
+import java.util.stream.LongStream;
+
 /**
  * A client's connection to a node or a gateway. Two connections to one server are compared on that server's own clock, which
  * is exact wherever and whenever they are compared.
@@ -33,9 +35,9 @@ public record ClientConnection(long client, long server, long beganAt, Route rou
         return client >>> (Long.SIZE - TOKEN_BITS - CLIENT_BITS_OF_A_FAMILY);
     }
 
-    /** Stands for the client in a set of 64 bits. */
-    long clientBit() {
-        return 1L << client;
+    /** Stands for the client among those whose changes are forgotten: one of 16 sets, and one of that set's 64 bits. */
+    Change asForgotten() {
+        return new Change(Change.Kind.FORGOTTEN, Subjects.of(LongStream.of(client & 0xf)), 1L << (client >>> 4));
     }
 
     boolean isSameAs(ClientConnection other) {

@@ -62,7 +62,7 @@ public record LateRule(ChangeRecord record, Tenure tenure, Attempt attempt, Send
     private boolean isOfItsClient(Entry entry) {
         ClientConnection own = attempt.connection();
         return entry.kind() == Kind.FORGOTTEN
-                ? (entry.change().value() & own.clientBit()) != 0
+                ? entry.change().includes(own.asForgotten())
                 : entry.kind().hasClient()
                         && entry.connection().client() == own.client()
                         && !entry.connection().isSameAs(own);

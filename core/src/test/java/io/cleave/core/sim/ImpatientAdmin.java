@@ -127,9 +127,6 @@ final class ImpatientAdmin {
     private StockConnection take(long client) {
         connections.removeIf(each -> !each.isOpen());
         NodeHost anyNode = world.any(cluster.nodes);
-        if (connections.size() < MAX_CONNECTIONS && anyNode.isRunning()) {
-            connections.add(StockConnection.to(cluster, anyNode, CLIENT));
-        }
         NodeHost node = work == Work.TRIMS || work == Work.COMMITS ? ownerInSomeTable() : anyNode;
         boolean isDirect = node.isRunning() && world.chance(0.6);
         List<StockConnection> fitting = connections.stream()
@@ -150,10 +147,7 @@ final class ImpatientAdmin {
                 ? cluster.store.table()
                 : world.any(cluster.nodes).table();
         Table old = cluster.store.tableAt(world.between(1, cluster.store.table().version()));
-        table = world.chance(0.2) ? old : table;
-        return cluster.hostOf((table.partitions().isEmpty() ? cluster.store.table() : table)
-                .partitionOf(hash)
-                .owner());
+        return StockConnection.ownerIn(cluster, world.chance(0.2) ? old : table, hash);
     }
 
     private void releaseAndExpect(long expected) {
@@ -172,7 +166,11 @@ final class ImpatientAdmin {
                                 () -> "a held request acted: %s of %s left %d, not %d"
                                         .formatted(work, name, found, expected));
                         rounds++;
-                        round();
+                        NodeHost node = world.any(cluster.nodes);
+                        if (connections.size() < MAX_CONNECTIONS && node.isRunning()) {
+                            connections.add(StockConnection.to(cluster, node, CLIENT));
+                        }
+                        world.after(MS, this::round);
                     }));
         });
     }

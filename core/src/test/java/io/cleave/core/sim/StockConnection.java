@@ -19,6 +19,7 @@ import io.cleave.core.ordering.Tenure;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicAction;
@@ -181,11 +182,11 @@ final class StockConnection {
 
     /** Now and then an order is held up between the nodes, or a copy of it is. */
     private void ask(NodeHost front, TopicOrder order, int stepsLeft, Consumer<TopicResult> done) {
-        if (stepsLeft == 0 || front.table().partitions().isEmpty()) {
+        if (stepsLeft == 0) {
             done.accept(TopicResult.UNKNOWN);
             return;
         }
-        NodeHost owner = ownerAsSeenBy(front, order.partition().hash());
+        NodeHost owner = ownerIn(cluster, front.table(), order.partition().hash());
         int born = front.life();
         orders++;
         Consumer<TopicResult> next = sent -> {
@@ -243,8 +244,11 @@ final class StockConnection {
         }
     }
 
-    private NodeHost ownerAsSeenBy(NodeHost front, long hash) {
-        return cluster.hostOf(front.table().partitionOf(hash).owner());
+    /** Or in the latest table, if that one names none yet. */
+    static NodeHost ownerIn(Cluster cluster, Table table, long hash) {
+        int node = table.routeOf(hash).node();
+        return cluster.nodes.get(
+                node >= 0 ? node : cluster.store.table().routeOf(hash).node());
     }
 
     private long ringOf(NodeHost owner) {

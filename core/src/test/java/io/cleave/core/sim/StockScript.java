@@ -63,11 +63,16 @@ final class StockScript {
     }
 
     Answer create(StockConnection over, int partitions) {
-        return scenario.awaitAnswer(answer -> over.create(TOPIC, partitions, answer));
+        return afterPartitions(scenario.awaitAnswer(answer -> over.create(TOPIC, partitions, answer)));
     }
 
     Answer grow(StockConnection over) {
-        return scenario.awaitAnswer(answer -> over.grow(TOPIC, 2, answer));
+        return afterPartitions(scenario.awaitAnswer(answer -> over.grow(TOPIC, 2, answer)));
+    }
+
+    private Answer afterPartitions(Answer answer) {
+        scenario.world.runFor(World.SECOND);
+        return answer;
     }
 
     Answer delete(StockConnection over) {
@@ -135,7 +140,12 @@ final class StockScript {
     }
 
     void restartEverything() {
+        long before = scenario.table().version();
         scenario.cluster.restartEverything();
+        scenario.await(
+                "every partition has an heir",
+                () -> scenario.table().partitions().stream()
+                        .allMatch(partition -> partition.owner().joinedAt() > before));
         scenario.awaitRest();
     }
 }

@@ -17,17 +17,16 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.requests.AbstractResponse;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -35,7 +34,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What a change to a topic waits for: the other nodes, and its connection's earlier changes. */
+/** A change to a topic waits for its connection's earlier changes, and for no node that it doesn't concern. */
 @Timeout(120)
 class ChangesInTurnIT {
     private static Stock stock;
@@ -58,32 +57,28 @@ class ChangesInTurnIT {
     }
 
     @Test
-    void noChangeIsAnsweredUntilEveryNodeHasHeardOfIt() throws Exception {
-        // The frozen node owns none of them, so only the news can keep their changes waiting.
-        List<String> topics = stock.topicsBeside(TopicNames.CONTROLLER, "told-", 5);
-        for (String topic : topics.subList(1, 5)) {
+    void aSilentNodeHoldsUpNoChangeToAnothersTopics() throws Exception {
+        List<String> topics = stock.topicsBeside(TopicNames.CONTROLLER, "untold-", 4);
+        for (String topic : topics.subList(1, 4)) {
             ask(atController, Changes.creation(topic));
         }
         List<ApiMessage> changes = List.of(
                 Changes.creation(topics.get(0)),
-                Changes.growth(topics.get(1)),
-                Changes.retention(topics.get(2), 3_600_000),
-                LateCreationIT.deletionOfAllRecords(topics.get(3)),
-                Changes.deletion(topics.get(4)));
+                Changes.retention(topics.get(1), 3_600_000),
+                LateCreationIT.deletionOfAllRecords(topics.get(2)),
+                Changes.deletion(topics.get(3)));
         ServerProcess other = stock.cluster().node((controller + 1) % 3);
-        ExecutorService callers = Executors.newCachedThreadPool();
-        List<Future<ApiMessage>> answers = new ArrayList<>();
         other.freeze();
         try {
-            changes.forEach(change -> answers.add(callers.submit(() -> ask(atController, change))));
-            Thread.sleep(1500);
-            assertThat(answers).noneMatch(Future::isDone);
+            for (ApiMessage change : changes) {
+                var answer = AbstractResponse.parseResponse(
+                        ApiKeys.forId(change.apiKey()),
+                        MessageUtil.toByteBufferAccessor(ask(atController, change), versionOf(change)),
+                        versionOf(change));
+                assertThat(answer.errorCounts()).containsOnlyKeys(Errors.NONE);
+            }
         } finally {
             other.resume();
-            callers.shutdown();
-        }
-        for (Future<ApiMessage> answer : answers) {
-            assertThat(answer.get()).isNotNull();
         }
     }
 
