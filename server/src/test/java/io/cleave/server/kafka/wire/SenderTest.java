@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.common.Tags;
 import io.cleave.core.ordering.Attempt;
 import io.cleave.core.ordering.ClientConnection;
+import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.order.Sender;
 import io.cleave.server.kafka.order.Senders;
