@@ -12,7 +12,7 @@ the rejected designs that they held are gone.
 | the log | [its engine](engine.md), [stock BookKeeper as a second one](stock-bookkeeper.md), [a bookie's files](bookie-files.md), [the page cache](page-cache.md), [write amplification](write-amplification.md), [one log a node](one-log-a-node.md), [its layout](log-layout.md), [batching](batching.md) |
 | failures | [noticing them](failure-detection.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [a full restart](full-restart.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
 | bad disks | [bookies](distrusting-bookies.md), [store members](store-disks.md), [a store that goes back](store-rollback.md), [refusing a stock ZooKeeper](own-members-only.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [overload and new ledgers](roll-storms.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |
-| forgetting | [retention](retention.md), [who may change it](changing-retention.md), [full disks](full-disks.md), [long chains](long-chains.md), [sharing the chains out](sharing-chains.md), [deleting topics](deleting-topics.md), [requests after a pause](requests-after-a-pause.md), [topic settings](topic-settings.md), [producers](producers.md) |
+| forgetting | [retention](retention.md), [who may change it](changing-retention.md), [full disks](full-disks.md), [long chains](long-chains.md), [sharing the chains out](sharing-chains.md), [deleting topics](deleting-topics.md), [ordering late requests at the owner](ordering-at-the-owner.md), [requests after a pause](requests-after-a-pause.md), [topic settings](topic-settings.md), [producers](producers.md) |
 | operating | [status, alerts and a quiet start](monitoring.md), [the console and the commands](console-and-commands.md) |
 | upgrades | [formats that can change](formats.md), [the second level and the frozen folders](format-level-2.md) |
 | the code | [names and layout](names-and-layout.md) |
@@ -84,9 +84,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [One token's flood of stamps could have other tenants' deletions refused](bugs/stamp-flood-refuses-others.md) | fixed |
 | [A held edit acted although its client had repeated it over an older connection to a gateway](bugs/repeat-over-older-connection.md) | fixed |
 | [A Java consumer's held heartbeats vouched for its late commit](bugs/held-heartbeats-vouch-for-commit.md) | fixed |
-| [A restart of the nodes forgets an edit's repeat over an older connection](bugs/older-repeat-forgotten.md) | open |
-| [A held deletion of records or commit acts although it was repeated over an older connection](bugs/older-repeat-of-trim-or-commit.md) | open |
-| [kafka-python's held heartbeats let its late commit reach a new topic](bugs/python-heartbeats-reach-new-topic.md) | open |
 | [librdkafka's repeat of an older commit undid a confirmed one](bugs/rdkafka-repeats-older-commit.md) | partly fixed |
 | [Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends](bugs/java-timeout-stores-twice.md) | partly fixed |
 | [After a group's move, librdkafka's admin client crashed when it listed the offsets, and can't change them](bugs/rdkafka-admin-crashes-after-move.md) | partly fixed |
@@ -217,6 +214,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A `cleave table accept-loss` that was paused at its start began a further epoch when it woke](bugs/late-accept-loss-runs-again.md) | fixed |
 | [A paused coordinator carried out operators' old requests](bugs/late-admin-request.md) | fixed |
 | [After a disk was replaced, a log that was closed late made the size limit delete younger records](bugs/late-close-hides-old-records.md) | fixed |
+| [One cut link stopped changes to topics that neither end owned](bugs/cut-link-stops-topic-changes.md) | fixed |
+| [After the controller had moved, kafka-python's admin client could never delete a topic again](bugs/python-admin-never-deletes-again.md) | fixed |
 | [A late CreateTopics brought back a topic that another client had deleted](bugs/late-creation-revives-topic.md) | fixed |
 | [A late DeleteGroups erased a later commit](bugs/late-delete-groups.md) | fixed |
 | [A late DeleteRecords removed records that had been acknowledged since](bugs/late-delete-records.md) | fixed |
@@ -255,6 +254,9 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [One token's waiting joins could keep everybody's groups out of a gateway](bugs/one-token-keeps-joins-out.md) | fixed |
 | [Damage to an open ledger was neither reported nor repaired](bugs/open-ledger-damage-unreported.md) | fixed |
 | [A stranger exhausted a heap through the HTTP ports](bugs/outsider-exhausts-heap.md) | fixed |
+| [A restart of the nodes forgets an edit's repeat over an older connection](bugs/older-repeat-forgotten.md) | fixed |
+| [A held deletion of records or commit acts although it was repeated over an older connection](bugs/older-repeat-of-trim-or-commit.md) | fixed |
+| [kafka-python's held heartbeats let its late commit reach a new topic](bugs/python-heartbeats-reach-new-topic.md) | fixed |
 | [A passing fault at a start exited with 2, so the process was never started again](bugs/passing-fault-exits-2.md) | fixed |
 | [A paused node finished the changes that it had begun](bugs/pause-finishes-old-change.md) | fixed |
 | [A paused gateway created topics for Metadata requests from before the pause](bugs/paused-gateway-creates.md) | fixed |

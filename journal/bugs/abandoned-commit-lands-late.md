@@ -6,7 +6,7 @@ Status: fixed.
 
 **The cause.** A commit first looks up its topics. The abandoned first copy finished that after the repeat and the next commit, which came on a new connection.
 
-**The fix.** A commit's [claim](../../docs/internals/late-requests.md#claims) is checked after the look-up, in the step that puts it to the group. It fails once the member has hung up, or has committed over a newer connection.
+**The fix.** A commit's [claim](../../docs/internals/late-requests.md) is checked after the look-up, in the step that puts it to the group. It fails once the member has hung up, or has committed over a newer connection.
 
 **What it costs.** Nothing beyond [the fix for late commits](commit-goes-back.md).
 

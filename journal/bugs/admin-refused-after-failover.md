@@ -2,8 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: After a node has been evicted and has come back, it refuses changes on the connections that it had before, and closes them. An admin client that neither repeats calls nor notices a closed connection while idle, such as kafka-python's,
-then reports one error. The refused change does nothing, and a second call succeeds. librdkafka's idle admin connections are closed in time, and Java's AdminClient asks again by itself. Through a gateway, an edit or a deletion of records is likewise refused once if its connection is older than the cluster's start, or than a node that has only just joined. librdkafka reports that too.
+Known issue: After a node has been evicted and has come back, it refuses changes on the connections that it had before, and closes them. An admin client that neither repeats calls nor notices a closed connection while idle, such as kafka-python's, then reports one error. The refused change does nothing, and a second call succeeds. librdkafka's idle admin connections are closed in time, and Java's AdminClient asks again by itself.
 
 **Who found it.** An independent tester of [the ordering of late requests](../../docs/internals/late-requests.md), which caused it. The controller was paused for 3 s, and six seconds after the cluster was healthy again, `create_topics` failed with `_TRANSPORT`.
 
@@ -13,9 +12,11 @@ then reports one error. The refused change does nothing, and a second call succe
 
 **What it costs.** librdkafka may log the disconnection, or pass it to an error callback.
 
+A gateway's clients used to be refused too, after a restart of all nodes. That ended with [the record at the owner](../ordering-at-the-owner.md).
+
 **Why the rest is open.** In one run a client sends a short retention to a node that is cut off, gives up, and an operator sets a long one elsewhere. The cut ends, and the request arrives ahead of its hang-up.
 In the other the client is idle through the same cut and the same edit, and then sends the same request. No server has seen a difference, so nothing that the others could tell the returning node would help.
-Serving both would bring back [the loss of records after a cut](kb1-kb10-cut-node-acts-late.md). Refusing only where others have touched the topic would spare some calls. But the node has missed that news, and they keep it only in memory, so it wasn't built.
+Serving both would bring back [the loss of records after a cut](kb1-kb10-cut-node-acts-late.md). Refusing only where others have touched the topic would spare some calls. The owner's record could tell that for a day, but the refusal after an eviction is a documented promise, so it wasn't built.
 Closing other clients' connections early would make their next call fail even if it only reads.
 Nor can the server [ask whether the caller is still there](late-request-without-a-trace.md).
 

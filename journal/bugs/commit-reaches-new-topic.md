@@ -2,9 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: A commit names its topic only by name. A consumer that was paused or cut off while its topic was deleted and created again, and that is still a member of its group, can commit its old position for the new topic.
-The group then skips the new topic's first records. A commit that was merely held up in the network is refused, unless two heartbeats were held up ahead of it and arrive apart,
-which can happen to a Java consumer that uses a gateway, and to kafka-python. Stop a topic's consumers before you delete it and use the name again.
+Known issue: A commit names its topic only by name. A consumer that was paused or cut off while its topic was deleted and created again, and that is still a member of its group, can commit its old position for the new topic, as in Kafka. The group then skips the new topic's first records. A commit that was merely held up in the network is refused. Stop a topic's consumers before you delete it and use the name again.
 
 **Who found it.** An independent reader of the documents, which admitted it.
 
@@ -13,7 +11,7 @@ which can happen to a Java consumer that uses a gateway, and to kafka-python. St
 **The fix.** A commit is refused if one of its topics has been deleted since its connection began. It is answered `COORDINATOR_NOT_AVAILABLE`, and the connection is closed.
 A gateway used to pass that answer on and keep its client's connection, so a client that didn't reconnect by itself would have been refused for good. It now closes it, also for a deletion of offsets or groups.
 
-**What it costs.** After a deletion, each older connection's first commit for that name is refused, unless a member has rejoined or sent two heartbeats on it first. A direct Java consumer's [heartbeats don't count](held-heartbeats-vouch-for-commit.md). Clients [other than kafkajs](kafkajs-commit-dropped.md) repeat a synchronous commit, and an asynchronous one reports a retriable error.
+**What it costs.** After a deletion, each older connection's first commit for that name is refused, unless the member's generation began after the deletion. [Heartbeats don't count](python-heartbeats-reach-new-topic.md). Clients [other than kafkajs](kafkajs-commit-dropped.md) repeat a synchronous commit, and an asynchronous one reports a retriable error.
 
 **Why the rest is open.** No version of OffsetCommit that Cleave serves names a topic's id. A consumer that still wants its commit sends it again over a new connection, as the same bytes as one that has read the new topic up to there.
 Take two runs. In one the consumer has missed the deletion. In the other it knows of it, seeks to that offset of the new topic, as a tool that restores offsets does, and commits. Neither fetches anything, so no server sees a difference,
@@ -24,4 +22,4 @@ and it must store both commits or refuse both. We looked for ways to narrow that
 - A commit could be refused if it repeats the offset that the group had in the deleted topic. That would also refuse, for good, a consumer that has read as many records of the new one.
 - Forcing a rebalance would have the consumer start where `auto.offset.reset` says, which by default skips more.
 
-**The tests.** `LateChangeIT.aLateCommitSkipsNoRecordsOfANewTopic` shows the fix, and `PrecedenceTest.aConsumerThatMissedTheDeletionCommitsNoOldOffset` is expected to fail, as is `HeldHeartbeatsTest`'s test of a gateway.
+**The tests.** `LateChangeIT.aLateCommitSkipsNoRecordsOfANewTopic` shows the fix, and `LateGroupChangesTest.aConsumerThatMissedTheDeletionCommitsNoOldOffset` is expected to fail.

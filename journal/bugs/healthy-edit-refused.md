@@ -2,9 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: An admin client that spreads its requests over several nodes can have an edit refused, and its connection closed, although nothing is wrong. It happens when the client sets a topic's setting to a value,
-the setting is changed, and the client sets the first value again at another node, over a connection that was open all along and didn't make all those changes. It also happens when the client makes the same creation, edit, growth or deletion of records
-over two such connections, and the topic has been deleted or found missing since they were opened, or when a node has seen over 65,536 other changes to topics since then. A refused change does nothing. Java's AdminClient asks again by itself, and kafka-python reports `KafkaConnectionError`. Call again: the new connection is served.
+Known issue: An admin client that spreads its requests over several nodes can have a change refused, and its connection closed, although nothing is wrong. It happens when the client sets a topic's setting to a value, the setting is changed, and the client sets the first value again at another node, over a connection that was open all along and didn't make all those changes. It also happens when it makes the same creation, edit, growth or deletion of records over two such connections, and the topic has been deleted or found missing in between. And it happens when it empties a partition or lowers an offset while that is being moved, and again afterwards over an older connection. A refused change does nothing. Java's AdminClient asks again by itself, and kafka-python reports `KafkaConnectionError`. Call again: the new connection is served.
 
 **Who found it.** An independent tester of [the ordering of late requests](../../docs/internals/late-requests.md), which caused it. One kafka-python client set `retention.ms` to two values in turn, and 4 of 20 edits failed.
 
@@ -20,4 +18,4 @@ Nor is it refused if every edit since the first X came ahead of it on its own, d
 **The other two cases.** The same change over two connections, with the topic's deletion in between, is again a first attempt and its repeat in one run, and two calls in the other.
 And a node that has forgotten a change must refuse or risk that it was the repeat. Any finite memory has such a limit.
 
-**The tests.** `PrecedenceTest` checks what was narrowed, and that nothing else gets through. `LateChangeIT.aHealthyClientMaySetAValueBackAtAnotherNode` is expected to fail.
+**The tests.** `LateTopicChangesTest` checks what was narrowed, and that nothing else gets through. `LateChangeIT.aHealthyClientMaySetAValueBackAtAnotherNode` is expected to fail.

@@ -14,11 +14,12 @@ It works the same through a gateway. A client that doesn't wait for those answer
 
 **What we ran.** The tester's script is clean, directly and through a gateway. So is a variant that writes the record 0.2 s after the topic's creation, which failed while only heartbeats counted.
 
-**Why the rest is open.** A commit that comes before any such pair has the same bytes as one that the network held up, which would make the group skip records in silence. This one is at least never confirmed.
+**Half of that was taken back.** [kafka-python doesn't wait either](python-heartbeats-reach-new-topic.md), and no server can tell which clients do. So now only a new generation counts.
+
+**Why the rest is open.** A commit in the same generation has the same bytes as one that the network held up, which would make the group skip records in silence. This one is at least never confirmed.
 Closing idle connections at the deletion wasn't built. A gateway doesn't hear of deletions, and kafkajs doesn't name itself, so other clients would lose their connections too.
 A later attempt, by reading only, found no other sign of a commit's age that kafkajs gives. It did find that [a burst could pass for such a pair](burst-passes-for-round-trip.md), which is fixed.
 
-**Tests.** `PrecedenceTest.aMembersTwoHeartbeatsShowThatItsCommitIsYoungerThanTheDeletion` and the two after it show the fix. `aConsumerThatHasReadTheNewTopicCanCommitOnItsOldConnection` is expected to fail.
+**Tests.** `LateGroupChangesTest.aNewGenerationShowsThatACommitIsYoungerThanTheReturnAndTheDeletion` shows the fix. The last assertion of the test after it is expected to fail.
 
-Known issue: If a topic is deleted and created again so quickly that a running kafkajs consumer doesn't rejoin its group, a commit for the new topic within about 10 s is refused, and kafkajs only logs that. Its next batch's commit succeeds.
-If it stops before then, the group has no offset there, and the next member starts where its settings say. Wait a few seconds before you create a deleted topic again.
+Known issue: If a topic is deleted and created again so quickly that a running kafkajs consumer's group doesn't rebalance, its first commit for the new topic is refused, and kafkajs only logs that. Its next batch's commit succeeds. If it stops before then, the group has no offset there, and the next member starts where its settings say. Wait a few seconds before you create a deleted topic again.

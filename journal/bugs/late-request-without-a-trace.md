@@ -2,19 +2,11 @@
 
 Status: partly fixed.
 
-Known issue: A stock Kafka client's change can be held up in the network and act after later ones. An old `retention.ms` or a deletion to the end can then hide acknowledged records,
-a deleted topic can come back empty, or a group's offset can go back. This takes a delay on the way to a server that stays healthy, during which the client's hang-up doesn't arrive either.
-In addition, the client must never have repeated the request, or have repeated it under another host or `client.id`, or have repeated an edit directly at the same node over an older connection,
-or the request must be Metadata that creates a topic.
-A commit, creation or growth that is held up on its way to a gateway can also act if the nodes have lost what they knew of its repeat: all have restarted, or one failed before it could tell the others of a commit, or one joined after the topic's deletion.
-So can a direct client's commit or deletion of records that was sent to a partition's new owner, if the old owner served its repeat before hearing of the move.
-And a change looks new if it was sent before any answer on a connection whose very opening was held up.
-To avoid it, repeat a change that timed out from the same client until it is answered; delete records
-up to an offset rather than to the end; and don't empty a topic by shortening its retention for a moment.
+Known issue: A stock Kafka client's change that is held up in the network, together with its hang-up, can act after later ones if the client never repeated it, or repeated it under another host or `client.id`. So can Metadata that creates a topic, and a change that was sent before any answer on a connection whose very opening was held up. Kafka does the same. An old `retention.ms` or a deletion to the end can then hide acknowledged records, and a group's offset can go back. Repeat a change that timed out from the same client until it is answered, and delete records up to an offset rather than to the end.
 
 **Who found it.** It is what was left of the known bugs about late changes, late creations and a deletion that nobody repeats, after [late requests were ordered](../../docs/internals/late-requests.md).
 
-**What has been closed since.**
+**What has been closed since.** A repeat now counts over any connection, and after any restart or move, since it is kept in [the record at the owner](../ordering-at-the-owner.md). Before that, these were closed in the design that it replaced, whose classes are at commit 5ad369d:
 
 - A repeat that was answered "no such topic" now keeps the first attempt from the topic that is created next.
 - A flood of changes or commits made a node forget what protected others. What it forgets now counts against the same client's older connections, whose next change is refused once.
@@ -28,7 +20,7 @@ up to an offset rather than to the end; and don't empty a topic by shortening it
   A newcomer also takes any topic for deleted before its admission, which stops a repeated deletion of records up to an offset.
   So after a rolling restart, of two older connections to a gateway with one `client.id` that make the same deletion of records, the second is refused once. A tester saw that in 6 of 6 tries.
 
-**What that costs.** A stock client's creation, growth, edit or deletion of records takes one more round trip to every live node, and a topic's deletion two. While a node is silent they wait for its eviction.
+**What that cost.** A stock client's creation, growth, edit or deletion of records takes one more round trip to every live node, and a topic's deletion two. While a node is silent they wait for its eviction.
 If none comes, because only the link between two nodes is cut or no coordinator is at work, they fail after 10 s. Appends, reads, groups, and topics that are created by a write don't wait.
 A gateway's consumer costs a message to every node for its connection's first join and commit. Nodes of earlier builds don't answer the new messages.
 After a restart of all nodes, a gateway's older connection [has its next edit or deletion of records refused](admin-refused-after-failover.md).
@@ -46,17 +38,8 @@ and a tester's two healthy operators had their edits refused. So we took it out 
 Nor can "to the end" be bounded by what the connection can have known. In the second run the caller means the present end, and would be told of a deletion that left records behind. A repeat is no proof either, since it can be held up in its turn.
 Refusing Metadata would close producers' connections, and a producer that is still running may create its topic again anyway.
 
-**What is left for gateways' clients.** The news of a commit or a join is sent until it is heard, for up to 10 s, but isn't awaited. Heartbeats are answered in turn behind a commit,
-so one silent node could otherwise make groups rebalance all over the cluster. And all this knowledge is in memory, of which a newcomer gets only the part about who has overtaken whom.
-To a node that lacks it, the late change and a healthy client's are the same bytes, so it must serve both or refuse both. It refuses what can hide records, and serves the rest:
-a refused commit would make kafkajs drop it and Sarama rebalance, and a refused creation would meet every application that reaches its gateway before the nodes are up.
-Storing clients' connections in the logs would tell the two apart, but their dates mean nothing after a restart without a trusted clock. A newcomer also isn't told of what the eldest node has forgotten in a flood.
-
-**A repeat over an older connection to the same node** protects only [a gateway's client](repeat-over-older-connection.md). Counting it for direct clients is possible, but would refuse more healthy clients that share an id, and wasn't tried.
-
-**What is left of a move** is in [that bug's file](source-confirms-after-cutover.md), and what is left of a connection's opening in [another's](paused-gateway-misdates-backlog.md).
+**What is left of a connection's opening** is in [another bug's file](paused-gateway-misdates-backlog.md).
 
 **What we ran.** With the link from one node to another cut, edits at both were confirmed before the fix, and failed after 10 s with it. With a third node paused, an edit took 1 s.
 
-**The tests.** `PrecedenceTest`, `AnnouncerTest`, `ControllerTest`, `MovedGroupIT` and `RestartedNodesIT` show what was closed. `LateChangeIT.anEditThatNobodyRepeatedUndoesNoLaterOneAtAnotherNode` is expected to fail,
-as are `PrecedenceTest`'s tests of late Metadata, of a source with an old table, and of a direct client's repeat at the same node.
+**The tests.** `StockSimulationTest`, `LateTopicChangesTest`, `LateGroupChangesTest`, `MovedGroupIT` and `RestartedNodesIT` show what was closed. `LateChangeIT.anEditThatNobodyRepeatedUndoesNoLaterOneAtAnotherNode` is expected to fail.

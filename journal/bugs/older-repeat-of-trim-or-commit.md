@@ -1,10 +1,6 @@
 # A held deletion of records or commit acts although it was repeated over an older connection
 
-Status: open.
-
-Known issue: If a stock client's deletion of records to the end, or its commit without a member id, is held up in the network, a repeat over an older connection with the same
-`client.id` doesn't stop it. It can then hide acknowledged records or set an offset back, directly or through a gateway. Give each client its own `client.id`, repeat a
-change from the client that first sent it, and delete records up to an offset.
+Status: fixed.
 
 **Found by** an independent tester of the last fixes.
 
@@ -12,6 +8,8 @@ change from the client that first sent it, and delete records up to an offset.
 
 **Cause, as read.** For these requests only a younger connection overtakes an older one. [The fix for edits](repeat-over-older-connection.md) doesn't cover them.
 
-**Why it is open.** It was found in the last check of the round, when no time was left to test a fix. None was tried.
+**Fix.** One rule judges every kind of change by [the record at the owner](../ordering-at-the-owner.md), and a repeat counts over any connection.
 
-**Test.** Two tests of `OlderRepeatsTest` are expected to fail.
+**What it costs.** Two clients with one id that take turns at emptying a partition, or at lowering one offset, are now each refused once a turn. Only the older one was.
+
+**Tests.** `LateTopicChangesTest.aRepeatOverAnOlderConnectionStopsADeletionToTheEnd`, `LateGroupChangesTest.aRepeatOverAnOlderConnectionStopsACommitOutsideAGroup`, and `StockSimulationTest`.

@@ -1,9 +1,6 @@
 # kafka-python's held heartbeats let its late commit reach a new topic
 
-Status: open.
-
-Known issue: If two heartbeats and a commit of a directly connected kafka-python consumer are held up while its topic is deleted and created again, and then arrive apart, the commit
-counts for the new topic. The group then skips that topic's first records. Stop a topic's consumers before you delete it and use the name again.
+Status: fixed.
 
 **Found by** an independent tester of the last fixes.
 
@@ -11,6 +8,8 @@ counts for the new topic. The group then skips that topic's first records. Stop 
 
 **Cause, as read.** kafka-python sends heartbeats by the clock, as Java's consumer does, and [the fix for Java](held-heartbeats-vouch-for-commit.md) leaves out only Java's.
 
-**Why it is open.** It was found in the last check of the round, when no time was left to test a fix. None was tried.
+**Fix.** No client's heartbeats count any more. Only a generation that began after the deletion shows that a commit is younger, and the group's owner knows that by itself.
 
-**Test.** `HeldHeartbeatsTest.norForKafkaPythonsWhichDoesNotWaitForAnswersEither` is expected to fail.
+**What it costs.** [kafkajs drops a commit](kafkajs-commit-dropped.md) more often.
+
+**Test.** `LateGroupChangesTest.aCommitIsNotTakenForATopicThatWasDeletedSinceItsConnectionBegan`.

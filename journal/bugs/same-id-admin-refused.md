@@ -2,10 +2,7 @@
 
 Status: partly fixed.
 
-Known issue: Admin clients on one host that have the same `client.id` and token count as one, as do such clients behind one NAT or proxy. After one of them has changed a topic, another whose connection is older can have its change
-of the same thing refused, and its connection closed. Through a gateway so can a younger one, if it sets a value that the other has set since it connected, and that has been changed again,
-or if it repeats the other's deletion of records after a node has restarted. A refused change does nothing, and a second call succeeds. Java's AdminClient asks again by itself. librdkafka is usually spared, but not on the first change over a connection that has long been open,
-when the two work at the same time or use different gateways, or when they delete records or a group's offsets. To avoid it, give each admin client its own `client.id`.
+Known issue: Admin clients on one host that have the same `client.id` and token count as one, as do such clients behind one NAT or proxy. After one of them has changed a topic, another whose connection is older can have its change of the same thing refused, and its connection closed. So can a younger one, if since it connected the other has emptied the same partition, or has set the same value and that has been changed again. A refused change does nothing, and a second call succeeds. Java's AdminClient asks again by itself. librdkafka is usually spared, but not on the first change over a connection that has long been open, when the two work at the same time or use different gateways, or when they delete records or a group's offsets. To avoid it, give each admin client its own `client.id`.
 
 **Who found it.** An independent tester of [the ordering of late requests](../../docs/internals/late-requests.md), which caused it. A tool edited a topic and exited, and a service's next edit failed with `_TRANSPORT`. Both had the default id, `rdkafka`.
 

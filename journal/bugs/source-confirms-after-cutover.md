@@ -15,8 +15,6 @@ Appends and heartbeats go on until the seal. So does all that Cleave's client an
 
 **What it costs.** Those clients are refused from the cutover instead of the seal, which is usually milliseconds earlier. If the destination fails in between, they look for their coordinator until it has been evicted.
 
-**What is left.** A source that hasn't heard of the cutover, and hasn't been sealed or fenced, still serves the repeat. That must last for as long as the client's timeout.
-To the destination it is the same as a healthy client that committed at the source before the cutover, and now commits over a connection that it already had. It could refuse every older connection after every move,
-but healthy kafkajs consumers would then drop a commit, and Sarama would report errors. This is listed with [the other changes that leave no trace](late-request-without-a-trace.md).
+**Since then** the source's refusal has gone. What it confirms during a move is noted in [the record at the owner](../ordering-at-the-owner.md), which the destination inherits. That also covers a source that hasn't heard of the cutover.
 
-**Tests.** `UnsealedSourceIT` fails without the fix, with an offset of 20. It is skipped if the coordinator notices the pause before it cuts over. `PrecedenceTest` and `ReturnsTest` check the rule without timing.
+**Tests.** `UnsealedSourceIT` fails without the fix, with an offset of 20. It is skipped if the coordinator notices the pause before it cuts over. `LateGroupChangesTest` checks the rule without timing.

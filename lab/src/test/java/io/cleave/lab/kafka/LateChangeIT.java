@@ -102,8 +102,6 @@ class LateChangeIT {
         try (RawClient old = connect(node(0))) {
             ask(node(1), Changes.retention(topic, HOUR_MS));
             ask(node(1), Changes.retention(topic, DAY_MS));
-            // It goes over the same link as the news of those edits.
-            ask(node(1), Changes.creation(ownedBy(0)));
             sendLate(old, Changes.retention(topic, HOUR_MS));
         }
         assertThat(retentionOf(topic)).isEqualTo(DAY_MS);
@@ -157,14 +155,6 @@ class LateChangeIT {
                 RawClient second = connect(node(1))) {
             call(second, Changes.retention(topic, HOUR_MS));
             call(second, Changes.retention(topic, DAY_MS));
-            // It goes over the same link as the news of those edits.
-            call(
-                    second,
-                    Changes.creation(IntStream.range(0, 1000)
-                            .mapToObj(i -> "flush-" + i)
-                            .filter(name -> stock.ownerOf(name) == 0)
-                            .findFirst()
-                            .orElse("flush")));
             sendLate(first, Changes.retention(topic, HOUR_MS));
         }
         long retention = retentionOf(topic);
@@ -438,14 +428,6 @@ class LateChangeIT {
                 .partitionResult(first)
                 .get()
                 .offset();
-    }
-
-    private static String ownedBy(int node) {
-        return IntStream.range(0, 1000)
-                .mapToObj(i -> "any-" + i)
-                .filter(topic -> stock.ownerOf(topic) == node)
-                .findFirst()
-                .orElse("any");
     }
 
     private static Address node(int id) {

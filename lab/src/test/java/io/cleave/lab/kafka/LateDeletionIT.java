@@ -128,6 +128,23 @@ class LateDeletionIT {
         }
     }
 
+    /** kafka-python asks for the controller over the connection on which it was refused. */
+    @Test
+    void aNodeThatIsNotTheControllerKeepsTheConnectionOpen() throws Exception {
+        int other = (awaitController() + 1) % 4;
+        await().atMost(Stock.TIMEOUT)
+                .until(() ->
+                        ((MetadataResponseData) Calls.ask(addressOf(other), new MetadataRequestData())).controllerId()
+                                != other);
+        try (RawClient raw = Calls.connect(addressOf(other))) {
+            assertThat(delete(raw, "elsewhere")).isEqualTo(Errors.NOT_CONTROLLER);
+
+            assertThat(raw.call(new MetadataRequestData(), new MetadataResponseData())
+                            .controllerId())
+                    .isNotEqualTo(other);
+        }
+    }
+
     /** Its next deletion would be refused, and librdkafka would report that. */
     @Test
     void aGatewayClosesLibrdkafkasIdleConnectionOnceTheControllerHasMoved() throws Exception {

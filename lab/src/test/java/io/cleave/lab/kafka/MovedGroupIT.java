@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.awaitility.Awaitility.await;
 
 import io.cleave.core.group.GroupIds;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.TopicNames;
@@ -227,15 +226,28 @@ class MovedGroupIT {
         int first = stock.ownerOf(topic);
         stock.moveTo(topic, (first + 1) % 3);
         try (RawClient member = connect(stock.cluster().kafkaAddresses().get(first))) {
+            var commit = (OffsetCommitRequestData) Changes.commit(topic, 20);
+            try (RawClient away = connect(stock.cluster().kafkaAddresses().get((first + 1) % 3))) {
+                var join = ((JoinGroupRequestData) Changes.staticJoin(topic))
+                        .setGroupInstanceId(null)
+                        .setRebalanceTimeoutMs(60_000);
+                var joined = away.call(join, new JoinGroupResponseData(), 1);
+                call(
+                        away,
+                        new SyncGroupRequestData()
+                                .setGroupId(join.groupId())
+                                .setMemberId(joined.memberId())
+                                .setGenerationId(joined.generationId()));
+                commit.setMemberId(joined.memberId()).setGenerationIdOrMemberEpoch(joined.generationId());
+            }
             stock.moveTo(topic, first);
             Errors error;
             do {
-                error = errorOf(member.call(Changes.commit(topic, 20), new OffsetCommitResponseData(), 2));
+                error = errorOf(member.call(commit, new OffsetCommitResponseData(), 2));
             } while (error == Errors.COORDINATOR_LOAD_IN_PROGRESS || error == Errors.NOT_COORDINATOR);
 
-            KnownBug.stillShows(
-                    "kb31-rejoin-at-a-new-coordinator",
-                    () -> assertThatNoException().isThrownBy(() -> member.fetch(topic)));
+            assertThat(error).isEqualTo(Errors.NONE);
+            assertThatNoException().isThrownBy(() -> member.fetch(topic));
         }
     }
 

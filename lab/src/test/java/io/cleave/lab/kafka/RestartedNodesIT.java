@@ -88,13 +88,10 @@ class RestartedNodesIT {
         }
     }
 
-    /** Each newcomer is told what the eldest node knows. */
     @Test
     void aRollingRestartCostsAHealthyClientNothing() throws Exception {
         create("rolling");
         awaitEdits();
-        // The dates that nodes tell each other are only as exact as their messages are prompt.
-        Thread.sleep(2000);
         try (RawClient healthy = connect(gateway)) {
             for (ServerProcess node : stock.cluster().nodes()) {
                 node.kill();

@@ -49,7 +49,14 @@ public final class Lateness {
 
     /** Returns null if it ran the task, and otherwise why the client may have given this request up. */
     public @Nullable String actUnlessLate(Runnable act) {
-        return connection.isOpen() ? claim().actUnlessLate(act) : "its client has hung up";
+        if (!connection.isOpen()) {
+            return "its client has hung up";
+        }
+        if (claim != null) {
+            return claim.actUnlessLate(act);
+        }
+        act.run();
+        return null;
     }
 
     /** For the I/O thread. A hang-up counts as an answer. Whoever keeps the result doesn't keep the request. */

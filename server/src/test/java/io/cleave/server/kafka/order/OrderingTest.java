@@ -27,7 +27,10 @@ class OrderingTest {
     void theDocumentsSayWhatOrdersEachChange(Api api) throws Exception {
         List<String> rows = Files.readAllLines(Path.of("../docs/internals/late-requests.md"));
         if (api.ordering() != Ordering.CHANGES_NOTHING) {
-            assertThat(rows).anyMatch(row -> row.startsWith("| " + api.key().name + " | `" + api.ordering() + "` |"));
+            assertThat(rows)
+                    .anyMatch(row -> row.startsWith("| `" + api.ordering() + "` |")
+                            && List.of(row.split(" \\| ", -1)[1].split(", ", -1))
+                                    .contains(api.key().name));
         }
     }
 }
