@@ -79,9 +79,13 @@ final class GroupOrdering {
             return false;
         }
         serve.run();
-        // An idle consumer's commits needn't fill the log.
-        if (!isMember || effect != Effect.NONE || !followsItsOwn) {
-            note(memberId, rule, change, effect == Effect.DESTROYS && hasChangedOffsets() ? Kind.REWOUND : null);
+        if (hasChangedOffsets()) {
+            note(memberId, rule, change, effect == Effect.DESTROYS ? Kind.REWOUND : null);
+        } else if (!isMember) {
+            note(memberId, rule, change, effect == Effect.NONE ? null : Kind.MISSING);
+        } else if (effect != Effect.NONE || !followsItsOwn) {
+            // An idle member's commits needn't fill the log.
+            note(memberId, rule, change, null);
         }
         return true;
     }

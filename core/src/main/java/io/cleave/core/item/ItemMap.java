@@ -35,6 +35,7 @@ public final class ItemMap {
     private final TreeMap<Long, ItemPage> pages = new TreeMap<>(Map.of(Long.MIN_VALUE, new ItemPage()));
 
     private long heapBytes;
+    private long tombstones;
 
     private boolean mayHaveOwnRetention;
     private int formatLevel = FormatLevel.FIRST;
@@ -108,7 +109,9 @@ public final class ItemMap {
         }
         ItemPage page = pageOf(topic.hash());
         heapBytes -= page.heapBytes;
+        tombstones -= page.tombstones;
         page.put(topic, stamp);
+        tombstones += page.tombstones;
         heapBytes += page.heapBytes;
         if (page.size >= ItemPage.CAPACITY) {
             cutAt(page.hashes[page.size / 2]);
@@ -147,7 +150,9 @@ public final class ItemMap {
     public void remove(long hash) {
         ItemPage page = pageOf(hash);
         heapBytes -= page.heapBytes;
+        tombstones -= page.tombstones;
         page.remove(page.find(hash));
+        tombstones += page.tombstones;
         heapBytes += page.heapBytes;
     }
 
@@ -205,6 +210,10 @@ public final class ItemMap {
         return count;
     }
 
+    public long tombstones() {
+        return tombstones;
+    }
+
     public long tombstones(HashRange range) {
         long count = 0;
         for (ItemPage page : pagesOver(range)) {
@@ -234,6 +243,8 @@ public final class ItemMap {
         removed.mayHaveOwnRetention = mayHaveOwnRetention;
         removed.heapBytes = heapBytes(range);
         heapBytes -= removed.heapBytes;
+        removed.tombstones = tombstones(range);
+        tombstones -= removed.tombstones;
         removed.formatLevel = formatLevel;
         indexes.forEach((kind, index) -> {
             removed.indexOf(kind).putAll(within(index, range));
@@ -249,6 +260,7 @@ public final class ItemMap {
     /** Replaces the range's topics with those of {@code other}, which must not be used afterwards. */
     public void paste(HashRange range, ItemMap other) {
         heapBytes += other.heapBytes(range) - heapBytes(range);
+        tombstones += other.tombstones(range) - tombstones(range);
         pagesExactly(range).clear();
         pages.putAll(other.pagesExactly(range));
         mayHaveOwnRetention |= other.mayHaveOwnRetention;

@@ -19,7 +19,7 @@ final class ItemPage {
 
     long heapBytes;
 
-    private int tombstones;
+    int tombstones;
 
     /** Written so that the compiler can't leave out the reads in {@link #prefetch}. */
     long prefetched;

@@ -27,7 +27,7 @@ public record Change(Kind kind, Subjects subjects, long value) {
         /** The item was deleted. This and the next two are events, and have no client. */
         ENDED,
 
-        /** A client was told that there is no such item. */
+        /** A client was told that its change can't be made yet, as when there is no such item. */
         MISSING,
 
         /** An offset was lowered or deleted. */

@@ -7,6 +7,11 @@ package io.cleave.core.topic;
  * can inherit all the topics of another of its size.
  */
 public record TopicMemory(long capacityBytes) {
+    private static final int MAX_TOMBSTONES = 1 << 16;
+
+    /** So they take a few percent of the memory for topics. */
+    private static final int BYTES_FOR_EACH_TOMBSTONE = 16 << 10;
+
     /** The rest of the heap is for requests, fetch sessions, entries that are being replayed, and the collector. */
     public static TopicMemory ofHeap(long heapBytes) {
         return new TopicMemory(heapBytes / 2);
@@ -31,5 +36,15 @@ public record TopicMemory(long capacityBytes) {
      */
     public long producerLimitBytes() {
         return capacityBytes + capacityBytes / 4;
+    }
+
+    /** How many a checkpoint keeps for their records of changes. */
+    public long tombstonesKept() {
+        return Math.min(MAX_TOMBSTONES, limitBytes() / BYTES_FOR_EACH_TOMBSTONE);
+    }
+
+    /** Whether another may be added for a name that was only asked about. The next checkpoint may be far off. */
+    public boolean hasRoomForTombstone(long present) {
+        return present < 2 * tombstonesKept();
     }
 }

@@ -35,12 +35,14 @@ class ItemMapTest {
             assertThat(changedSince(removed, HashRange.ALL, 0)).isEqualTo(expected(range, 0));
             assertThat(removed.heapBytes()).isEqualTo(heapBytesByScan(removed, HashRange.ALL));
             assertThat(map.heapBytes()).isEqualTo(heapBytesByScan(map, HashRange.ALL));
+            assertThat(map.tombstones()).isEqualTo(tombstonesByScan(map, HashRange.ALL));
             map.paste(range, removed);
 
             HashRange other = randomRange();
             assertThat(changedSince(map, other, round / 2)).isEqualTo(expected(other, round / 2));
             assertThat(map.count(other)).isEqualTo(expected(other, 0).size());
             assertThat(map.heapBytes(other)).isEqualTo(heapBytesByScan(map, other));
+            assertThat(map.tombstones(other)).isEqualTo(tombstonesByScan(map, other));
         }
         assertThat(stampsByHash.keySet()).allMatch(hash -> map.get(hash) != null);
     }
@@ -49,6 +51,12 @@ class ItemMapTest {
         List<RingItem> topics = new ArrayList<>();
         map.scan(range, 0, (topic, stamp) -> topics.add(topic));
         return topics.stream().mapToLong(RingItem::heapBytes).sum();
+    }
+
+    private static long tombstonesByScan(ItemMap map, HashRange range) {
+        List<RingItem> topics = new ArrayList<>();
+        map.scan(range, 0, (topic, stamp) -> topics.add(topic));
+        return topics.stream().filter(RingItem::isDeleted).count();
     }
 
     private HashRange randomRange() {

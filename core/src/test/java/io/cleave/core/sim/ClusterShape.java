@@ -29,6 +29,11 @@ public record ClusterShape(
         this(nodes, machines, coordinators, partitions, topics, gossipDelay, limits, patience, FormatLevel.newest());
     }
 
+    ClusterShape withLimits(NodeSettings other) {
+        return new ClusterShape(
+                nodes, machines, coordinators, partitions, topics, gossipDelay, other, patience, formatLevel);
+    }
+
     ClusterShape foundedAt(int level) {
         return new ClusterShape(
                 nodes, machines, coordinators, partitions, topics, gossipDelay, limits, patience, level);

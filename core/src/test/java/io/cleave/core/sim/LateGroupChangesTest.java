@@ -238,4 +238,18 @@ class LateGroupChangesTest {
     private static <R> Optional<R> ask(StockScript s, StockConnection over, GroupRequest<R> request) {
         return s.scenario.awaitAnswer(answer -> over.change(request, answer));
     }
+
+    @Test
+    void aRepeatThatWasRefusedWhileTheGroupHadMembersStopsTheFirstAttempt() {
+        play(s -> {
+            StockConnection older = s.gateway(1, ONE);
+            StockConnection held = s.gateway(1, ONE);
+            StockConnection consumer = s.gateway(1, OTHER);
+            Sender member = joined(s, consumer);
+            assertThat(s.commit(older, 100)).isEqualTo(Answer.FAILED);
+            ask(s, consumer, new GroupRequest.Leave(GROUP, List.of(member)));
+
+            assertThat(s.commit(held, 100)).isEqualTo(REFUSED);
+        });
+    }
 }

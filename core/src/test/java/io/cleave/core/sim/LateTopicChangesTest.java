@@ -10,8 +10,12 @@ import static io.cleave.core.sim.StockScript.TOPICS_HASH;
 import static io.cleave.core.sim.StockScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.ordering.ClientConnection;
+import io.cleave.core.protocol.Control;
+import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
+import io.cleave.core.topic.TopicMemory;
 import io.cleave.core.topic.settings.TopicSetting;
 import java.util.List;
 import java.util.Objects;
@@ -210,6 +214,45 @@ class LateTopicChangesTest {
 
             assertThat(s.edit(held, 1)).isEqualTo(REFUSED);
             assertThat(s.edit(bystander, 1)).isEqualTo(SERVED);
+        });
+    }
+
+    @Test
+    void aRepeatThatFoundTooFewRecordsProtectsThoseThatComeNext() {
+        play(s -> {
+            StockConnection held = s.gateway(1, ONE);
+            s.trim(s.gateway(1, ONE), 0, 1);
+            s.append(0);
+
+            assertThat(s.trim(held, 0, 1)).isEqualTo(REFUSED);
+        });
+    }
+
+    @Test
+    void aFloodOfMissingNamesTakesLittleMemoryHidesNoRepeatAndRefusesNobodyElse() {
+        ClusterShape plain = ClusterShape.plain();
+        TopicMemory memory = new TopicMemory(2 << 20);
+        play(plain.withLimits(plain.limits().withMemory(memory)), s -> {
+            long flooder = ClientConnection.clientKey(1, 1);
+            StockConnection held = s.gateway(1, flooder);
+            StockConnection bystander = s.gateway(1, ONE);
+            StockConnection busy = s.gateway(1, flooder);
+            s.delete(s.node(0, OTHER));
+            assertThat(s.edit(busy, 1)).isEqualTo(MISSING);
+            s.scenario.wire.drop(packet -> {
+                if (packet.message() instanceof Control.Heartbeat beat) {
+                    assertThat(beat.loads()).allMatch(load -> load.heapBytes() < memory.limitBytes() / 8);
+                }
+                return false;
+            });
+            for (int i = 0; i < 20_000; i++) {
+                busy.trim(PartitionRef.named("missing/" + i), 1, answer -> {});
+            }
+            s.scenario.world.runFor(3 * ClusterShape.CHECKPOINT_AGE.toNanos());
+
+            assertThat(s.create(bystander, 1)).isEqualTo(SERVED);
+            assertThat(s.edit(held, 1)).isEqualTo(REFUSED);
+            assertThat(s.edit(busy, 1)).isEqualTo(SERVED);
         });
     }
 }

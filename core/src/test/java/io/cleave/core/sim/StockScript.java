@@ -40,7 +40,11 @@ final class StockScript {
 
     /** The topic exists when the script begins. */
     static void play(Consumer<StockScript> script) {
-        Scenario.idle(scenario -> {
+        play(ClusterShape.plain(), script);
+    }
+
+    static void play(ClusterShape shape, Consumer<StockScript> script) {
+        Scenario.idle(shape, scenario -> {
             StockScript stock = new StockScript(scenario);
             assertThat(stock.create(stock.node(0, OTHER), 1)).isEqualTo(Answer.SERVED);
             script.accept(stock);

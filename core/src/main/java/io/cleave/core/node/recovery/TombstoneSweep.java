@@ -2,7 +2,6 @@ package io.cleave.core.node.recovery;
 
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ordering.ChangeRecord;
-import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.topic.TopicMemory;
 import java.util.ArrayList;
@@ -11,11 +10,6 @@ import java.util.List;
 
 /** Decides which tombstones one checkpoint drops: those with nothing to remember, and the oldest if there are too many. */
 final class TombstoneSweep {
-    private static final int MAX_KEPT = 1 << 16;
-
-    /** So they take a few percent of the memory for topics. */
-    private static final int MEMORY_BYTES_FOR_EACH = 16 << 10;
-
     private static final int MIN_SAMPLE = 32;
     private static final int MAX_SAMPLE = 512;
 
@@ -27,8 +21,7 @@ final class TombstoneSweep {
 
     TombstoneSweep(OwnerState state, TopicMemory memory) {
         this.state = state;
-        long room = Math.min(MAX_KEPT, memory.limitBytes() / MEMORY_BYTES_FOR_EACH);
-        shareKept = (room + 1.0) / (state.topics.tombstones(HashRange.ALL) + 1);
+        shareKept = (memory.tombstonesKept() + 1.0) / (state.topics.tombstones() + 1);
     }
 
     /** If so, the caller must remove it. */

@@ -172,8 +172,7 @@ public final class GroupRequestHandler {
             written.logged(runtime.delete(coordinator, group.tombstone()), true);
             sweep.changed(group, -group.heapBytes(), 0);
         } else if (!coordinator.exists() && !changes.isEmpty()) {
-            // What was asked of a missing group is kept in a tombstone.
-            written.logged(runtime.delete(coordinator, group.tombstone()), false);
+            keepWhatWasAsked(coordinator, written);
             sweep.changed(group, heapBefore - group.heapBytes(), 0);
         } else if (isNew && !changes.isEmpty()) {
             written.logged(runtime.create(coordinator), true);
@@ -183,6 +182,16 @@ public final class GroupRequestHandler {
             written.logged(bytes, !edits.isEmpty());
         }
         runtime.settle(coordinator);
+    }
+
+    /** Of a group that doesn't exist. */
+    private void keepWhatWasAsked(GroupCoordinator coordinator, Written written) {
+        Group tombstone = coordinator.group().tombstone();
+        if (state.topics.item(tombstone.hash()) != null || memory.hasRoomForTombstone(state.topics.tombstones())) {
+            written.logged(runtime.delete(coordinator, tombstone), false);
+        } else {
+            state.tenures.dropped.add(Objects.requireNonNull(tombstone.changes()));
+        }
     }
 
     private GroupCoordinator.Room roomFor(String groupId, boolean isNew) {

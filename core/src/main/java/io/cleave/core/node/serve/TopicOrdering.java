@@ -93,7 +93,9 @@ final class TopicOrdering {
             return new TopicStateResult(Outcome.LATE, null);
         }
         Entry entry = rule.record().entryFor(trim, attempt, rule.tenure());
-        return noting(deletion.partition(), rule, List.of(entry), topic == null, perform);
+        boolean isMissing =
+                topic == null || deletion.beforeOffset() > topic.view().end();
+        return noting(deletion.partition(), rule, List.of(entry), isMissing, perform);
     }
 
     /** As the answer leaves, so that the wait for the log doesn't count as the message's delay. */
@@ -158,11 +160,18 @@ final class TopicOrdering {
         if (isMissing) {
             record.add(record.entryFor(Kind.MISSING), store.maxChanges());
         }
+        boolean isNewTombstone = state.topics.item(partition.hash()) == null;
         holder.keepChanges(record);
         state.topics.put(holder, state.log.stamp());
         long writesBefore = store.wholeWrites();
         R result = perform.get();
-        if (store.wholeWrites() == writesBefore) {
+        if (store.wholeWrites() != writesBefore) {
+            return result;
+        }
+        if (isNewTombstone && !store.hasRoomForTombstone()) {
+            state.topics.remove(partition.hash());
+            state.tenures.dropped.add(record);
+        } else {
             store.storeChanges(holder);
         }
         return result;

@@ -136,6 +136,10 @@ public final class TopicStore {
         return record;
     }
 
+    boolean hasRoomForTombstone() {
+        return memory.hasRoomForTombstone(state.topics.tombstones());
+    }
+
     int maxChanges() {
         return hasRoomForPromisedPartition() ? ChangeRecord.USUAL_ENTRIES : ChangeRecord.FEW_ENTRIES;
     }
