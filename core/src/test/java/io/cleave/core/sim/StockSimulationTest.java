@@ -85,7 +85,7 @@ class StockSimulationTest {
     /** It sets values back and forth, on a topic that another client edits too. */
     private static void stayHealthy(StockConnection connection, World world, long seed) {
         String own = "healthy/" + seed;
-        long value = 1000 + world.random.nextInt(2);
+        long value = 1000L + world.random.nextInt(2);
         Consumer<Answer> next = answer -> {
             world.require(answer != Answer.REFUSED, () -> "a healthy client was refused");
             world.after(world.between(MS, 300 * MS), () -> stayHealthy(connection, world, seed));

@@ -85,11 +85,14 @@ class FormerCoordinatorIT {
 
             await().atMost(Stock.TIMEOUT).until(() -> offsetAsSarama(former, named) == 7);
             try (RawClient sarama = new RawClient(former)) {
-                var described = sarama.call(
-                        new DescribeGroupsRequestData().setGroups(List.of(group)), new DescribeGroupsResponseData(), 0);
-                KnownBug.stillShows(
-                        "sarama-admin-fails-after-move",
-                        () -> assertThat(described.groups().get(0).errorCode()).isZero());
+                var question = new DescribeGroupsRequestData().setGroups(List.of(group));
+                var described = await().atMost(Stock.TIMEOUT)
+                        .until(
+                                () -> sarama.call(question, new DescribeGroupsResponseData(), 0)
+                                        .groups()
+                                        .get(0),
+                                each -> each.errorCode() == 0);
+                assertThat(described.groupState()).isEqualTo("Empty");
             }
 
             try (RawClient client = client(former, LIBRDKAFKA)) {

@@ -4,6 +4,7 @@ import static io.cleave.server.store.LocalEnsemble.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.common.HostNames;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.format.Format;
 import io.cleave.core.format.Formats;
@@ -14,7 +15,6 @@ import io.cleave.core.ring.Address;
 import io.cleave.core.table.Commit;
 import io.cleave.server.log.Ports;
 import io.cleave.server.net.Hello;
-import io.cleave.server.net.HostNames;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import java.io.IOException;
@@ -106,7 +106,7 @@ class PeersTest {
     @Test
     void aSlowNameServerHoldsUpOnlyTheMessagesThatNeedIt() throws IOException {
         CompletableFuture<InetAddress> answer = new CompletableFuture<>();
-        names = new HostNames(host -> answer.join());
+        names = new HostNames(host -> List.of(answer.join()));
         Peers sender = start("ours");
         Peers near = start("ours");
         Address named = new Address("slow.invalid", Ports.claim());
@@ -123,6 +123,27 @@ class PeersTest {
         await().until(() -> received.equals(List.of(new Gossip.Behind(1))));
         answer.complete(InetAddress.getByName("127.0.0.1"));
         await().until(() -> received.contains(new Gossip.Behind(2)));
+    }
+
+    @Test
+    void aPeerIsReachedAtAnyAddressOfItsNameAndHasVanishedOnlyFromAll() throws IOException {
+        names = new HostNames(host -> List.of(InetAddress.getByName("127.0.0.2"), InetAddress.getByName("127.0.0.1")));
+        Peers watcher = start("ours");
+        Set<Address> vanished = ConcurrentHashMap.newKeySet();
+        watcher.onVanished(peer -> true, vanished::add);
+        Address living = new Address("several.invalid", start("ours").self().port());
+        Address dead = new Address("several.invalid", Ports.claim());
+
+        sendUntilReceived(watcher, living, new Gossip.Behind(2));
+        assertThat(watcher.clusterIdAt(living)).isEqualTo("ours");
+        assertThatThrownBy(() -> watcher.clusterIdAt(
+                        new Address("several.invalid", start("").self().port())))
+                .isInstanceOf(IOException.class);
+        assertHangsUpOn(watcher, new Hello("ours", living, Hello.ANYBODY).toBytes(), new byte[] {-1});
+        assertHangsUpOn(watcher, new Hello("ours", dead, Hello.ANYBODY).toBytes(), new byte[] {-1});
+
+        await().until(() -> vanished.contains(dead));
+        assertThat(vanished).containsOnly(dead);
     }
 
     @Test

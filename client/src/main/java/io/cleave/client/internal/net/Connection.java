@@ -2,6 +2,7 @@ package io.cleave.client.internal.net;
 
 import io.cleave.client.internal.transport.Guest;
 import io.cleave.client.internal.transport.Transport;
+import io.cleave.common.HostNames;
 import io.cleave.common.ThrottleTimes;
 import io.cleave.core.Invariant;
 import io.cleave.core.Release;
@@ -47,6 +48,7 @@ final class Connection {
 
     private final ClientLoop engine;
     private final Address address;
+    private final Runnable tryAnotherAddress;
     private final int node;
     private final Channel channel;
     private final ArrayDeque<Expected> expected = new ArrayDeque<>(4);
@@ -78,10 +80,12 @@ final class Connection {
         this.node = node;
         this.engine = engine;
         this.address = address;
+        tryAnotherAddress = HostNames.SYSTEM.onFailure(address);
         Login login = engine.login();
         ChannelFuture connecting = new Bootstrap()
                 .group(engine.loop())
                 .channel(NioSocketChannel.class)
+                .resolver(HostNames.SYSTEM.resolver())
                 .option(ChannelOption.TCP_NODELAY, true)
                 // Or the kernel would go on sending what we gave up on, and it could arrive after its own retry.
                 .option(ChannelOption.SO_LINGER, 0)
@@ -264,6 +268,9 @@ final class Connection {
             ended = true;
             open = false;
             quietSinceNanos = System.nanoTime();
+            if (!everAnswered) {
+                tryAnotherAddress.run();
+            }
             if (channel.isRegistered()) {
                 channel.close();
             }

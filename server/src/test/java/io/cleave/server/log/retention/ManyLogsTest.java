@@ -17,6 +17,7 @@ import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.Rotation;
 import io.cleave.server.log.time.Scheduler;
+import io.cleave.server.loss.NoLosses;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,7 +66,7 @@ class ManyLogsTest {
     @Test
     void youngLedgersTakeTurnsToBeAskedAbout() throws Exception {
         expireFirst(LOGS / 2);
-        DiskSweeper sweeper = new DiskSweeper(0, chains, cluster.bookie(0), Scheduler.SYSTEM);
+        DiskSweeper sweeper = new DiskSweeper(0, chains, cluster.bookie(0), new NoLosses(), Scheduler.SYSTEM);
 
         sweeper.sweep(cluster.members.table(), logIds);
         assertThat(chainsRead()).isEqualTo(Rotation.FEW);
@@ -80,7 +81,7 @@ class ManyLogsTest {
     void anOldFileIsClearedInOnePassButNotOfWhatAChainStillHas() throws Exception {
         expireFirst(LOGS - 1);
 
-        new DiskSweeper(0, chains, cluster.bookie(0), Scheduler.SYSTEM)
+        new DiskSweeper(0, chains, cluster.bookie(0), new NoLosses(), Scheduler.SYSTEM)
                 .sweep(Members.withRetention(cluster.members.table(), Retention.of(Duration.ZERO)), logIds);
 
         assertThat(disk.ledgers()).containsExactly(ledgerIds.get(LOGS - 1));
