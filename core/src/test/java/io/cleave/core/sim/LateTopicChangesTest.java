@@ -235,7 +235,7 @@ class LateTopicChangesTest {
         play(plain.withLimits(plain.limits().withMemory(memory)), s -> {
             long flooder = ClientConnection.clientKey(1, 1);
             StockConnection held = s.gateway(1, flooder);
-            StockConnection bystander = s.gateway(1, ONE);
+            StockConnection bystander = s.gateway(1, ClientConnection.clientKey(2, 1));
             StockConnection busy = s.gateway(1, flooder);
             s.delete(s.node(0, OTHER));
             assertThat(s.edit(busy, 1)).isEqualTo(MISSING);

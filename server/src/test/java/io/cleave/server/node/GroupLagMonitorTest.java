@@ -2,6 +2,7 @@ package io.cleave.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
@@ -50,6 +51,11 @@ class GroupLagMonitorTest {
 
     private static GroupBroker oneGroupWith(Map<OffsetKey, CommittedOffset> offsets) {
         return new GroupBroker() {
+            @Override
+            public <R> void change(long ring, ClientsChange<R> change, Written written, Consumer<Optional<R>> answer) {
+                throw new UnsupportedOperationException();
+            }
+
             @Override
             @SuppressWarnings("unchecked")
             public <R> void coordinate(long ring, GroupRequest<R> request, IntConsumer written, Consumer<R> answer) {
