@@ -1,5 +1,6 @@
 package io.cleave.lab.interop;
 
+import io.cleave.lab.Needs;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.NewTopic;
 
@@ -17,9 +18,12 @@ final class LibrdkafkaScript implements Script.Repeated {
 
     @Override
     public void ask(Session session) throws Exception {
-        for (String line : Python.run("confluent_questions.py", session.servers, session.name(""), session.stage())) {
-            String[] parts = line.split("\t", 2);
-            session.ask("librdkafka: " + parts[0], () -> parts[1]);
+        try (Program program = Program.start(
+                Needs.PYTHON, "python/confluent_questions.py", session.servers, session.name(""), session.stage())) {
+            for (String line : program.allLines()) {
+                String[] parts = line.split("\t", 2);
+                session.ask("librdkafka: " + parts[0], () -> parts[1]);
+            }
         }
     }
 }

@@ -132,6 +132,12 @@ final class Oracle {
                 }
             });
         }
+        comparison.script().kafkasAnswers().forEach((question, expected) -> {
+            if (!comparison.kafka().answerTo(question).equals(expected)) {
+                surprises.add("%s: Kafka said <%s> instead of <%s>"
+                        .formatted(question, comparison.kafka().answerTo(question), expected));
+            }
+        });
         listed.stream()
                 .filter(difference -> !seen.contains(difference))
                 .forEach(difference -> surprises.add("Kafka doesn't differ from " + difference));

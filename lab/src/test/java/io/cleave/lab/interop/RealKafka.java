@@ -9,51 +9,97 @@ import io.cleave.lab.os.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.Uuid;
 
-/** Apache Kafka, as one process that is both broker and controller. */
+/** Apache Kafka. Its brokers are numbered from 1, and the first is also the controller. */
 final class RealKafka implements AutoCloseable {
     private static final String SETTINGS = """
-            process.roles=broker,controller
-            node.id=1
-            listeners=PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
+            process.roles=%s
+            node.id=%d
+            listeners=PLAINTEXT://127.0.0.1:%d%s
             controller.listener.names=CONTROLLER
-            controller.quorum.voters=1@127.0.0.1:%2$d
-            log.dirs=%3$s
+            controller.quorum.voters=1@127.0.0.1:%d
+            log.dirs=%s
             offsets.topic.replication.factor=1
             offsets.topic.num.partitions=1
             broker.session.timeout.ms=600000
             log.cleaner.dedupe.buffer.size=2097152
+            %s
             """;
 
-    private final LoopbackHosts hosts = new LoopbackHosts();
-    private final int port;
-    private final Process process;
+    private final LoopbackHosts claims = new LoopbackHosts();
+    private final Path folder;
+    private final String moreSettings;
+    private final List<Host> hosts;
+    private final List<Process> processes = new ArrayList<>();
 
     RealKafka(Path folder) throws IOException {
-        Host host = hosts.claim("kafka");
-        port = host.kafkaPort();
-        Path settings = Files.writeString(
-                Files.createDirectories(folder).resolve("server.properties"),
-                SETTINGS.formatted(port, host.metricsPort(), folder.resolve("data")));
-        // That feature would add a setting to every topic.
-        String format = "format --cluster-id=%s --config %s --feature eligible.leader.replicas.version=0"
-                .formatted(Uuid.randomUuid(), settings);
-        Programs.run(KafkaTool.command("kafka.tools.StorageTool", List.of(format.split(" "))), "");
-        process = Programs.startTied(new ProcessBuilder(KafkaTool.command("kafka.Kafka", List.of(settings.toString())))
-                .redirectErrorStream(true)
-                .redirectOutput(folder.resolve("log").toFile()));
+        this(folder, 1, "");
     }
 
+    /** @param moreSettings lines that take precedence */
+    RealKafka(Path folder, int brokers, String moreSettings) throws IOException {
+        this.folder = folder;
+        this.moreSettings = moreSettings;
+        hosts = IntStream.rangeClosed(1, brokers)
+                .mapToObj(id -> claims.claim("kafka-" + id))
+                .toList();
+        foundAnew(brokers);
+    }
+
+    /** Kills the cluster, if it runs, and starts another at the first so many of its addresses. */
+    void foundAnew(int brokers) throws IOException {
+        kill();
+        Uuid cluster = Uuid.randomUuid();
+        for (int id = 1; id <= brokers; id++) {
+            processes.add(start(id, cluster));
+        }
+    }
+
+    /** The first broker's address. */
     String servers() {
+        int port = hosts.get(0).kafkaPort();
         await().atMost(Stock.TIMEOUT).until(() -> !LoopbackHosts.isFree(port));
         return "127.0.0.1:" + port;
     }
 
+    long pidOf(int broker) {
+        return processes.get(broker - 1).pid();
+    }
+
     @Override
     public void close() {
-        Programs.exitCodeOf(process.destroyForcibly());
-        hosts.close();
+        kill();
+        claims.close();
+    }
+
+    private Process start(int id, Uuid cluster) throws IOException {
+        Path home = Files.createDirectories(folder.resolve("%s-broker-%d".formatted(cluster, id)));
+        int controller = hosts.get(0).metricsPort();
+        Path settings = Files.writeString(
+                home.resolve("server.properties"),
+                SETTINGS.formatted(
+                        id == 1 ? "broker,controller" : "broker",
+                        id,
+                        hosts.get(id - 1).kafkaPort(),
+                        id == 1 ? ",CONTROLLER://127.0.0.1:" + controller : "",
+                        controller,
+                        home.resolve("data"),
+                        moreSettings));
+        // That feature would add a setting to every topic.
+        String format = "format --cluster-id=%s --config %s --feature eligible.leader.replicas.version=0"
+                .formatted(cluster, settings);
+        Programs.run(KafkaTool.command("kafka.tools.StorageTool", List.of(format.split(" "))), "");
+        return Programs.startTied(new ProcessBuilder(KafkaTool.command("kafka.Kafka", List.of(settings.toString())))
+                .redirectErrorStream(true)
+                .redirectOutput(home.resolve("log").toFile()));
+    }
+
+    private void kill() {
+        processes.forEach(process -> Programs.exitCodeOf(process.destroyForcibly()));
+        processes.clear();
     }
 }

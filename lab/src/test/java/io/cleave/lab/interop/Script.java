@@ -1,6 +1,7 @@
 package io.cleave.lab.interop;
 
 import java.util.List;
+import java.util.Map;
 
 /** Requests that are put to Kafka and to Cleave alike. Between the two parts, Cleave goes through a split and a kill. */
 interface Script {
@@ -10,6 +11,11 @@ interface Script {
 
     default List<Difference> differences() {
         return List.of();
+    }
+
+    /** Answers that Kafka must give, where the script would show nothing otherwise. */
+    default Map<String, String> kafkasAnswers() {
+        return Map.of();
     }
 
     /** One that asks the same questions in both parts. */

@@ -20,6 +20,7 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.serialization.StringSerializer;
 
@@ -111,6 +112,16 @@ final class Session implements AutoCloseable {
                         .allTopicNames()
                         .get()
                         .isEmpty());
+    }
+
+    void recreate(NewTopic topic) throws Exception {
+        admin.deleteTopics(List.of(topic.name())).all().get();
+        Uuid id = admin.createTopics(List.of(topic)).topicId(topic.name()).get();
+        await().atMost(Stock.TIMEOUT).until(() -> {
+            try (TopicWire wire = TopicWire.connect(servers, topic.name())) {
+                return wire.id().equals(id) && wire.end() == 0;
+            }
+        });
     }
 
     RecordMetadata write(String topic, int partition, long timestamp, String value) throws Exception {

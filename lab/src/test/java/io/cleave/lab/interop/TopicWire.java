@@ -1,5 +1,6 @@
 package io.cleave.lab.interop;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.cleave.core.ring.Address;
@@ -7,9 +8,11 @@ import io.cleave.lab.kafka.RawClient;
 import io.cleave.lab.kafka.Stock;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -26,7 +29,9 @@ import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
+import org.apache.kafka.common.utils.Utils;
 
 /** A connection to the leader of a topic's partition 0, for single requests. */
 record TopicWire(String topic, Uuid id, RawClient client) implements AutoCloseable {
@@ -76,6 +81,21 @@ record TopicWire(String topic, Uuid id, RawClient client) implements AutoCloseab
                 client.call(RawClient.produceRequest(topic, batch).setTimeoutMs(30_000), new ProduceResponseData()));
     }
 
+    void append(String value) throws IOException {
+        var record = new SimpleRecord(System.currentTimeMillis(), Utils.utf8(value));
+        assertThat(produce(MemoryRecords.withRecords(Compression.NONE, record)).errorCode())
+                .isZero();
+    }
+
+    /** Of a topic that starts at 0. */
+    List<String> values() throws IOException {
+        List<String> values = new ArrayList<>();
+        for (long end = end(); values.size() < end; ) {
+            fetch(values.size()).records().forEach(record -> values.add(Utils.utf8(record.value())));
+        }
+        return values;
+    }
+
     /** Kafka has no ids to give just after its start. */
     long newProducerId() {
         var request = new InitProducerIdRequestData().setTransactionalId(null).setTransactionTimeoutMs(60_000);
@@ -93,8 +113,16 @@ record TopicWire(String topic, Uuid id, RawClient client) implements AutoCloseab
                 .setTopics(List.of(new ListOffsetsTopic().setName(topic).setPartitions(List.of(partition))));
     }
 
+    long start() throws IOException {
+        return offset(ListOffsetsRequest.EARLIEST_TIMESTAMP);
+    }
+
     long end() throws IOException {
-        var listed = client.call(offsetRequest(ListOffsetsRequest.LATEST_TIMESTAMP), new ListOffsetsResponseData(), 7);
+        return offset(ListOffsetsRequest.LATEST_TIMESTAMP);
+    }
+
+    private long offset(long timestamp) throws IOException {
+        var listed = client.call(offsetRequest(timestamp), new ListOffsetsResponseData(), 7);
         return listed.topics().get(0).partitions().get(0).offset();
     }
 

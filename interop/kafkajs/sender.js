@@ -1,0 +1,23 @@
+// Sends each line's "TOPIC VALUE" through kafkajs's idempotent producer, and answers "sent" or "failed".
+const readline = require("readline");
+const { Kafka, logLevel } = require("kafkajs");
+
+const kafka = new Kafka({ brokers: process.argv[2].split(","), logLevel: logLevel.NOTHING });
+// One retry is the least that it allows, and lets a send fail quickly.
+const producer = kafka.producer({ idempotent: true, maxInFlightRequests: 1, retry: { retries: 1 } });
+
+async function main() {
+  await producer.connect();
+  for await (const line of readline.createInterface({ input: process.stdin })) {
+    const [topic, value] = line.split(" ");
+    try {
+      await producer.send({ topic, messages: [{ value }] });
+      console.log("sent");
+    } catch (error) {
+      console.error(error);
+      console.log("failed");
+    }
+  }
+}
+
+main();

@@ -1,0 +1,54 @@
+package io.cleave.lab.interop;
+
+import io.cleave.lab.Needs;
+import io.cleave.lab.os.Programs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** A running program of {@code interop/}. One that takes orders answers each line with a line. */
+record Program(Process process, Path errors) implements AutoCloseable {
+    static Program start(String... command) throws IOException {
+        Path errors = Files.createTempFile("interop", ".errors");
+        var builder = new ProcessBuilder(command).directory(Needs.interop().toFile());
+        return new Program(Programs.startTied(builder.redirectError(errors.toFile())), errors);
+    }
+
+    /** @param settings librdkafka's, as {@code key=value} with commas between */
+    static Program librdkafka(String servers, String settings) throws IOException {
+        return start(Needs.PYTHON, "python/confluent_steps.py", servers, settings);
+    }
+
+    static Program kafkajs(String servers) throws IOException {
+        return start("node", "kafkajs/sender.js", servers);
+    }
+
+    String order(String line) throws IOException {
+        process.outputWriter().append(line).append('\n').flush();
+        String answer = process.inputReader().readLine();
+        if (answer == null) {
+            throw failure();
+        }
+        return answer;
+    }
+
+    /** Waits for it to end. */
+    List<String> allLines() throws IOException {
+        List<String> lines = process.inputReader().lines().toList();
+        if (Programs.exitCodeOf(process) != 0) {
+            throw failure();
+        }
+        return lines;
+    }
+
+    private AssertionError failure() throws IOException {
+        return new AssertionError("the program has failed: " + Files.readString(errors));
+    }
+
+    @Override
+    public void close() throws IOException {
+        process.destroyForcibly();
+        Files.delete(errors);
+    }
+}
