@@ -4,6 +4,7 @@ import io.cleave.client.internal.transport.Guest;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.common.ThrottleTimes;
 import io.cleave.core.Invariant;
+import io.cleave.core.Release;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.RingUpdate;
 import io.netty.bootstrap.Bootstrap;
@@ -180,7 +181,7 @@ final class Connection {
     private void opened() {
         open = true;
         String cluster = engine.clusterId();
-        ApiVersionsRequestData greeting = new ApiVersionsRequestData();
+        ApiVersionsRequestData greeting = new ApiVersionsRequestData().setClientSoftwareName(Release.SOFTWARE_NAME);
         if (cluster != null) {
             greeting.setClusterId(cluster).setNodeId(node);
         }

@@ -127,7 +127,6 @@ public final class Connection extends ChannelInboundHandlerAdapter {
     /** The client has said that it means this node. */
     void confirmNode() {
         wrongNode.confirm();
-        clientKind.noteThatItNamedThisNode();
     }
 
     Inbox inbox() {
@@ -244,8 +243,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         used |= request.api() != Api.API_VERSIONS;
         open.start(slot, request.api());
         ForgottenRequests.watch(request, slot, channel.eventLoop());
-        slot.revealsJavaProducer = clientKind.note(request.api().key(), frame.getInt(4), slot.admittedAtNanos)
-                && clientKind.client().mayBeJavaBootstrapping();
+        clientKind.note(request.api().key(), frame.getInt(4), slot.admittedAtNanos);
         RequestAccess access = request.access();
         request.guarded(access.isOpen() ? () -> handler.handle(request) : () -> access.refuse(request));
     }

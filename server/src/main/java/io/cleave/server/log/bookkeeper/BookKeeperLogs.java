@@ -16,6 +16,7 @@ import io.cleave.server.log.chain.ChainFollower;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.LogStarts;
+import io.cleave.server.log.chain.WatchedChains;
 import io.cleave.server.log.retention.CopyReport;
 import io.cleave.server.log.retention.Expirer;
 import io.cleave.server.log.retention.ExpiryForecast;
@@ -54,6 +55,7 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
     private final ChainReader reader;
     private final LogCloser closer;
     private final CopyCounter copyCounter;
+    private final WatchedChains everyChain;
     private final LogStarts starts;
     private final InstanceCheck instance;
     private volatile Consumer<ConfigException> onWrongCluster = wrong -> {};
@@ -76,6 +78,7 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
         closer = new LogCloser(chains, tables, this::recover);
         starts = new LogStarts(chains, Scheduler.SYSTEM);
         copyCounter = new CopyCounter(reading);
+        everyChain = new WatchedChains(chains);
         instance = new InstanceCheck(chains, writing, wrong -> onWrongCluster.accept(wrong));
     }
 
@@ -199,7 +202,7 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
     /** Keeps this node ready to read the newest so many ledgers without either store, until {@link #close()}. */
     public ChainFollower startFollowingChains(int self, int ledgers) {
         Scheduler scheduler = Scheduler.SYSTEM;
-        ChainFollower started = ChainFollower.start(
+        ChainFollower started = ChainFollower.startOnEveryChain(
                 self, tables, chains, scheduler, all -> handles.keepNewest(all, ledgers, scheduler));
         follower = started;
         return started;
@@ -253,7 +256,8 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
     }
 
     private CompletableFuture<List<Ledger>> allLedgers() {
-        return chains.readAll()
+        return everyChain
+                .all()
                 .thenApply(all ->
                         all.stream().flatMap(chain -> chain.ledgers().stream()).toList());
     }
