@@ -16,7 +16,7 @@ the rejected designs that they held are gone.
 | operating | [status, alerts and a quiet start](monitoring.md), [the console and the commands](console-and-commands.md) |
 | upgrades | [formats that can change](formats.md), [the second level and the frozen folders](format-level-2.md) |
 | the code | [names and layout](names-and-layout.md) |
-| clients | [the protocol](client-protocol.md), [the Java client](client.md), [the gateway](gateway.md), [ends through a gateway](ends-through-a-gateway.md), [readers](readers.md), [consumer groups](consumer-groups.md), [other people's clients](other-clients.md), [topic partitions and ids](topic-partitions.md), [listing topics](listing-topics.md), [access control](access-control.md), [tenants](tenants.md), [unauthenticated connections](unauthenticated-connections.md) |
+| clients | [the protocol](client-protocol.md), [the Java client](client.md), [the gateway](gateway.md), [ends through a gateway](ends-through-a-gateway.md), [readers](readers.md), [consumer groups](consumer-groups.md), [other people's clients](other-clients.md), [playing against Kafka](playing-against-kafka.md), [topic partitions and ids](topic-partitions.md), [listing topics](listing-topics.md), [access control](access-control.md), [tenants](tenants.md), [unauthenticated connections](unauthenticated-connections.md) |
 | speed | [the baseline](baseline.md), [the comparison with Kafka and Pulsar](comparison.md), [what made writers wait](tail-latency.md), [untidy traffic and owners short of CPU](untidy-traffic.md), [appends that travel alone](lone-appends.md), [higher rates](higher-rates.md), [half a million a second](half-a-million-a-second.md), [400 nodes on many machines](scale.md) and [on one](crowded-machine.md), [a cutover among them](cutover-at-scale.md), [and one with no core to spare](cold-destination.md) |
 | timed runs | [what the fixes for correctness cost](cost-of-the-fixes.md), [on one machine](runs-on-one-machine.md), [on many](runs-at-scale.md) |
 | checking | [the simulator](simulator.md), [the log in the simulator](log-simulator.md), [the checker](checker.md), [the lab's faults](lab-faults.md), [whether the checks can fail](safeguards.md), [the audit](audit.md), [hostile input](fuzzing.md), [steady tests](steady-tests.md), [the build's time and its failures](build-time.md) |
@@ -24,45 +24,49 @@ the rejected designs that they held are gone.
 ## Bugs
 
 One file for each bug: who found it, how it showed, its cause, its fix and its test. Those that aren't wholly fixed come first, and are in
-[the known issues](../docs/known-issues.md).
+[the known issues](../docs/known-issues.md). A settled one has become documented behaviour, because it is deliberate or Kafka does no better.
 
 | bug | status |
 | --- | --- |
 | [After a failover had ended, an idle librdkafka admin client's next call failed](bugs/admin-refused-after-failover.md) | partly fixed |
 | [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | partly fixed |
-| [Clients of one token can keep each other's large requests waiting](bugs/clients-of-one-token-share-memory.md) | partly fixed |
 | [A commit for a deleted topic made its group skip a new topic's records](bugs/commit-reaches-new-topic.md) | partly fixed |
 | [Nodes that are cut off together go on acknowledging after an accepted loss](bugs/cut-off-nodes-outlive-their-epoch.md) | open |
-| [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | open |
+| [Clients of one token can keep each other's large requests waiting](bugs/clients-of-one-token-share-memory.md) | settled |
+| [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | settled |
 | [A fork that was refused took over the original's ensemble after its next election](bugs/fork-takes-ensemble.md) | fixed |
-| [A topic's own retention stops while the disks are full](bugs/full-disks-stop-topic-retention.md) | open |
 | [A healthy admin client that sets a value back can have its connection closed](bugs/healthy-edit-refused.md) | partly fixed |
 | [After a topic is created again, kafkajs's first commit for it is refused and not repeated](bugs/kafkajs-commit-dropped.md) | partly fixed |
-| [A send of kafkajs's that repeats another's numbers and contents is stored only once](bugs/kafkajs-same-contents.md) | open |
 | [A list of groups that is asked of the nodes directly can be short](bugs/kb12-group-list-misses.md) | partly fixed |
-| [An older client writes to another cluster that has taken its cluster's address](bugs/kb14-another-cluster-at-the-address.md) | open |
 | [An exception in a task or a callback leaves work undone in silence](bugs/kb16-swallowed-exceptions.md) | partly fixed |
 | [With one of a log's three disks away, restarting a second makes its partitions wait](bugs/kb17-restart-waits-for-third-disk.md) | open |
+| [A topic's own retention stops while the disks are full](bugs/full-disks-stop-topic-retention.md) | settled |
+| [Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends](bugs/java-timeout-stores-twice.md) | settled |
+| [A send of kafkajs's that repeats another's numbers and contents is stored only once](bugs/kafkajs-same-contents.md) | settled |
+| [An older client writes to another cluster that has taken its cluster's address](bugs/kb14-another-cluster-at-the-address.md) | settled |
 | [A very large group that is connected directly stalls after a split](bugs/kb20-large-group-stalls.md) | fixed |
 | [The memory reserve for failovers has holes](bugs/kb21-holes-in-the-reserve.md) | partly fixed |
-| [Appends wait for an owner that their client can't reach](bugs/kb25-unreachable-owner.md) | open |
-| [Ledgers don't age on a node that never runs for three minutes](bugs/kb26-short-runs-age-nothing.md) | partly fixed |
 | [On stock BookKeeper, one rolled-back bookie dropped acknowledged appends](bugs/kb3-rolled-back-stock-bookie.md) | partly fixed |
-| [kafkajs and Sarama rebalance, and read records again, when their group changes its node](bugs/kb31-rejoin-at-a-new-coordinator.md) | partly fixed |
-| [A healthy node that is held up for a second is evicted](bugs/kb32-healthy-nodes-evicted.md) | open |
 | [Two bad disks of an open ledger can end it early, and nothing notices](bugs/kb6-two-bad-disks-of-a-ledger.md) | open |
-| [A record that is too large can make librdkafka's idempotent producer store other records twice](bugs/large-record-duplicates-rdkafka.md) | open |
 | [Edits behind a malformed one kept their memory, until the node answered nobody](bugs/bad-edit-leaks-memory.md) | fixed |
 | [After the clock was set back, files of expired records weren't deleted](bugs/clock-set-back-keeps-files.md) | fixed |
 | [A malformed DescribeConfigs left its node answering nobody](bugs/bad-describe-configs-wedges-node.md) | fixed |
 | [A malformed OffsetDelete blocked its token's requests about groups](bugs/bad-offset-delete-blocks-groups.md) | fixed |
 | [Through a gateway, quiet partitions had no end while another was busy](bugs/gateway-hides-the-end.md) | fixed |
 | [A failover or a topic's deletion stopped librdkafka's idempotent producer for good](bugs/kb22-rdkafka-unknown-producer.md) | fixed |
+| [Appends wait for an owner that their client can't reach](bugs/kb25-unreachable-owner.md) | settled |
+| [Ledgers don't age on a node that never runs for three minutes](bugs/kb26-short-runs-age-nothing.md) | settled |
+| [kafkajs and Sarama rebalance, and read records again, when their group changes its node](bugs/kb31-rejoin-at-a-new-coordinator.md) | settled |
+| [A healthy node that is held up for a second is evicted](bugs/kb32-healthy-nodes-evicted.md) | settled |
+| [A record that is too large can make librdkafka's idempotent producer store other records twice](bugs/large-record-duplicates-rdkafka.md) | settled |
 | [A very long name with many partitions stalled shared threads](bugs/long-illegal-name-stalls-threads.md) | fixed |
 | [Idle fetch sessions had their node evicted](bugs/idle-sessions-evict-node.md) | fixed |
 | [Producers that hung up together stalled a gateway's appends](bugs/hang-ups-stall-gateway.md) | fixed |
 | [DescribeLogDirs requests of closed connections piled up](bugs/abandoned-log-dirs-pile-up.md) | fixed |
+| [A stored record with millions of headers exhausts a Java reader's heap](bugs/many-headers-exhaust-readers.md) | settled |
 | [Asking for `__consumer_offsets` made an empty topic of that name](bugs/offsets-topic-is-a-decoy.md) | fixed |
+| [librdkafka's repeat of an older commit undid a confirmed one](bugs/rdkafka-repeats-older-commit.md) | settled |
+| [librdkafka's idempotent producer stores records twice once any of its records has timed out](bugs/rdkafka-timeout-stores-twice.md) | settled |
 | [Strangers with wrong tokens locked tenants out of a secure gateway](bugs/wrong-tokens-lock-gateway.md) | fixed |
 | [A stranger's TLS hellos at the peer port had a healthy node evicted](bugs/tls-hellos-evict-nodes.md) | fixed |
 | [The news of huge commits filled the heap, and had nodes evicted](bugs/commit-news-outlives-request.md) | fixed |
@@ -74,7 +78,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A late change acted once its partition had come back to the node](bugs/late-change-meets-returning-partition.md) | fixed |
 | [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | partly fixed |
 | [A restore gives up a moved ledger whose holders aren't running](bugs/moved-ledger-of-absent-node.md) | partly fixed |
-| [A stored record with millions of headers exhausts a Java reader's heap](bugs/many-headers-exhaust-readers.md) | open |
 | [While one topic has no owner, a Java producer with its own client id may not get at its healthy topics](bugs/named-producer-held-up.md) | partly fixed |
 | [An older store is believed while all who know better are away](bugs/older-store-unnoticed.md) | open |
 | [An overwrite of the file being written is missed if it falls within one of the node's own writes](bugs/overwrite-within-a-write.md) | partly fixed |
@@ -87,11 +90,8 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A restart of the nodes forgets an edit's repeat over an older connection](bugs/older-repeat-forgotten.md) | open |
 | [A held deletion of records or commit acts although it was repeated over an older connection](bugs/older-repeat-of-trim-or-commit.md) | open |
 | [kafka-python's held heartbeats let its late commit reach a new topic](bugs/python-heartbeats-reach-new-topic.md) | open |
-| [librdkafka's repeat of an older commit undid a confirmed one](bugs/rdkafka-repeats-older-commit.md) | partly fixed |
-| [Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends](bugs/java-timeout-stores-twice.md) | partly fixed |
 | [After a group's move, librdkafka's admin client crashed when it listed the offsets, and can't change them](bugs/rdkafka-admin-crashes-after-move.md) | partly fixed |
 | [After a move, Sarama's admin client can't describe or list groups](bugs/sarama-admin-fails-after-move.md) | partly fixed |
-| [librdkafka's idempotent producer stores records twice once any of its records has timed out](bugs/rdkafka-timeout-stores-twice.md) | partly fixed |
 | [A reader couldn't tell that its topic had been deleted and had grown past its offset](bugs/reader-misses-new-topic.md) | fixed |
 | [A gateway repeats a request that no node can answer for 20 s](bugs/gateway-repeats-unanswerable.md) | partly fixed |
 | [A request behind a slow join can cost the connection](bugs/request-behind-join-closes.md) | partly fixed |
@@ -100,6 +100,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Splits and failovers wait for half of the nodes after the store restarts or elects](bugs/restarted-store-waits-for-nodes.md) | open |
 | [After a new epoch, every move refused a healthy kafkajs consumer's join](bugs/restored-cluster-refuses-kafkajs-joins.md) | fixed |
 | [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
+| [Sarama loses its connection when its group returns to a node that it is fetching from](bugs/sarama-eof-when-group-returns.md) | open |
 | [A wiped store is seeded again if every process that is asked is empty too](bugs/second-ring-beside-unlisted-nodes.md) | open |
 | [A slow failover made librdkafka's group rebalance and skip records](bugs/slow-failover-skips-rdkafka.md) | partly fixed |
 | [On links of 50 Mbit/s or less, heirs are evicted as they take over](bugs/slow-link-evicts-heirs.md) | open |

@@ -1,6 +1,6 @@
 # Clients of one token can keep each other's large requests waiting
 
-Status: partly fixed.
+Status: settled.
 
 **Found by** the developers who [shared memory out by token](kb27-one-token-holds-the-memory.md).
 
@@ -14,8 +14,7 @@ With real processes and twelve long polls of 8 MB, an append of 200 kB with the 
 **Why the rest stays.** A server can't tell one such client from many, since a client can open any number of connections, and can give its requests any size. Each connection has to be given
 memory and some time before it shows itself to be slow. So with bounded memory, enough connections always delay the next one. Shares by address would help only against clients on other machines, and were not tried.
 
-**Test.** `TokenSharesTest.aFetchThatHasWaitedLongIsEndedOnlyWhenAnotherRequestNeedsItsMemory`, which failed without the fix, and `oneClientsStalledRequestsKeepNoOtherOfItsTokenWaiting`, which is expected to fail.
+**Test.** `TokenSharesTest.aFetchThatHasWaitedLongIsEndedOnlyWhenAnotherRequestNeedsItsMemory`, which failed without the fix, and `oneClientsStalledRequestsKeepAnotherOfItsTokenWaiting`.
 The heap of a small gateway has [a file of its own](sessions-fill-small-gateway.md).
 
-Known issue: Clients that share a token, and all clients of a cluster without security, can keep each other's large requests, fetches and lists waiting, by leaving large requests unfinished or responses unread.
-Each such connection is closed after about 2 s, but many of them add up. Give each application its own token.
+**How it was settled.** A real Kafka 4.4 has no limit on that memory by default. With one, a single stalled request kept another client waiting for all of the 9 s that it was watched, as `KafkaFaultsIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#waits-and-addresses), and the tests assert it.

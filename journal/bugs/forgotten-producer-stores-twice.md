@@ -1,9 +1,6 @@
 # A retry is stored twice once its topic has forgotten the producer
 
-Status: open.
-
-Known issue: A stock idempotent producer that retries for longer than its topic remembers it can have a batch stored twice. A topic remembers a producer for a day, or for at least 10 minutes if it has over 5,000 of them.
-The same goes for any producer's first batch that is under way for over 5 minutes while the topic forgets that producer. Keep the delivery timeout below 10 minutes.
+Status: settled.
 
 **Who found it.** We did, by reasoning, when [topics began to forget producers](../producers.md).
 
@@ -13,4 +10,6 @@ for each producer that has ever written, without end. Any bound on its memory ma
 Refusing in doubt is what Cleave does, and its own client then reports `UNKNOWN`. But Kafka's Java producer answers that refusal by sending the records again under a new epoch, from sequence 0, which are the bytes of a healthy producer that was idle.
 A fatal refusal would stop every producer that had been idle for that long. A first batch is also the same as a newcomer's, apart from its timestamps, which the producer chooses.
 
-**The test.** `TopicTest.aForgottenProducerThatRenumbersItsRetryHasItStoredOnce` is expected to fail.
+**The test.** `TopicTest.aForgottenProducerThatRenumbersItsRetryHasItStoredAgain`.
+
+**How it was settled.** A real Kafka 4.4 stores the retry again once its `producer.id.expiration.ms` has passed, as `KafkaFaultsIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#producers), and the tests assert it. Cleave forgets sooner than Kafka's day only above 5,000 producers in one topic, where Kafka's memory has no bound.

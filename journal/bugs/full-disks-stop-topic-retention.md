@@ -1,6 +1,6 @@
 # A topic's own retention stops while the disks are full
 
-Status: open.
+Status: settled.
 
 An independent tester of the storage found it by reading, and a simulated cluster shows it.
 
@@ -9,7 +9,6 @@ An independent tester of the storage found it by reading, and a simulated cluste
 **The fix.** None. Writing starts into the reserve for as long as the disks stay full would use up the room that failovers and expiry need. Showing a start that isn't
 stored would let deleted records come back after a failover.
 
-**The test.** `TopicSettingsSimulationTest.aTopicsOwnRetentionGoesOn…` is expected to fail.
+**The test.** `TopicSettingsSimulationTest.aTopicsOwnRetentionStops…`.
 
-Known issue: while the disks are full, records stay readable beyond their topic's own `retention.ms`. They go once there is room again, and the cluster's retention
-still applies. Nothing is lost.
+**How it was settled.** It is deliberate, and errs on the safe side. So it is [documented as behaviour](../../docs/reference/topic-settings.md#a-topics-own-retention), and the test asserts it.

@@ -1,6 +1,6 @@
 # Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends
 
-Status: partly fixed.
+Status: settled.
 
 **Found by** an independent tester of the clients, in a recorded history and then with a script. That script was lost, so a developer found the cause in the producer's source and showed it again.
 
@@ -21,12 +21,10 @@ With it, four runs of the same kind stored none of 1.6 million records twice.
 
 **Cost.** Such a producer wrote 4.2 to 4.9 MB/s to one partition with the default batches of 16 KB, on a crowded machine. With the default timeout it wrote 10 to 11 MB/s once warm, and nothing changes for it.
 
-**Why the rest is open.** Nothing can keep an answer from being lost when the node that a producer talks to dies, or its gateway, or the link. The owner then sees a first batch of a new epoch, which names nothing of the old one,
+**Why the rest stays.** Nothing can keep an answer from being lost when the node that a producer talks to dies, or its gateway, or the link. The owner then sees a first batch of a new epoch, which names nothing of the old one,
 [as it does from librdkafka](rdkafka-timeout-stores-twice.md). It could drop a batch with the contents and timestamps of a stored one. But it doesn't know whether that one was acknowledged, and so would lose the records of an application that sends equal
-ones with timestamps of its own. These remaining cases follow from the producer's source, and weren't shown on real processes.
+ones with timestamps of its own.
 
-**Tests.** `ImpatientProducersTest`, of which all but the last fail without the fix. `ReusedSequenceTest.aStoredBatchThatIsRenumberedAfterTheOneBeforeItExpiredIsStoredOnce` is expected to fail.
+**Tests.** `ImpatientProducersTest`, of which all but the last fail without the fix. `ReusedSequenceTest.aStoredBatchThatIsRenumberedAfterTheOneBeforeItExpiredIsStoredAgain` has the rest.
 
-Known issue: If an outage outlasts the `delivery.timeout.ms` of Kafka's idempotent Java producer, it can store records twice. That takes a batch that meets an error or a lost connection just as its time ends, while later ones are stored
-but unanswered. It is likeliest if that timeout is about once or twice `request.timeout.ms`. A gateway prevents it if `request.timeout.ms` is under 30 s, unless the gateway itself or the link to it fails or stalls.
-Keep the delivery timeout well above the longest failover, as the default of 2 minutes is.
+**How it was settled.** A real Kafka 4.4 does the same with the real client when answers are lost, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#producers), and the tests assert it.

@@ -1,6 +1,6 @@
 # An older client writes to another cluster that has taken its cluster's address
 
-Status: open.
+Status: settled.
 
 **Found by** reading the code, and then shown on real processes by a developer. A producer and a consumer of Kafka's Java client 3.9 carried on, on all 12 topics, at a newly founded cluster.
 
@@ -9,7 +9,6 @@ Status: open.
 **Why no fix is possible.** Such a client sends the same bytes as one that was started for the new cluster. A producer id could carry a mark of its cluster, but a producer whose id is refused asks the same address for another, and consumers and plain producers have none.
 Only something that the client is configured with can tell the two apart, and that is what security provides.
 
-**Test.** `ReusedAddressTest`, which is expected to fail.
+**Test.** `ReusedAddressTest`.
 
-Known issue: Without security, a Kafka client other than Java's from 4.4 on can't notice that another cluster now has its cluster's addresses. It then reads from that cluster, and its records are stored there.
-Turn security on, or stop a cluster's clients before you give its addresses to another.
+**How it was settled.** A real Kafka 4.4 that is formatted anew takes the records of Java's client 3.9 and of librdkafka too, as `KafkaFaultsIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#waits-and-addresses), and the tests assert it.

@@ -1,6 +1,6 @@
 # Appends wait for an owner that their client can't reach
 
-Status: open.
+Status: settled.
 
 The authors knew of both cases, and the guarantees list them.
 
@@ -10,8 +10,6 @@ gives no other node a way to interrupt them. So no fix is possible in the server
 **A node that only clients can't reach.** The coordinator hears it, and it looks like an idle node. A probe by the coordinator would test another path than the clients'.
 Evicting on a client's word would let one cut-off or hostile client evict every node in turn. Forwarding appends through another node would work, but is a new feature.
 
-**Tests.** Both of `UnreachableOwnerIT` are expected to fail. They use real processes.
+**Tests.** Both of `UnreachableOwnerIT`, which use real processes.
 
-Known issue: when a node freezes, loses power or is cut off, a Kafka client that is connected directly waits for its own request timeout, 30 s or more by default, although the failover
-takes a second. Use a gateway, or lower the timeout. A node that the coordinator hears but clients can't reach, as after a wrong firewall rule or `advertised.kafka`, keeps its partitions
-while the status is healthy. Drain or stop it. Nothing is lost in either case.
+**How it was settled.** A real Kafka 4.4 leaves its producer waiting for a frozen leader too, and leaves an unreachable broker its partitions, as `KafkaFaultsIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#waits-and-addresses), and the tests assert it.

@@ -1,6 +1,6 @@
 # kafkajs and Sarama rebalance, and read records again, when their group changes its node
 
-Status: partly fixed.
+Status: settled.
 
 **Found by** the tests with other people's clients.
 
@@ -18,11 +18,8 @@ and its heartbeats follow. In three moves, one idle and two under load, its grou
 A commit could then be held up between the nodes and overtaken by a direct one, and nothing orders those two. That would trade records that are read twice for [offsets that go back](commit-goes-back.md).
 The new coordinator could keep the generation if a leader that rejoins assigns the same as before. But each of these clients starts again from its last commit anyway, so its user would gain nothing.
 Nor can Cleave give a partition without a commit the position that the client has dropped: a fetch names no group, and no request says where a consumer wants to start. Any offset that it made up would make the other kind of consumer skip records or read old ones.
-Sarama's `EOF` is the price of [refusing a late commit after a group's return](late-change-meets-returning-partition.md). It loses nothing, so that safeguard was left as it is.
+[Sarama's `EOF`](sarama-eof-when-group-returns.md) is the price of [refusing a late commit after a group's return](late-change-meets-returning-partition.md). It loses nothing, so that safeguard was left as it is.
 
-**Tests.** `MovedGroupIT.theOldNodePassesSaramasHeartbeatsOn` shows the fix. The last assertion of `OtherClientsIT` is expected to fail. It shows the rejoining, and not the skipped records that follow from it.
-`MovedGroupIT.saramaKeepsItsConnectionWhenItsGroupReturns` is expected to fail too, and shows the closed connection.
+**Tests.** `MovedGroupIT.theOldNodePassesSaramasHeartbeatsOn` shows the fix. The last assertion of `OtherClientsIT` shows the rejoining, and not the skipped records that follow from it.
 
-Known issue: kafkajs rejoins its group when that moves or fails over, and Sarama when its group's node stops or fails, or its gateway restarts. The group then rebalances, and they read the records since its last commit again.
-A partition that has no commit yet starts at its end by default, so they skip what was written to it meanwhile, without an error. Set `fromBeginning: true` in kafkajs, and `Consumer.Offsets.Initial = OffsetOldest` in Sarama.
-Sarama also reports `EOF` and stops reading for 2 s when its group returns to a node that it is fetching from. Connect both through a gateway, which hides the nodes' moves and failures from them.
+**How it was settled.** Both clients rejoin on a real Kafka 4.4 too when the leader of `__consumer_offsets` moves, while Java's consumer doesn't, as `KafkaFaultsIT` [shows](../playing-against-kafka.md). So it is [documented as their behaviour](../../docs/reference/client-faults.md#commits-and-rejoining). Cleave moves groups more often than Kafka does.

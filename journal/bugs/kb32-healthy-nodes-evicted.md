@@ -1,6 +1,6 @@
 # A healthy node that is held up for a second is evicted
 
-Status: open.
+Status: settled.
 
 The authors saw it in [runs at scale](../runs-at-scale.md), on saturated machines and in cold starts.
 
@@ -10,7 +10,6 @@ No detector can keep that promise and also spare every such node. A machine that
 Evictions that had other causes were mended: of [heirs as the store returned](heirs-evicted-as-store-returns.md), of [busy heirs](busy-heirs-evicted.md) and [by one request](one-produce-evicts-node.md).
 Two losses of a silent, hot machine took 2.7 and 5.2 s at 400 nodes. That can't be repeated on one machine, and wasn't.
 
-**Test.** `MachineHealthTest.aHealthyNodeThatIsHeldUp…` is expected to fail.
+**Test.** `MachineHealthTest.aHealthyNodeThatIsHeldUp…`.
 
-Known issue: a node on an overloaded machine that is silent for longer than `node.timeout`, 1 s by default, is evicted although it is healthy. Its topics wait for about a second more,
-it joins again by itself, and nothing is lost. Leave the machines some spare CPU, or raise `node.timeout`, which slows real failovers. In a cluster of hundreds of nodes, a silent machine's failover has taken up to 5 s.
+**How it was settled.** It is the price of failing over in a second, and loses nothing. So it is [documented as behaviour](../../docs/concepts/failover.md#detecting-a-failure), and the test asserts it.

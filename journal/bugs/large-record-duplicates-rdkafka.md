@@ -1,6 +1,6 @@
 # A record that is too large can make librdkafka's idempotent producer store other records twice
 
-Status: open.
+Status: settled.
 
 **Found by** an independent tester of the clients, and then traced by a developer.
 
@@ -16,7 +16,6 @@ Holding the refusal back only moves the moment, since no node knows when the pro
 The owner of the valid record then gets the first batch of a new epoch, which names nothing of the old one. It gets the same bytes if its answer did arrive, and the application sends equal records with equal timestamps.
 Dropping that batch would lose acknowledged records in the second case. Refusing it makes librdkafka raise its epoch again, or stop.
 
-**Test.** `ReusedSequenceTest.aStoredBatchThatIsRenumberedAfterAnotherWasTooLargeIsStoredOnce`, which is expected to fail.
+**Test.** `ReusedSequenceTest.aStoredBatchThatIsRenumberedAfterAnotherWasTooLargeIsStoredAgain`.
 
-Known issue: If a record of librdkafka's idempotent producer is refused for good, for example as too large, just while an answer to another of its appends is lost, that other append can be stored twice, and out of order. Kafka does the same.
-Keep the producer's `message.max.bytes` and `batch.size` below the topic's `max.message.bytes`, so that it refuses such records itself.
+**How it was settled.** A real Kafka 4.4 does the same, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#producers), and the tests assert it.

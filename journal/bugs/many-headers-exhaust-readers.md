@@ -1,6 +1,6 @@
 # A stored record with millions of headers exhausts a Java reader's heap
 
-Status: open.
+Status: settled.
 
 **Found by** an independent tester, as a lead from [a retry that ended a node](sarama-retry-kills-node.md). It then showed on real processes.
 
@@ -9,9 +9,9 @@ With that heap, `cleave topic consume` ended with `OutOfMemoryError`. Cleave's c
 
 **Cause.** Both parse records with Kafka's classes, which make three objects of each header of two bytes. The command uses Kafka's own consumer.
 
-**Why it is open.** Two fixes were considered, and neither was built. A parser of our own would help only Cleave's client. A limit on a batch's headers would refuse batches that are valid in Kafka's protocol,
+**Why it stays.** Two fixes were considered, and neither was built. A parser of our own would help only Cleave's client. A limit on a batch's headers would refuse batches that are valid in Kafka's protocol,
 and a fetch could still bring dozens of batches that each inflate to 16 MiB.
 
-Known issue: a compressed record with millions of empty headers, which can be sent in 16 KB, takes a Java reader hundreds of megabytes. With too small a heap, `cleave topic consume` ends with `OutOfMemoryError`, and Cleave's client logs that error and doesn't get the record. Nodes and gateways aren't affected, and nothing is lost. Give the reader more heap, or delete the records up to that one, and let only trusted tokens write to a topic.
+**Test.** `ManyHeadersTest`.
 
-**Test.** `ManyHeadersTest`, which is expected to fail.
+**How it was settled.** A real Kafka 4.4 stores and serves the same record, to the same parser, as `KafkaFaultsIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#waits-and-addresses), and the tests assert it.

@@ -1,6 +1,6 @@
 # librdkafka's repeat of an older commit undid a confirmed one
 
-Status: partly fixed.
+Status: settled.
 
 **Found by** a developer who looked elsewhere for the mistake behind [a refused commit that came back](refused-commit-comes-back.md).
 
@@ -30,13 +30,11 @@ consumers that assign their own partitions. With those guarded too, none of thei
 
 **Cost.** A consumer or an admin client that commits and then rewinds, both within 5 s of reconnecting, has the rewind refused, and must ask again later. The application may hear of the older commits' refusal, where it was told of a success.
 
-**Why the rest is open.** An older commit that follows a rewind is higher, and so looks like progress.
+**Why the rest stays.** An older commit that follows a rewind is higher, and so looks like progress.
 Delaying the answer to the greeting, so that the repeats are due first, wasn't built: in librdkafka's source a new commit can still pass those that waited for a
 coordinator. Refusing every commit for some seconds after each failover would close the gap, and would fail far more commits than it saves. Newer versions of librdkafka weren't tested.
 
-**Tests.** `RepeatedCommitsTest`, of which `afterReconnectingAnOlderCommitUndoesNoRewind` is expected to fail, and `MovedGroupIT.librdkafkasOlderCommitUndoesNoYoungerOneAfterItHasReconnected`,
+**Tests.** `RepeatedCommitsTest`, of which `afterReconnectingAHigherCommitIsTakenForProgressEvenAfterARewind` shows the rest, and `MovedGroupIT.librdkafkasOlderCommitUndoesNoYoungerOneAfterItHasReconnected`,
 which fails without the fix. They replace a test of the group's coordinator, which knows nothing of connections.
 
-Known issue: After a lost connection, librdkafka can send an older asynchronous commit behind a younger one. Cleave refuses it if it is the lower of the two, and comes over the same connection within
-5 s of reconnecting. Otherwise it undoes the younger one, although that was confirmed. So a rewind can be undone, and the next reader then skips the records that it should have read again. A real rewind that follows another commit in those 5 s, also an admin
-client's, is refused with `REBALANCE_IN_PROGRESS`. No record is lost. If you rewind, commit only synchronously, with `enable.auto.commit=false`.
+**How it was settled.** A real Kafka 4.4 does the same after a rewind, and also lets a lower commit undo a higher one, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#commits-and-rejoining), and the tests assert it.

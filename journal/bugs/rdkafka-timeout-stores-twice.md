@@ -1,6 +1,6 @@
 # librdkafka's idempotent producer stores records twice once any of its records has timed out
 
-Status: partly fixed.
+Status: settled.
 
 **Found by** an independent tester of the Kafka protocol, and then traced by a developer.
 
@@ -19,7 +19,6 @@ Refusing it only makes librdkafka raise its epoch again, or stop.
 
 A real Kafka 4.4 does the same. With the timeout at 6 s and its broker paused for 7 s, it stored 1,898, 0 and 580 of about 21,000 records twice in three runs, and none after a pause of 3 s.
 
-**Test.** `ReusedSequenceTest.aStoredBatchThatIsSentAgainUnderANewEpochIsStoredOnce`, which is expected to fail.
+**Test.** `ReusedSequenceTest.aStoredBatchThatIsSentAgainUnderANewEpochIsStoredAgain`.
 
-Known issue: If an outage outlasts librdkafka's `message.timeout.ms`, its idempotent producer can store records twice, also in other topics than the one that timed out.
-Keep that timeout well above the longest failover, as the default of 5 minutes is.
+**How it was settled.** A real Kafka 4.4 does the same, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So it is [documented as behaviour](../../docs/reference/client-faults.md#producers), and the tests assert it.

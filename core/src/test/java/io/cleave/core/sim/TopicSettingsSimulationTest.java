@@ -4,7 +4,6 @@ import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.knownbugs.KnownBug;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,7 +23,7 @@ class TopicSettingsSimulationTest {
     }
 
     @Test
-    void aTopicsOwnRetentionGoesOnWhileTheDisksAreFull() {
+    void aTopicsOwnRetentionStopsWhileTheDisksAreFull() {
         World world = new World(0, null);
         Cluster cluster = new Cluster(world, ClusterShape.plain());
         cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
@@ -38,9 +37,7 @@ class TopicSettingsSimulationTest {
         cluster.fakeLogs().fillDisks();
         world.runFor(20 * SECOND);
 
-        KnownBug.stillShows(
-                "full-disks-stop-topic-retention",
-                () -> assertThat(topic.isEmpty()).isTrue());
+        assertThat(topic.isEmpty()).isFalse();
     }
 
     private static void run(long seed, @Nullable Consumer<String> trace) {

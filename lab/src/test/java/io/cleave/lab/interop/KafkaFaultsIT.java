@@ -1,14 +1,19 @@
 package io.cleave.lab.interop;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 import static org.awaitility.Awaitility.await;
 
+import io.cleave.core.ring.Address;
 import io.cleave.lab.Needs;
 import io.cleave.lab.interop.GroupWire.Member;
 import io.cleave.lab.kafka.RawClient;
 import io.cleave.lab.kafka.Stock;
 import io.cleave.lab.os.Signal;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -48,29 +53,31 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Shows that a real Kafka's clients fare no better where docs/reference/client-faults.md says so, in the cases that need something
- * done to its brokers. Each test names the one that plays its steps against Cleave. The last two leave the cluster damaged.
+ * done to its brokers. Each test names the one that plays its steps against Cleave. Those that disturb the cluster most come last.
  */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Timeout(300)
 class KafkaFaultsIT {
+    private static final int SESSION_TIMEOUT_MS = 8000;
     private static final String SETTINGS = """
             producer.id.expiration.ms=1000
             producer.id.expiration.check.interval.ms=200
             broker.heartbeat.interval.ms=500
-            broker.session.timeout.ms=8000
-            """;
+            broker.session.timeout.ms=%d
+            """.formatted(SESSION_TIMEOUT_MS);
 
     private Path folder;
     private RealKafka kafka;
     private Session session;
 
     @BeforeAll
-    void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws IOException {
+    void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) throws Exception {
         Needs.interop();
         Needs.pythonModule("confluent_kafka", "python3-confluent-kafka");
         this.folder = folder;
-        kafka = new RealKafka(folder, 2, SETTINGS);
+        kafka = new RealKafka(folder, SETTINGS);
+        kafka.addBroker(host -> "");
         session = new Session(kafka.servers(), topic -> 1, Oracle.PREFIX);
         await().atMost(Stock.TIMEOUT)
                 .until(() -> session.admin.describeCluster().nodes().get().size() == 2);
@@ -151,9 +158,43 @@ class KafkaFaultsIT {
         }
     }
 
-    /** As in {@code UnreachableOwnerIT}. */
+    /** As in {@code UnreachableOwnerIT} and {@code TokenSharesTest}. By default Kafka doesn't limit the memory for requests at all. */
     @Test
     @Order(2)
+    void aBrokerThatClientsCannotReachKeepsItsPartitionsAndStalledRequestsKeepOthersWaiting() throws Exception {
+        int limit = 1 << 20;
+        Address third = kafka.addBroker(host -> """
+                advertised.listeners=PLAINTEXT://127.0.0.1:%d
+                socket.request.max.bytes=%d
+                queued.max.request.bytes=%d
+                """.formatted(host.metricsPort(), limit, limit));
+        await().atMost(Stock.TIMEOUT)
+                .until(() -> session.admin.describeCluster().nodes().get().size() == 3);
+        session.create(new NewTopic("unreachable", Map.of(0, List.of(3, 1))));
+        await().atMost(Stock.TIMEOUT).ignoreExceptions().until(() -> leaderOf("unreachable") == 3);
+
+        try (Socket stalled = new Socket(third.host(), third.port());
+                Socket honest = new Socket(third.host(), third.port())) {
+            RawClient client = new RawClient(honest);
+            client.call(TopicWire.metadataRequest("unreachable"), new MetadataResponseData());
+            stalled.getOutputStream()
+                    .write(ByteBuffer.allocate(100).putInt(limit).array());
+            honest.setSoTimeout(SESSION_TIMEOUT_MS + 1000);
+
+            // The first few may overtake the stalled one.
+            assertThatExceptionOfType(SocketTimeoutException.class).isThrownBy(() -> {
+                for (int i = 0; i < 100; i++) {
+                    client.call(TopicWire.metadataRequest("unreachable"), new MetadataResponseData());
+                    Thread.sleep(100);
+                }
+            });
+        }
+        assertThat(leaderOf("unreachable")).isEqualTo(3);
+    }
+
+    /** As in {@code UnreachableOwnerIT}. */
+    @Test
+    @Order(3)
     void aProducerGoesOnWaitingForAFrozenLeaderThatHasBeenReplaced() throws Exception {
         create("frozen", 2, 1).close();
         Map<String, Object> settings = Map.of("bootstrap.servers", session.servers, "request.timeout.ms", 100_000);
@@ -170,13 +211,14 @@ class KafkaFaultsIT {
 
             await().during(Duration.ofSeconds(3)).atMost(Stock.TIMEOUT).until(() -> !append.isDone());
         } finally {
+            Signal.CONTINUE.send(kafka.pidOf(2));
             producer.close(Duration.ZERO);
         }
     }
 
     /** As in {@code ReusedAddressTest}. */
     @Test
-    @Order(3)
+    @Order(4)
     void olderClientsWriteToTheNextClusterAtTheirAddress() throws Exception {
         create("reused", 1).close();
         try (Program librdkafka = Program.librdkafka(session.servers, "acks=all");
@@ -186,7 +228,7 @@ class KafkaFaultsIT {
             assertThat(librdkafka.order("flush")).isEqualTo("before");
             assertThat(java.order("reused before")).isEqualTo("sent");
 
-            kafka.foundAnew(1);
+            kafka.foundAnew();
 
             librdkafka.order("send reused librdkafka");
             assertThat(librdkafka.order("flush")).isEqualTo("librdkafka");

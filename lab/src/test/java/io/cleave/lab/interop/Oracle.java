@@ -51,7 +51,7 @@ final class Oracle {
         // The scripts' single requests aren't repeated, so a busy machine mustn't cause failovers of its own.
         ClusterSpec spec =
                 ClusterSpec.ofNodes(4).withStoreMembers(1).withPartitions(1).with(Setting.NODE_TIMEOUT, "10m");
-        try (RealKafka kafka = new RealKafka(folder.resolve("kafka"));
+        try (RealKafka kafka = new RealKafka(folder.resolve("kafka"), "");
                 Stock cleave = new Stock(LocalCluster.start(folder.resolve("cleave"), spec))) {
             cleave.cluster().startGateway();
             for (Script script : scripts) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.cleave.core.group.GroupIds;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.HashRange;
 import io.cleave.lab.Needs;
 import io.cleave.lab.cluster.ClusterSpec;
@@ -131,8 +130,8 @@ class OtherClientsIT {
                 rebalanced.add(copier);
             }
         }
-        KnownBug.stillShows(
-                "kb31-rejoin-at-a-new-coordinator", () -> assertThat(rebalanced).isEmpty());
+        // They do so on Kafka too, as KafkaFaultsIT shows.
+        assertThat(rebalanced).isNotEmpty();
     }
 
     /** All the groups and targets lie in the routing partition that is split. */

@@ -2,6 +2,7 @@ package io.cleave.lab.interop;
 
 import static org.awaitility.Awaitility.await;
 
+import io.cleave.core.ring.Address;
 import io.cleave.lab.cluster.Host;
 import io.cleave.lab.cluster.LoopbackHosts;
 import io.cleave.lab.kafka.Stock;
@@ -11,7 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.Function;
 import org.apache.kafka.common.Uuid;
 
 /** Apache Kafka. Its brokers are numbered from 1, and the first is also the controller. */
@@ -33,35 +34,34 @@ final class RealKafka implements AutoCloseable {
     private final LoopbackHosts claims = new LoopbackHosts();
     private final Path folder;
     private final String moreSettings;
-    private final List<Host> hosts;
+    private final Host first = claims.claim("kafka-1");
     private final List<Process> processes = new ArrayList<>();
+    private Uuid cluster;
 
-    RealKafka(Path folder) throws IOException {
-        this(folder, 1, "");
-    }
-
-    /** @param moreSettings lines that take precedence */
-    RealKafka(Path folder, int brokers, String moreSettings) throws IOException {
+    /** @param moreSettings lines for every broker, which take precedence */
+    RealKafka(Path folder, String moreSettings) throws IOException {
         this.folder = folder;
         this.moreSettings = moreSettings;
-        hosts = IntStream.rangeClosed(1, brokers)
-                .mapToObj(id -> claims.claim("kafka-" + id))
-                .toList();
-        foundAnew(brokers);
+        foundAnew();
     }
 
-    /** Kills the cluster, if it runs, and starts another at the first so many of its addresses. */
-    void foundAnew(int brokers) throws IOException {
+    /** Kills the cluster, if it runs, and starts another of one broker at its address. */
+    void foundAnew() throws IOException {
         kill();
-        Uuid cluster = Uuid.randomUuid();
-        for (int id = 1; id <= brokers; id++) {
-            processes.add(start(id, cluster));
-        }
+        cluster = Uuid.randomUuid();
+        start(first, "");
+    }
+
+    /** Returns where it will listen. */
+    Address addBroker(Function<Host, String> ownSettings) throws IOException {
+        Host host = claims.claim("kafka-" + (processes.size() + 1));
+        start(host, ownSettings.apply(host));
+        return new Address("127.0.0.1", host.kafkaPort());
     }
 
     /** The first broker's address. */
     String servers() {
-        int port = hosts.get(0).kafkaPort();
+        int port = first.kafkaPort();
         await().atMost(Stock.TIMEOUT).until(() -> !LoopbackHosts.isFree(port));
         return "127.0.0.1:" + port;
     }
@@ -76,26 +76,28 @@ final class RealKafka implements AutoCloseable {
         claims.close();
     }
 
-    private Process start(int id, Uuid cluster) throws IOException {
+    private void start(Host host, String ownSettings) throws IOException {
+        int id = processes.size() + 1;
         Path home = Files.createDirectories(folder.resolve("%s-broker-%d".formatted(cluster, id)));
-        int controller = hosts.get(0).metricsPort();
+        int controller = first.metricsPort();
         Path settings = Files.writeString(
                 home.resolve("server.properties"),
                 SETTINGS.formatted(
                         id == 1 ? "broker,controller" : "broker",
                         id,
-                        hosts.get(id - 1).kafkaPort(),
+                        host.kafkaPort(),
                         id == 1 ? ",CONTROLLER://127.0.0.1:" + controller : "",
                         controller,
                         home.resolve("data"),
-                        moreSettings));
+                        moreSettings + ownSettings));
         // That feature would add a setting to every topic.
         String format = "format --cluster-id=%s --config %s --feature eligible.leader.replicas.version=0"
                 .formatted(cluster, settings);
         Programs.run(KafkaTool.command("kafka.tools.StorageTool", List.of(format.split(" "))), "");
-        return Programs.startTied(new ProcessBuilder(KafkaTool.command("kafka.Kafka", List.of(settings.toString())))
-                .redirectErrorStream(true)
-                .redirectOutput(home.resolve("log").toFile()));
+        processes.add(
+                Programs.startTied(new ProcessBuilder(KafkaTool.command("kafka.Kafka", List.of(settings.toString())))
+                        .redirectErrorStream(true)
+                        .redirectOutput(home.resolve("log").toFile())));
     }
 
     private void kill() {

@@ -234,7 +234,7 @@ class MovedGroupIT {
             } while (error == Errors.COORDINATOR_LOAD_IN_PROGRESS || error == Errors.NOT_COORDINATOR);
 
             KnownBug.stillShows(
-                    "kb31-rejoin-at-a-new-coordinator",
+                    "sarama-eof-when-group-returns",
                     () -> assertThatNoException().isThrownBy(() -> member.fetch(topic)));
         }
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.cleave.client.CleaveClient;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.ServerProcess;
@@ -13,6 +12,7 @@ import io.cleave.server.config.Setting;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -24,12 +24,11 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(180)
 class UnreachableOwnerIT {
     private static final String TOPIC = "orders";
-    private static final String BUG = "kb25-unreachable-owner";
     private static final String DEAD_END = "127.0.0.1:1";
     private static final Duration FAILOVERS = Duration.ofSeconds(4);
 
     @Test
-    void aStockProducerGoesOnOnceAFrozenOwnerHasAnHeir(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
+    void aStockProducerGoesOnWaitingForAFrozenOwnerThatHasAnHeir(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
             throws Exception {
         ClusterSpec spec = ClusterSpec.ofNodes(4).withMachines(4).withStoreMembers(1);
         try (Stock stock = new Stock(LocalCluster.start(folder, spec));
@@ -41,13 +40,13 @@ class UnreachableOwnerIT {
             var append = producer.send(new ProducerRecord<>(TOPIC, "after"));
             client.append(TOPIC, new byte[1]).join();
 
-            KnownBug.stillShows(BUG, () -> assertThat(append).succeedsWithin(FAILOVERS));
+            assertThat(append).failsWithin(FAILOVERS).withThrowableOfType(TimeoutException.class);
             producer.close(Duration.ZERO);
         }
     }
 
     @Test
-    void anAppendGoesOnWhenOnlyClientsCannotReachItsOwner(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+    void anAppendWaitsWhenOnlyClientsCannotReachItsOwner(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
         try (Stock stock = Stock.start(folder)) {
             ServerProcess node = stock.cluster().node(0);
             node.kill();
@@ -66,7 +65,7 @@ class UnreachableOwnerIT {
 
             try (var producer = stock.producer(Map.of())) {
                 var append = producer.send(new ProducerRecord<>(topic, "record"));
-                KnownBug.stillShows(BUG, () -> assertThat(append).succeedsWithin(FAILOVERS));
+                assertThat(append).failsWithin(FAILOVERS).withThrowableOfType(TimeoutException.class);
                 producer.close(Duration.ZERO);
             }
         }

@@ -3,7 +3,6 @@ package io.cleave.server.kafka.produce;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.PartitionRef;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
@@ -20,7 +19,7 @@ class ManyHeadersTest {
 
     /** Cleave's client and the command line both parse records with Kafka's classes, as this does. */
     @Test
-    void aStoredBatchTakesItsReaderLittleMoreMemoryThanItInflatesTo() {
+    void aBatchOfEmptyHeadersIsStoredThoughItTakesItsReaderFarMoreMemoryThanItInflatesTo() {
         Header[] headers = new Header[HEADERS];
         Arrays.fill(headers, new RecordHeader("", new byte[0]));
         MemoryRecords batch =
@@ -29,8 +28,7 @@ class ManyHeadersTest {
 
         long allocated = isStored ? bytesAllocatedToRead(batch) : 0;
 
-        KnownBug.stillShows(
-                "many-headers-exhaust-readers", () -> assertThat(allocated).isLessThan(10 * INFLATED_BYTES));
+        assertThat(allocated).isGreaterThan(10 * INFLATED_BYTES);
     }
 
     private static long bytesAllocatedToRead(MemoryRecords batch) {

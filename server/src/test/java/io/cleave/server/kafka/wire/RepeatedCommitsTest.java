@@ -5,7 +5,6 @@ import static org.apache.kafka.common.protocol.Errors.NONE;
 import static org.apache.kafka.common.protocol.Errors.REBALANCE_IN_PROGRESS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.netty.buffer.ByteBuf;
@@ -141,14 +140,13 @@ class RepeatedCommitsTest implements ConnectionHandler {
 
     /** The commit of 20 was lost with the earlier connection. Its repeat is the same request as a new commit of 20. */
     @Test
-    void afterReconnectingAnOlderCommitUndoesNoRewind() {
+    void afterReconnectingAHigherCommitIsTakenForProgressEvenAfterARewind() {
         correlationId = AFTER_AN_EARLIER_CONNECTION;
         assertThat(commit(5)).isEqualTo(NONE);
 
         commit(20);
 
-        KnownBug.stillShows(
-                "rdkafka-repeats-older-commit", () -> assertThat(stored).isEqualTo(5));
+        assertThat(stored).isEqualTo(20);
     }
 
     private void isToldToTryAgain(long offset) {

@@ -2,7 +2,6 @@ package io.cleave.server.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.topic.Append;
 import java.nio.charset.StandardCharsets;
 import java.util.stream.Stream;
@@ -42,12 +41,12 @@ class ReusedSequenceTest {
 
     /** To the node, this second send is the retry in the test above. */
     @Test
-    void anotherSendWithTheSameNumbersAndContentsIsStoredOrRefused() {
+    void anotherSendWithTheSameNumbersAndContentsIsTakenForARetry() {
         long first = send(0, "same").baseOffset();
 
         long second = send(0, "same").baseOffset();
 
-        KnownBug.stillShows("kafkajs-same-contents", () -> assertThat(second).isNotEqualTo(first));
+        assertThat(second).isEqualTo(first);
     }
 
     /** From Sarama, these would be retries. See {@link RebatchedRetryTest}. */
@@ -61,7 +60,7 @@ class ReusedSequenceTest {
 
     /** librdkafka does this to its unanswered batches once any of its records has timed out. */
     @Test
-    void aStoredBatchThatIsSentAgainUnderANewEpochIsStoredOnce() {
+    void aStoredBatchThatIsSentAgainUnderANewEpochIsStoredAgain() {
         SimpleRecord record = new SimpleRecord(0, new byte[1]);
         long first = calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 0, record))
                 .baseOffset();
@@ -69,14 +68,12 @@ class ReusedSequenceTest {
         var again = calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 1, 0, record));
 
         assertThat(again.errorCode()).isZero();
-        KnownBug.stillShows(
-                "rdkafka-timeout-stores-twice",
-                () -> assertThat(again.baseOffset()).isEqualTo(first));
+        assertThat(again.baseOffset()).isEqualTo(first + 1);
     }
 
     /** Java's producer does this to the batches behind one that meets an error just as its delivery timeout ends. */
     @Test
-    void aStoredBatchThatIsRenumberedAfterTheOneBeforeItExpiredIsStoredOnce() {
+    void aStoredBatchThatIsRenumberedAfterTheOneBeforeItExpiredIsStoredAgain() {
         SimpleRecord record = new SimpleRecord(0, new byte[1]);
         send(0, "expired");
         long first = calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 1, record))
@@ -86,14 +83,12 @@ class ReusedSequenceTest {
         var again = calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 1, 0, record));
 
         assertThat(again.errorCode()).isZero();
-        KnownBug.stillShows(
-                "java-timeout-stores-twice",
-                () -> assertThat(again.baseOffset()).isEqualTo(first));
+        assertThat(again.baseOffset()).isEqualTo(first + 1);
     }
 
     /** librdkafka does the same after any final refusal, such as that of a record that is too large. */
     @Test
-    void aStoredBatchThatIsRenumberedAfterAnotherWasTooLargeIsStoredOnce() {
+    void aStoredBatchThatIsRenumberedAfterAnotherWasTooLargeIsStoredAgain() {
         SimpleRecord record = new SimpleRecord(0, new byte[1]);
         SimpleRecord large = new SimpleRecord(0, new byte[Append.MAX_BATCH_BYTES]);
         long first = calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 0, 0, record))
@@ -104,9 +99,7 @@ class ReusedSequenceTest {
         var again = calls.produce(MemoryRecords.withIdempotentRecords(Compression.NONE, 7, (short) 1, 0, record));
 
         assertThat(again.errorCode()).isZero();
-        KnownBug.stillShows(
-                "large-record-duplicates-rdkafka",
-                () -> assertThat(again.baseOffset()).isEqualTo(first));
+        assertThat(again.baseOffset()).isEqualTo(first + 1);
     }
 
     private PartitionProduceResponse send(int sequence, String... values) {

@@ -3,7 +3,6 @@ package io.cleave.server.kafka.wire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.access.Scope;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.server.audit.AuditLog;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
@@ -84,16 +83,14 @@ class TokenSharesTest {
     }
 
     @Test
-    void oneClientsStalledRequestsKeepNoOtherOfItsTokenWaiting() {
+    void oneClientsStalledRequestsKeepAnotherOfItsTokenWaiting() {
         new Client("a").channel.writeInbound(frame(900 * KIB).writerIndex(40 * KIB));
         Client honest = new Client("a");
         ByteBuf large = frame(100 * KIB);
 
         honest.channel.writeInbound(large.readRetainedSlice(50 * KIB), large);
 
-        KnownBug.stillShows(
-                "clients-of-one-token-share-memory",
-                () -> assertThat(honest.started).hasSize(1));
+        assertThat(honest.started).isEmpty();
     }
 
     @Test
