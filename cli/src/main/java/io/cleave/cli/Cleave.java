@@ -20,9 +20,11 @@ import io.cleave.cli.split.SplitCommands;
 import io.cleave.cli.terminal.ExitCodes;
 import io.cleave.cli.terminal.KafkaAccess;
 import io.cleave.cli.terminal.Terminal;
+import io.cleave.cli.topic.FamilyCommands;
 import io.cleave.cli.topic.TopicCommands;
 import io.cleave.core.Release;
 import io.cleave.server.admin.api.AdminException;
+import io.cleave.server.process.JvmDefaults;
 import io.cleave.server.util.ConfigException;
 import java.util.ServiceLoader;
 import picocli.AutoComplete;
@@ -47,6 +49,7 @@ import picocli.CommandLine.ScopeType;
             RetentionCommands.class,
             NodeCommands.class,
             TopicCommands.class,
+            FamilyCommands.class,
             GroupCommands.class,
             RingCommands.class,
             FormatCommands.class,
@@ -78,6 +81,7 @@ public final class Cleave {
     private Cleave() {}
 
     public static void main(String[] args) {
+        JvmDefaults.apply();
         CommandStart.wasWithProcess();
         System.exit(commandLine().execute(args));
     }

@@ -14,6 +14,7 @@ import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.Relayed;
+import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Retention;
@@ -28,7 +29,9 @@ import io.cleave.server.metrics.Monitored;
 import io.cleave.server.metrics.Samples;
 import io.cleave.server.util.ConfigException;
 import io.cleave.server.util.IntervalLimiter;
+import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
@@ -115,7 +118,9 @@ public final class NodeRole implements Monitored, AutoCloseable {
     }
 
     private static boolean isOnLoopback(Config config) {
-        return config.nodeInfo().peer().host().startsWith("127.");
+        InetAddress literal = NetUtil.createInetAddressFromIpAddressString(
+                config.nodeInfo().peer().host());
+        return literal != null && literal.isLoopbackAddress();
     }
 
     public static NodeRole start(ProcessContext process) {
@@ -184,6 +189,10 @@ public final class NodeRole implements Monitored, AutoCloseable {
 
     public boolean expiryFails() {
         return logs.expiryFails();
+    }
+
+    public TurnedAway turnedAway() {
+        return front.turnedAway();
     }
 
     public LatencyTotal logWriteLatencies() {
