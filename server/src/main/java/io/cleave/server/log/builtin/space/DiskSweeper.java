@@ -13,6 +13,7 @@ import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.Rotation;
 import io.cleave.server.log.retention.Sweeper;
 import io.cleave.server.log.time.Scheduler;
+import io.cleave.server.loss.Losses;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ public final class DiskSweeper implements Sweeper {
     private final ChainStore chains;
     private final DistrustingBookie bookie;
     private final Entries store;
+    private final DiskWitness witness;
     private final Scheduler scheduler;
     private final Rotation rotation;
 
@@ -46,7 +48,7 @@ public final class DiskSweeper implements Sweeper {
 
     private long fileBegunAtNanos;
 
-    public DiskSweeper(int node, ChainStore chains, LocalBookie host, Scheduler scheduler) {
+    public DiskSweeper(int node, ChainStore chains, LocalBookie host, Losses losses, Scheduler scheduler) {
         this.node = node;
         this.scheduler = scheduler;
         rotation = new Rotation(scheduler);
@@ -55,6 +57,7 @@ public final class DiskSweeper implements Sweeper {
         this.chains = chains;
         bookie = host.bookie();
         store = bookie.store();
+        witness = new DiskWitness(node, store, losses);
     }
 
     @Override
@@ -63,11 +66,12 @@ public final class DiskSweeper implements Sweeper {
         Retention retention = table.retention();
         finishFileIfOlderThan(retention.grain());
         ChainLookup lookup = new ChainLookup(logIds, chains, scheduler);
-        forgetExpiredLedgers(retention.limitsSize() ? store.ledgers() : worthAskingAbout(retention, lookup), lookup);
+        forgetExpiredLedgers(
+                retention.limitsSize() ? store.ledgers() : worthAskingAbout(retention, lookup), lookup, table);
         if (retention.limitsSize()) {
             new SizeLimiter(node, table, chains, lookup, bookie, scheduler)
                     .dropOldest(keptStretches(retention, lookup));
-            forgetExpiredLedgers(store.ledgers(), lookup);
+            forgetExpiredLedgers(store.ledgers(), lookup, table);
             deleteEmptiedFiles(retention, lookup);
         }
         for (Map.Entry<FileId, Set<Long>> file :
@@ -94,10 +98,12 @@ public final class DiskSweeper implements Sweeper {
         return ledgers;
     }
 
-    private void forgetExpiredLedgers(Set<Long> ledgerIds, ChainLookup lookup)
+    private void forgetExpiredLedgers(Set<Long> ledgerIds, ChainLookup lookup, Table table)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
         for (long ledgerId : ledgerIds) {
-            if (lookup.hasExpired(ledgerId)) {
+            // In this order, since a log may be closed in between.
+            boolean expired = lookup.hasExpired(ledgerId);
+            if (!witness.showsALoss(ledgerId, lookup, table) && expired) {
                 bookie.delete(ledgerId);
             }
         }
