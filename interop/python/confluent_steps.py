@@ -49,7 +49,7 @@ def carry_out(client: Any, order: str, topic: str = "", value: str = "") -> str:
 
 def main(servers: str, pairs: str) -> None:
     settings: dict[str, object] = {"bootstrap.servers": servers, **dict(pair.split("=") for pair in pairs.split(","))}
-    client = Consumer({**settings, "on_commit": commit_ended}) if "group.id" in settings else Producer(settings)
+    client = Consumer(dict(settings, on_commit=commit_ended)) if "group.id" in settings else Producer(settings)
     for line in sys.stdin:
         print(carry_out(client, *line.split()), flush=True)
 
