@@ -22,7 +22,7 @@ import io.cleave.server.kafka.admin.RecordDeletions;
 import io.cleave.server.kafka.api.CoordinatorApis;
 import io.cleave.server.kafka.api.MetadataApi;
 import io.cleave.server.kafka.api.OwnerlessTopics;
-import io.cleave.server.kafka.order.Precedence;
+import io.cleave.server.kafka.order.Sender;
 import io.cleave.server.kafka.order.TopicTurns;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ApiVersionsApi;
@@ -78,10 +78,7 @@ final class ClientSession implements ConnectionHandler {
     /** The kernel takes a connection and its first bytes for a stopped process. */
     private final long earliestArrivalNanos;
 
-    // These are set before the first query.
-    private volatile long clientKey;
-    private volatile long connectedAtNanos;
-    private volatile long backlogNanos;
+    /** It is set before the first query. */
     private volatile Deletions.@Nullable Client deleter;
 
     // These belong to the connection's I/O thread.
@@ -92,7 +89,7 @@ final class ClientSession implements ConnectionHandler {
 
     private Optional<String> token = Optional.empty();
     private @Nullable Upstream acquired;
-    private final Precedence.Sender sender;
+    private final Sender sender;
     private final TopicTurns turns = new TopicTurns();
     private final ImpatientProducers impatient = new ImpatientProducers();
     private boolean hasAppended;
@@ -106,7 +103,7 @@ final class ClientSession implements ConnectionHandler {
     private @Nullable FetchRouter fetches;
     private @Nullable GroupRouter groups;
 
-    ClientSession(Upstreams upstreams, SingleBroker broker, PauseDetector pauses, Precedence.Sender sender) {
+    ClientSession(Upstreams upstreams, SingleBroker broker, PauseDetector pauses, Sender sender) {
         this.sender = sender;
         this.pauses = pauses;
         this.upstreams = upstreams;
@@ -151,16 +148,19 @@ final class ClientSession implements ConnectionHandler {
             return;
         }
         if (deleter == null) {
-            clientKey = sender.clientKey(request);
-            connectedAtNanos = request.lateness().followsGreeting() ? unansweredAtNanos : acceptedAtNanos;
-            backlogNanos = request.lateness().followsGreeting() ? 0 : acceptedAtNanos - earliestArrivalNanos;
-            deleter = upstream.deletions.newClient(connectedAtNanos - backlogNanos);
+            boolean followsGreeting = request.lateness().followsGreeting();
+            deleter = upstream.deletions.newClient(new Guest(
+                    sender.clientKey(request),
+                    ThreadLocalRandom.current().nextLong(),
+                    sender.server(),
+                    followsGreeting ? unansweredAtNanos : acceptedAtNanos,
+                    followsGreeting ? 0 : acceptedAtNanos - earliestArrivalNanos));
         }
         if (request.api().changesTopics()) {
             Retirable socket = request.lateness().retirable();
             upstream.onQueryThread(() -> upstream.deletions.changesTopics(deleter(), socket));
         }
-        var unused = sender.admit(request, task -> submit(upstream.queryEngine, request, task));
+        sender.admit(request, task -> submit(upstream.queryEngine, request, task));
         inTurn(upstream, request, () -> query(request, route));
     }
 
@@ -369,8 +369,7 @@ final class ClientSession implements ConnectionHandler {
     private Forwarder forwarder(Upstream upstream) {
         if (forwarder == null) {
             forwarder = upstream.newForwarder();
-            forwarder.actFor(
-                    new Guest(clientKey, ThreadLocalRandom.current().nextLong(), connectedAtNanos, backlogNanos));
+            forwarder.actFor(deleter().guest());
         }
         return forwarder;
     }

@@ -2,6 +2,7 @@ package io.cleave.core.format;
 
 import static io.cleave.core.format.Format.map;
 
+import io.cleave.core.ordering.OwnerClock;
 import io.cleave.core.proto.DirectoryProto;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.TopicOrder;
@@ -59,13 +60,9 @@ final class DirectoryMapper {
                     .setId(readEnds.id())
                     .addAllPartitions(map(readEnds.partitions(), DirectoryMapper::toProto));
         } else if (directory instanceof Directory.Told told) {
-            proto.setTold(NewsMapper.toProto(told));
+            proto.getToldBuilder().setId(told.id());
         } else if (directory instanceof Directory.Heard heard) {
-            proto.getHeardBuilder()
-                    .setId(heard.id())
-                    .setNode(heard.node())
-                    .setLiveNodes(heard.liveNodes())
-                    .setEcho(heard.echo());
+            proto.getHeardBuilder().setId(heard.id()).setNode(heard.node()).setLiveNodes(heard.liveNodes());
         } else if (directory instanceof Directory.PassedHeartbeat passed) {
             proto.getPassedHeartbeatBuilder()
                     .setId(passed.id())
@@ -124,13 +121,12 @@ final class DirectoryMapper {
             case ENDS ->
                 new Directory.Ends(
                         proto.getEnds().getId(), List.copyOf(proto.getEnds().getOffsetsList()));
-            case TOLD -> NewsMapper.fromProto(proto.getTold());
+            case TOLD -> new Directory.Told(proto.getTold().getId());
             case HEARD ->
                 new Directory.Heard(
                         proto.getHeard().getId(),
                         proto.getHeard().getNode(),
-                        proto.getHeard().getLiveNodes(),
-                        proto.getHeard().getEcho());
+                        proto.getHeard().getLiveNodes());
             case PASSED_HEARTBEAT ->
                 new Directory.PassedHeartbeat(
                         proto.getPassedHeartbeat().getId(),
@@ -193,6 +189,9 @@ final class DirectoryMapper {
         if (!order.settings().equals(TopicSettings.NONE)) {
             proto.setSettings(toProto(order.settings()));
         }
+        if (order.asker() != null) {
+            proto.setAsker(AskerMapper.toProto(order.asker()));
+        }
         return proto.build();
     }
 
@@ -206,7 +205,8 @@ final class DirectoryMapper {
                 fromProto(proto.getSettings()),
                 new SettingsEdit(
                         settingsIn(proto.getGivenList()),
-                        new TreeSet<>(map(proto.getRemovedList(), DirectoryMapper::settingWith))));
+                        new TreeSet<>(map(proto.getRemovedList(), DirectoryMapper::settingWith))),
+                proto.hasAsker() ? AskerMapper.fromProto(proto.getAsker()) : null);
     }
 
     private static DirectoryProto.TopicSettings toProto(TopicSettings settings) {
@@ -258,6 +258,9 @@ final class DirectoryMapper {
         if (!result.settings().equals(TopicSettings.NONE)) {
             proto.setSettings(toProto(result.settings()));
         }
+        if (!result.clock().equals(OwnerClock.NONE)) {
+            proto.setClock(AskerMapper.toProto(result.clock()));
+        }
         return proto.build();
     }
 
@@ -266,7 +269,8 @@ final class DirectoryMapper {
                 fromProto(proto.getOutcome()),
                 proto.hasTopic() ? fromProto(proto.getTopic()) : null,
                 proto.getToken(),
-                fromProto(proto.getSettings()));
+                fromProto(proto.getSettings()),
+                proto.hasClock() ? AskerMapper.fromProto(proto.getClock()) : OwnerClock.NONE);
     }
 
     private static DirectoryProto.TopicInfo toProto(TopicInfo topic) {
@@ -324,6 +328,7 @@ final class DirectoryMapper {
             case DISK_FULL -> DirectoryProto.Outcome.OUTCOME_DISK_FULL;
             case TOO_LARGE -> DirectoryProto.Outcome.OUTCOME_TOO_LARGE;
             case TOPIC_QUOTA_EXCEEDED -> DirectoryProto.Outcome.OUTCOME_TOPIC_QUOTA_EXCEEDED;
+            case LATE -> DirectoryProto.Outcome.OUTCOME_LATE;
             case UNKNOWN -> DirectoryProto.Outcome.OUTCOME_UNKNOWN;
             case NO_SUCH_TOPIC -> DirectoryProto.Outcome.OUTCOME_NO_SUCH_TOPIC;
             case ALREADY_EXISTS -> DirectoryProto.Outcome.OUTCOME_ALREADY_EXISTS;
@@ -347,6 +352,7 @@ final class DirectoryMapper {
             case OUTCOME_DISK_FULL -> Outcome.DISK_FULL;
             case OUTCOME_TOO_LARGE -> Outcome.TOO_LARGE;
             case OUTCOME_TOPIC_QUOTA_EXCEEDED -> Outcome.TOPIC_QUOTA_EXCEEDED;
+            case OUTCOME_LATE -> Outcome.LATE;
             case OUTCOME_UNKNOWN -> Outcome.UNKNOWN;
             case OUTCOME_NO_SUCH_TOPIC -> Outcome.NO_SUCH_TOPIC;
             case OUTCOME_ALREADY_EXISTS -> Outcome.ALREADY_EXISTS;

@@ -2,6 +2,8 @@ package io.cleave.server.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.ordering.Attempt;
+import io.cleave.core.ordering.ClientConnection;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -56,6 +58,12 @@ class FailedCallbackTest implements ChangeClaim {
     @Override
     public long ring() {
         return 0;
+    }
+
+    @Override
+    public Attempt attempt() {
+        return Attempt.arrivingAt(
+                System.nanoTime(), new ClientConnection(1, 1, System.nanoTime(), ClientConnection.Route.DIRECT));
     }
 
     @Override
