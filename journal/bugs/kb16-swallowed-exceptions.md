@@ -12,6 +12,9 @@ process if they throw (`FailStop.guarded`), as a thread would. Those were the wo
 The chains of futures that answer a node's Kafka requests now end in `KafkaRequest.fail`, which logs the exception and closes the connection, so the client tries again at once.
 That includes the controller's steps of a deletion, and a shared list of topics, whose failure would have stopped all later lists.
 
+Every request also has a deadline of 5 minutes, at which it is logged, gives its memory back and loses its connection. Appends had none, so enough forgotten ones would have stopped a node from reading.
+They get no timer, which would cost each append: their connection's check looks at the oldest once a second, and sets timers only for those that are open when it closes (`UnansweredRequestsTest`).
+
 **What is left.** Java has no hook for an exception in a future's callback, so each has to be wrapped. Single tasks and timers of the shared threads are not, nor are the callbacks inside a log's reads. Making every exception in a Netty task fatal
 would let any request that trips a bug end a node, which is worse.
 

@@ -2,6 +2,7 @@ package io.cleave.gateway;
 
 import io.cleave.client.internal.net.ClientLoop;
 import io.cleave.client.internal.transport.Guest;
+import io.cleave.core.Invariant;
 import io.cleave.gateway.api.DeleteRecordsCall;
 import io.cleave.gateway.api.Deletions;
 import io.cleave.gateway.api.DescribeLogDirsCall;
@@ -242,6 +243,7 @@ final class ClientSession implements ConnectionHandler {
 
     /** For a request that any node can serve, and whose answer names no node. A read is repeated freely, and a change never. */
     private static void passOn(Forwarder forwarder, KafkaRequest request, BooleanSupplier wasPaused) {
+        Invariant.check(request.api().target() == Api.Target.ANY_NODE, "only some nodes can serve this request");
         if (request.api().ordering() == Ordering.CHANGES_NOTHING) {
             forwarder.forward(
                     request,

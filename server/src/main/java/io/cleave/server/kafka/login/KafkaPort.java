@@ -3,7 +3,6 @@ package io.cleave.server.kafka.login;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
 import io.cleave.server.audit.AuditLog;
-import io.cleave.server.kafka.memory.IdleConnections;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.wire.Connection;
@@ -141,7 +140,7 @@ public final class KafkaPort implements AutoCloseable {
         unauthenticated.remove(channel);
         channel.closeFuture().addListener(closed -> connections.decrementAndGet());
         int free = limits.connections() - connections.incrementAndGet();
-        if (!makeRoom(principal, free)) {
+        if (!budgets.idle().makeRoom(principal, free)) {
             if (free < 0) {
                 refuse(channel);
             } else {
@@ -155,17 +154,6 @@ public final class KafkaPort implements AutoCloseable {
                                     ? connection.afterLogin(SaslAuthenticator.softwareOf(channel))
                                     : connection);
         }
-    }
-
-    /** Closes idle connections, if a new one would otherwise be refused. */
-    private boolean makeRoom(Principal principal, int free) {
-        IdleConnections idle = budgets.idle();
-        if (!principal.mayConnect(free)) {
-            // A limited token must leave as many free as it has. Either way it comes no nearer to using them up.
-            return idle.closeOldestOf(principal.name())
-                    || (idle.count() >= 2 && idle.closeOldest() && idle.closeOldest());
-        }
-        return free >= 0 || idle.closeOldest();
     }
 
     private void refuseTenant(Channel channel, Principal principal) {

@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.memory;
 
+import io.cleave.server.security.Principal;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -38,14 +39,22 @@ public final class IdleConnections {
         return all.size();
     }
 
+    /**
+     * Closes idle connections if a new one would otherwise be refused, and returns whether it may stay.
+     *
+     * @param free how many places are left with the new one, or less than 0
+     */
+    public boolean makeRoom(Principal principal, int free) {
+        if (!principal.mayConnect(free)) {
+            // A limited token must leave as many free as it has. Either way it comes no nearer to using them up.
+            return close(takeFirst(principal.name())) || (count() >= 2 && closeOldest() && closeOldest());
+        }
+        return free >= 0 || closeOldest();
+    }
+
     /** Returns false if none is idle. */
     public boolean closeOldest() {
         return close(takeFirst(null));
-    }
-
-    /** Returns false if none of the token's is idle. */
-    public boolean closeOldestOf(String token) {
-        return close(takeFirst(token));
     }
 
     private static boolean close(@Nullable Entry entry) {

@@ -202,7 +202,8 @@ public final class ProduceApi {
             if (awaited.isEmpty()) {
                 answerAsOwner(List.of());
             } else if (ticket == null) {
-                SlicedAppends.append(broker, request, withResumptions(checker.accepted()), this::answerOnceCompared);
+                SlicedAppends.append(
+                        broker, request, withResumptions(checker.accepted()), acks != 0, this::answerOnceCompared);
             } else {
                 relaying.relay(
                         new Relayed.Request(request.tags().ring(), ticket, checker.accepted()),

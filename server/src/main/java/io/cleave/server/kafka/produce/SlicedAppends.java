@@ -20,10 +20,12 @@ final class SlicedAppends {
     private final Broker broker;
     private final KafkaRequest request;
     private final List<Append> appends;
+    private final boolean isAwaited;
     private final List<Appended> results = new ArrayList<>();
     private final CompletableFuture<List<Appended>> done = new CompletableFuture<>();
 
-    private SlicedAppends(Broker broker, KafkaRequest request, List<Append> appends) {
+    private SlicedAppends(Broker broker, KafkaRequest request, List<Append> appends, boolean isAwaited) {
+        this.isAwaited = isAwaited;
         this.broker = broker;
         this.request = request;
         this.appends = appends;
@@ -37,14 +39,20 @@ final class SlicedAppends {
      * If slices are needed, call it within {@link KafkaRequest#inTurnOn}. The connection then starts no later request, which could
      * overtake one of them.
      *
+     * @param isAwaited false for a producer that wants no answer, and may well hang up at once
      * @param answer runs on the I/O thread
      */
-    static void append(Broker broker, KafkaRequest request, List<Append> appends, Consumer<List<Appended>> answer) {
+    static void append(
+            Broker broker,
+            KafkaRequest request,
+            List<Append> appends,
+            boolean isAwaited,
+            Consumer<List<Appended>> answer) {
         if (!areNeededFor(request)) {
             broker.append(request.tags().ring(), appends, results -> request.onIoThread(() -> answer.accept(results)));
             return;
         }
-        SlicedAppends slices = new SlicedAppends(broker, request, appends);
+        SlicedAppends slices = new SlicedAppends(broker, request, appends, isAwaited);
         request.onIoThread(() -> {
             request.inTurnAfter(slices.done, answer);
             slices.sendNext();
@@ -66,6 +74,9 @@ final class SlicedAppends {
         results.addAll(slice);
         if (results.size() == appends.size()) {
             done.complete(results);
+        } else if (isAwaited && request.hasLostItsClient()) {
+            // It may be sending them again by now, and the rest mustn't land behind that.
+            request.answerNothing();
         } else {
             sendNext();
         }

@@ -104,6 +104,7 @@ public final class Connection extends ChannelInboundHandlerAdapter {
         place.setIdle(false);
         principal.disconnected(principalEnded);
         inbox.close();
+        ForgottenRequests.watchOrphans(this, open.unansweredAppends(), channel.eventLoop());
         outbox.close();
         handler.end();
     }
@@ -258,6 +259,8 @@ public final class Connection extends ChannelInboundHandlerAdapter {
             hangUp("its request is arriving too slowly");
         } else if (!outbox.isEmpty() && isOlder(outbox.progressAtNanos(), timeout(budgets.responses()))) {
             hangUp("it isn't taking its responses");
+        } else if (open.isStuckOnAppend(nanos() - ForgottenRequests.AFTER.toNanos())) {
+            hangUp("its append went unanswered");
         } else if (hasHadNothingToDoFor(IDLE)) {
             channel.close();
         } else if (open.hasFetchInTheWay(nanos() - TIMEOUT_WHILE_OTHERS_WAIT.toNanos())) {

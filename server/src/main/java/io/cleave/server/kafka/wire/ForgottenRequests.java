@@ -1,8 +1,10 @@
 package io.cleave.server.kafka.wire;
 
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -19,7 +21,7 @@ final class ForgottenRequests {
 
     private ForgottenRequests() {}
 
-    /** It goes on after the connection has closed. An append is left alone, since the log may still be using its bytes. */
+    /** It goes on after the connection has closed. Appends are too many for a timer each, so their connection looks at them. */
     static void watch(KafkaRequest request, Slot slot, EventLoop thread) {
         if (slot.isQuery()) {
             Future<?> timer = thread.schedule(() -> giveUp(request), AFTER.toNanos(), TimeUnit.NANOSECONDS);
@@ -27,11 +29,25 @@ final class ForgottenRequests {
         }
     }
 
+    /** For the appends that are unanswered when their connection closes. */
+    static void watchOrphans(Connection connection, List<Slot> appends, EventLoop thread) {
+        for (Slot slot : appends) {
+            Runnable giveUp = () -> {
+                warn(Api.PRODUCE);
+                connection.finish(slot, Unpooled.EMPTY_BUFFER);
+            };
+            long left = slot.admittedAtNanos + AFTER.toNanos() - connection.nanos();
+            Future<?> timer = thread.schedule(giveUp, left, TimeUnit.NANOSECONDS);
+            slot.whenReleased(() -> timer.cancel(false));
+        }
+    }
+
     private static void giveUp(KafkaRequest request) {
-        LOG.warn(
-                "A {} request has had no answer for {} minutes, and is given up",
-                request.api().key().name,
-                AFTER.toMinutes());
+        warn(request.api());
         request.hangUp("its request went unanswered");
+    }
+
+    private static void warn(Api api) {
+        LOG.warn("A {} request has had no answer for {} minutes, and is given up", api.key().name, AFTER.toMinutes());
     }
 }

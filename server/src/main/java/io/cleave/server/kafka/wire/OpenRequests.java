@@ -5,6 +5,7 @@ import io.cleave.server.kafka.memory.MemoryPool;
 import io.netty.buffer.ByteBuf;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +137,18 @@ final class OpenRequests {
             heldBack += slot.response == null ? 0 : slot.response.readableBytes();
         }
         return heldBack == unsentBytes;
+    }
+
+    /** Whether the oldest request is an append that has been unanswered since before that time. */
+    boolean isStuckOnAppend(long beforeNanos) {
+        Slot oldest = started.peek();
+        return oldest != null && !oldest.query && oldest.response == null && oldest.admittedAtNanos - beforeNanos < 0;
+    }
+
+    List<Slot> unansweredAppends() {
+        return started.stream()
+                .filter(slot -> !slot.query && slot.response == null)
+                .toList();
     }
 
     /** Its bytes are on their way. */

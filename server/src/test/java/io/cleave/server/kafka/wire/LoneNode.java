@@ -141,6 +141,15 @@ final class LoneNode implements ConnectionHandler, Clock {
         node.manage(List.of(TopicOrder.of(TopicAction.CREATE, PartitionRef.named(topic), partitions)), outcomes -> {});
     }
 
+    long endOf(String topic) {
+        List<TopicStateResult> states = new ArrayList<>();
+        node.readState(Broker.NO_RING, nanos(), List.of(PartitionRef.named(topic)), states::addAll);
+        for (int turn = 0; turn < 10 && states.isEmpty(); turn++) {
+            pass(Duration.ofMillis(10));
+        }
+        return Objects.requireNonNull(states.get(0).view()).end();
+    }
+
     void grow(String topic, int partitions) {
         node.manage(List.of(TopicOrder.of(TopicAction.GROW, PartitionRef.named(topic), partitions)), outcomes -> {});
         pass(Duration.ofSeconds(1));

@@ -84,6 +84,20 @@ class ManyCompressedBatchesTest {
         assertThat(node.budgets.large().used()).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {-1, 0})
+    void theRestOfAVeryLargeRequestIsStoredAfterAHangUpOnlyIfNoAnswerWasWanted(int acks) {
+        send(Compression.NONE, 40, 800_000, acks);
+        tasks.remove().run();
+        node.channel.pipeline().close();
+        for (int turn = 0; turn < 100; turn++) {
+            node.pass(Duration.ofMillis(10));
+        }
+
+        assertThat(node.endOf("t")).isPositive().matches(end -> (end == 40) == (acks == 0));
+        assertThat(node.budgets.large().used()).isZero();
+    }
+
     private int runTasks() {
         int count = 0;
         node.pass(Duration.ofMillis(10));

@@ -32,6 +32,8 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that fail, or that nobody waits for, give back their memory and their turns. */
 class UnansweredRequestsTest {
@@ -108,6 +110,28 @@ class UnansweredRequestsTest {
         assertThat(reports).isEqualTo(2);
         assertThat(channels)
                 .allMatch(channel -> channel.outboundMessages().size() == (abandoned.contains(channel) ? 0 : 1));
+        assertThat(budgets.arrived().used()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anAppendThatItsHandlerForgetsGivesItsMemoryBackInTheEnd(boolean clientGivesUpFirst) {
+        EmbeddedChannel channel = connect(request -> {});
+        channel.writeInbound(
+                Unpooled.buffer().writeInt(8).writeShort(ApiKeys.PRODUCE.id).writeZero(6));
+        if (clientGivesUpFirst) {
+            // The channel's own close would also cancel every timer of its thread.
+            channel.pipeline().close();
+        }
+        channel.advanceTimeBy(ForgottenRequests.AFTER.toSeconds() - 1, TimeUnit.SECONDS);
+        channel.runPendingTasks();
+        assertThat(budgets.arrived().used()).isPositive();
+
+        channel.advanceTimeBy(3, TimeUnit.SECONDS);
+        channel.runPendingTasks();
+        channel.runPendingTasks();
+
+        assertThat(channel.isOpen()).isFalse();
         assertThat(budgets.arrived().used()).isZero();
     }
 
