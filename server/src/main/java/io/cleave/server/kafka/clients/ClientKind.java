@@ -19,6 +19,7 @@ public final class ClientKind {
             ApiKeys.OFFSET_COMMIT);
 
     volatile Client.Software software = Client.Software.OTHER;
+    volatile boolean producer;
     volatile boolean onlyAdministers = true;
     volatile OptionalLong reconnectedAtNanos = OptionalLong.empty();
 
@@ -51,6 +52,9 @@ public final class ClientKind {
         hasAsked = true;
         if (onlyAdministers && NOT_FOR_ADMINS.contains(request)) {
             onlyAdministers = false;
+        }
+        if (!producer && (request == ApiKeys.PRODUCE || request == ApiKeys.INIT_PRODUCER_ID)) {
+            producer = true;
         }
     }
 }
