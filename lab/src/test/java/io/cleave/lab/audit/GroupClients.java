@@ -65,13 +65,15 @@ final class GroupClients {
 
     private void joinAndCommit(StockClients way, String group) throws IOException {
         TopicPartition topic = new TopicPartition(ValueSource.COLD.get(0), 0);
-        try (KafkaConsumer<byte[], byte[]> consumer = consumer(way, group)) {
+        try (KafkaConsumer<byte[], byte[]> consumer = consumer(way, group);
+                KafkaConsumer<byte[], byte[]> reader = consumer(way, group)) {
             consumer.subscribe(List.of(topic.topic()));
             while (!joinsAndCommits(consumer, topic)) {
                 Workers.rest(10);
             }
+            // The member itself could return the answer to a question that its poll had asked before the commit.
             OffsetAndMetadata found =
-                    consumer.committed(Set.of(topic), OwnClients.PATIENT).get(topic);
+                    reader.committed(Set.of(topic), OwnClients.PATIENT).get(topic);
             if (found == null || found.offset() != 1) {
                 evidence.complain("commit lost: %s committed 1, and then had %s".formatted(group, found));
             }
