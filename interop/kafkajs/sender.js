@@ -3,8 +3,8 @@ const readline = require("readline");
 const { Kafka, logLevel } = require("kafkajs");
 
 const kafka = new Kafka({ brokers: process.argv[2].split(","), logLevel: logLevel.NOTHING });
-// One retry is the least that it allows, and lets a send fail quickly.
-const producer = kafka.producer({ idempotent: true, maxInFlightRequests: 1, retry: { retries: 1 } });
+// Few retries let a send fail quickly. A node sends a forgotten producer's batch back twice.
+const producer = kafka.producer({ idempotent: true, maxInFlightRequests: 1, retry: { retries: 2 } });
 
 async function main() {
   await producer.connect();

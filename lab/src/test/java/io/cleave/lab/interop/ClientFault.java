@@ -41,6 +41,20 @@ enum ClientFault implements Script {
         }
     },
 
+    KAFKAJS_WRITES_TO_A_TOPIC_THAT_NO_LONGER_KNOWS_IT("sent, sent, sent: [another's 0, second, third]") {
+        @Override
+        String play(Session session, KafkaProxy proxy, String topic) throws Exception {
+            return afterBeingForgotten(session, topic, Program::kafkajs);
+        }
+    },
+
+    SARAMA_WRITES_TO_A_TOPIC_THAT_NO_LONGER_KNOWS_IT("sent, sent, sent: [another's 0, second, third]") {
+        @Override
+        String play(Session session, KafkaProxy proxy, String topic) throws Exception {
+            return afterBeingForgotten(session, topic, Program::sarama);
+        }
+    },
+
     LIBRDKAFKA_HAS_A_RECORD_REFUSED_WHILE_AN_ANSWER_IS_LOST("first, valid: [first, valid, valid]") {
         @Override
         String play(Session session, KafkaProxy proxy, String topic) throws Exception {
@@ -167,6 +181,10 @@ enum ClientFault implements Script {
         }
     };
 
+    private interface Sender {
+        Program start(String servers) throws IOException;
+    }
+
     private final String onKafka;
     private final String onCleave;
 
@@ -204,19 +222,35 @@ enum ClientFault implements Script {
         return onCleave.equals(onKafka) ? List.of() : List.of(Difference.of(name(), onCleave));
     }
 
-    /** Both attempts at the first of the two sends lose their answers. */
+    /** All attempts at the first of the two sends lose their answers. */
     private static String afterAFailedSendOfKafkajs(Session session, KafkaProxy proxy, String topic, String next)
             throws Exception {
-        try (TopicWire wire = TopicWire.connect(session.servers, topic)) {
-            // One retry wouldn't outlast the start of Kafka, which has no ids at first.
-            wire.newProducerId();
-        }
+        awaitProducerIds(session, topic);
         try (Program producer = Program.kafkajs(proxy.servers())) {
             producer.order(topic + " first");
-            proxy.holdAnswer(ApiKeys.PRODUCE).cut();
-            proxy.holdAnswer(ApiKeys.PRODUCE).cut();
+            for (int attempt = 0; attempt < 3; attempt++) {
+                proxy.holdAnswer(ApiKeys.PRODUCE).cut();
+            }
             return producer.order(topic + " lost") + ", " + producer.order(topic + " " + next) + ": "
                     + stored(session, topic);
+        }
+    }
+
+    /** A topic that is made anew knows a producer as little as one that has forgotten it, and needs no day for that. */
+    private static String afterBeingForgotten(Session session, String topic, Sender sender) throws Exception {
+        awaitProducerIds(session, topic);
+        try (Program producer = sender.start(session.servers)) {
+            String first = producer.order(topic + " first");
+            session.recreate(single(topic));
+            fill(session, topic, "another's", 1);
+            return String.join(", ", first, producer.order(topic + " second"), producer.order(topic + " third")) + ": " + stored(session, topic);
+        }
+    }
+
+    /** Kafka has none just after its start, which these clients' few retries wouldn't outlast. */
+    private static void awaitProducerIds(Session session, String topic) throws IOException {
+        try (TopicWire wire = TopicWire.connect(session.servers, topic)) {
+            wire.newProducerId();
         }
     }
 

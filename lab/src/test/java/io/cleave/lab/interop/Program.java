@@ -24,6 +24,10 @@ record Program(Process process, Path errors) implements AutoCloseable {
         return start("node", "kafkajs/sender.js", servers);
     }
 
+    static Program sarama(String servers) throws IOException {
+        return start(Needs.interop() + "/sarama/target/sender", servers);
+    }
+
     String order(String line) throws IOException {
         process.outputWriter().append(line).append('\n').flush();
         String answer = process.inputReader().readLine();
