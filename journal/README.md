@@ -34,6 +34,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Clients of one token can keep each other's large requests waiting](bugs/clients-of-one-token-share-memory.md) | settled |
 | [Nodes that are cut off together go on acknowledging after an accepted loss](bugs/cut-off-nodes-outlive-their-epoch.md) | fixed |
 | [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | settled |
+| [An idempotent Sarama or kafkajs producer could never write again to a topic that had forgotten it](bugs/forgotten-sarama-and-kafkajs-fail.md) | fixed |
 | [A fork that was refused took over the original's ensemble after its next election](bugs/fork-takes-ensemble.md) | fixed |
 | [A healthy admin client that sets a value back can have its connection closed](bugs/healthy-edit-refused.md) | partly fixed |
 | [After a topic is created again, kafkajs's first commit for it is refused and not repeated](bugs/kafkajs-commit-dropped.md) | partly fixed |

@@ -45,5 +45,5 @@ It now asks what Produce accepts, when a fetch returns, and for every field of t
 [The rest](../docs/reference/kafka-differences.md) are kept. Refusing a base offset or a future timestamp as Kafka does would break producers that work today, for no gain. Accepting damaged batches as Kafka does would store records with wrong offsets.
 Authorized operations could be derived from a token's scope, but "not given" is a true answer that the protocol provides for.
 
-One place is left in which Kafka is more lenient. It takes any sequence number from a producer that it doesn't know. Cleave does so only for librdkafka, whose retries show that a batch is the oldest. Java's producer recovers from the refusal by itself.
-An idempotent Sarama or kafkajs that has been forgotten gets the refusal, and wasn't tried.
+**Forgotten producers.** Kafka takes any sequence number from a producer that it doesn't know. Cleave refuses it, since the batch may have overtaken the first, and Java's producer recovers from that by itself.
+The list of differences made us ask what the others do: [an idempotent Sarama or kafkajs failed for good](bugs/forgotten-sarama-and-kafkajs-fail.md).

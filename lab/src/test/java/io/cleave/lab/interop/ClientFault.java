@@ -243,7 +243,8 @@ enum ClientFault implements Script {
             String first = producer.order(topic + " first");
             session.recreate(single(topic));
             fill(session, topic, "another's", 1);
-            return String.join(", ", first, producer.order(topic + " second"), producer.order(topic + " third")) + ": " + stored(session, topic);
+            return String.join(", ", first, producer.order(topic + " second"), producer.order(topic + " third")) + ": "
+                    + stored(session, topic);
         }
     }
 

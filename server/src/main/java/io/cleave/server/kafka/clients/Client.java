@@ -71,7 +71,7 @@ public final class Client {
 
     /** It can number on in a topic that has forgotten it, and would stop for good or renumber its batches if that were refused. */
     public boolean mustResumeAfterBeingForgotten() {
-        return isLibrdkafka();
+        return isLibrdkafka() || hasKafkajsVersion();
     }
 
     /** Its retries may be cut into other batches than the first attempt. What looks like that from kafkajs is other records. */
@@ -148,6 +148,11 @@ public final class Client {
         return (request == ApiKeys.PRODUCE && version == 3)
                 || (request == ApiKeys.METADATA && version == 5)
                 || (request == ApiKeys.OFFSET_FETCH && version == 1);
+    }
+
+    /** kafkajs names no software. kafka-python sends this version too, but no sequence numbers. */
+    private boolean hasKafkajsVersion() {
+        return shown.software == Software.OTHER && request == ApiKeys.PRODUCE && version == 7;
     }
 
     private boolean hasSaramasId() {

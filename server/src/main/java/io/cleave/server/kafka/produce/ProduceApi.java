@@ -212,8 +212,7 @@ public final class ProduceApi {
 
         private List<Append> withResumptions(List<Append> appends) {
             for (int i = 0; i < appends.size(); i++) {
-                if (kinds.get(i) == ProducerKind.LIBRDKAFKA
-                        && resumptions.mayResume(appends.get(i), request.arrivedAtNanos())) {
+                if (kinds.get(i).resumes() && resumptions.mayResume(appends.get(i), request.arrivedAtNanos())) {
                     appends.set(i, appends.get(i).resuming());
                 }
             }
@@ -329,8 +328,7 @@ public final class ProduceApi {
                     && InternalTopics.include(append.partition().topic())) {
                 return InternalTopics.NOT_CREATED;
             }
-            if (kind == ProducerKind.LIBRDKAFKA
-                    && resumptions.sendsBack(append, result.outcome(), request.arrivedAtNanos())) {
+            if (kind.resumes() && resumptions.sendsBack(append, result.outcome(), request.arrivedAtNanos())) {
                 return request.tags().isFromGateway() ? BACK_THROUGH_GATEWAY : Refusal.NOT_OWNER;
             }
             return request.tags().isForStockClient()

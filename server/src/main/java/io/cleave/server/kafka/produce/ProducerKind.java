@@ -9,8 +9,8 @@ import org.apache.kafka.common.protocol.types.RawTaggedField;
 public enum ProducerKind {
     OTHER(0),
     /** See {@link Resumptions}. */
-    LIBRDKAFKA(1),
-    /** See {@link RebatchedRetries}. */
+    RESUMING(1),
+    /** It resumes too. See {@link RebatchedRetries}. */
     SARAMA(2);
 
     private final byte code;
@@ -22,17 +22,19 @@ public enum ProducerKind {
     /** Of a Produce request, on its I/O thread. */
     public static ProducerKind of(KafkaRequest request) {
         if (request.client().mustResumeAfterBeingForgotten()) {
-            return LIBRDKAFKA;
+            return RESUMING;
         }
         return request.client().rebatchesRetries(request.tags().ringVersion().isPresent()) ? SARAMA : OTHER;
+    }
+
+    boolean resumes() {
+        return this != OTHER;
     }
 
     static ProducerKind taggedOn(PartitionProduceData batch) {
         for (RawTaggedField field : batch.unknownTaggedFields()) {
             if (field.tag() == Tags.PRODUCER_KIND && field.size() == 1) {
-                return field.data()[0] == LIBRDKAFKA.code
-                        ? LIBRDKAFKA
-                        : field.data()[0] == SARAMA.code ? SARAMA : OTHER;
+                return field.data()[0] == RESUMING.code ? RESUMING : field.data()[0] == SARAMA.code ? SARAMA : OTHER;
             }
         }
         return OTHER;

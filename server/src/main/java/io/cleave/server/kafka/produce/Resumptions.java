@@ -12,6 +12,9 @@ import java.util.Map;
  * Lets librdkafka number on in a topic that doesn't know it, because the topic was deleted or has forgotten it. Any final refusal
  * would stop it for good, or make it renumber its unanswered batches for all its other topics, which stores them twice.
  *
+ * <p>Sarama and kafkajs never raise their epoch, so all their later sends would fail. They have one request under way at a time,
+ * and resume in the same way.
+ *
  * <p>Such a batch may also have overtaken an earlier one. So it is sent back. librdkafka then waits until none of that
  * partition's batches is under way, at any node, and starts again from the oldest. A batch that comes back twice, with no earlier
  * one in between, is therefore the oldest. Whatever this class forgets only costs more rounds. Called from any I/O thread.
