@@ -2,6 +2,7 @@ package io.cleave.gateway;
 
 import io.cleave.client.internal.net.ClientLoop;
 import io.cleave.client.internal.transport.Guest;
+import io.cleave.core.Invariant;
 import io.cleave.gateway.api.DeleteRecordsCall;
 import io.cleave.gateway.api.Deletions;
 import io.cleave.gateway.api.DescribeLogDirsCall;
@@ -22,7 +23,7 @@ import io.cleave.server.kafka.admin.RecordDeletions;
 import io.cleave.server.kafka.api.CoordinatorApis;
 import io.cleave.server.kafka.api.MetadataApi;
 import io.cleave.server.kafka.api.OwnerlessTopics;
-import io.cleave.server.kafka.order.Precedence;
+import io.cleave.server.kafka.order.Sender;
 import io.cleave.server.kafka.order.TopicTurns;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ApiVersionsApi;
@@ -78,10 +79,7 @@ final class ClientSession implements ConnectionHandler {
     /** The kernel takes a connection and its first bytes for a stopped process. */
     private final long earliestArrivalNanos;
 
-    // These are set before the first query.
-    private volatile long clientKey;
-    private volatile long connectedAtNanos;
-    private volatile long backlogNanos;
+    /** It is set before the first query. */
     private volatile Deletions.@Nullable Client deleter;
 
     // These belong to the connection's I/O thread.
@@ -92,7 +90,7 @@ final class ClientSession implements ConnectionHandler {
 
     private Optional<String> token = Optional.empty();
     private @Nullable Upstream acquired;
-    private final Precedence.Sender sender;
+    private final Sender sender;
     private final TopicTurns turns = new TopicTurns();
     private final ImpatientProducers impatient = new ImpatientProducers();
     private boolean hasAppended;
@@ -106,7 +104,7 @@ final class ClientSession implements ConnectionHandler {
     private @Nullable FetchRouter fetches;
     private @Nullable GroupRouter groups;
 
-    ClientSession(Upstreams upstreams, SingleBroker broker, PauseDetector pauses, Precedence.Sender sender) {
+    ClientSession(Upstreams upstreams, SingleBroker broker, PauseDetector pauses, Sender sender) {
         this.sender = sender;
         this.pauses = pauses;
         this.upstreams = upstreams;
@@ -151,16 +149,19 @@ final class ClientSession implements ConnectionHandler {
             return;
         }
         if (deleter == null) {
-            clientKey = sender.clientKey(request);
-            connectedAtNanos = request.lateness().followsGreeting() ? unansweredAtNanos : acceptedAtNanos;
-            backlogNanos = request.lateness().followsGreeting() ? 0 : acceptedAtNanos - earliestArrivalNanos;
-            deleter = upstream.deletions.newClient(connectedAtNanos - backlogNanos);
+            boolean followsGreeting = request.lateness().followsGreeting();
+            deleter = upstream.deletions.newClient(new Guest(
+                    sender.clientKey(request),
+                    ThreadLocalRandom.current().nextLong(),
+                    sender.server(),
+                    followsGreeting ? unansweredAtNanos : acceptedAtNanos,
+                    followsGreeting ? 0 : acceptedAtNanos - earliestArrivalNanos));
         }
         if (request.api().changesTopics()) {
             Retirable socket = request.lateness().retirable();
             upstream.onQueryThread(() -> upstream.deletions.changesTopics(deleter(), socket));
         }
-        var unused = sender.admit(request, task -> submit(upstream.queryEngine, request, task));
+        sender.admit(request, task -> submit(upstream.queryEngine, request, task));
         inTurn(upstream, request, () -> query(request, route));
     }
 
@@ -242,6 +243,7 @@ final class ClientSession implements ConnectionHandler {
 
     /** For a request that any node can serve, and whose answer names no node. A read is repeated freely, and a change never. */
     private static void passOn(Forwarder forwarder, KafkaRequest request, BooleanSupplier wasPaused) {
+        Invariant.check(request.api().target() == Api.Target.ANY_NODE, "only some nodes can serve this request");
         if (request.api().ordering() == Ordering.CHANGES_NOTHING) {
             forwarder.forward(
                     request,
@@ -369,8 +371,7 @@ final class ClientSession implements ConnectionHandler {
     private Forwarder forwarder(Upstream upstream) {
         if (forwarder == null) {
             forwarder = upstream.newForwarder();
-            forwarder.actFor(
-                    new Guest(clientKey, ThreadLocalRandom.current().nextLong(), connectedAtNanos, backlogNanos));
+            forwarder.actFor(deleter().guest());
         }
         return forwarder;
     }

@@ -1,6 +1,7 @@
 package io.cleave.core.topic;
 
 import static io.cleave.core.ring.ItemFlags.DELETED;
+import static io.cleave.core.ring.ItemFlags.HAS_CHANGES;
 import static io.cleave.core.ring.ItemFlags.HAS_COUNT;
 import static io.cleave.core.ring.ItemFlags.HAS_FORGOTTEN;
 import static io.cleave.core.ring.ItemFlags.HAS_SETTINGS;
@@ -9,16 +10,19 @@ import static io.cleave.core.ring.ItemFlags.PARTITIONED;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.ordering.ChangeRecord;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.settings.RecordAges;
 import io.cleave.core.topic.settings.TopicSettings;
+import java.util.Objects;
 
 /** The stored form of a {@link Topic}, from the end of the header that all items have. */
 public final class TopicCodec {
     /** A topic with any other flag is refused. */
-    public static final int KNOWN_FLAGS = DELETED | HAS_FORGOTTEN | PARTITIONED | HAS_SETTINGS | HAS_COUNT;
+    public static final int KNOWN_FLAGS =
+            DELETED | HAS_FORGOTTEN | PARTITIONED | HAS_SETTINGS | HAS_COUNT | HAS_CHANGES;
 
     private TopicCodec() {}
 
@@ -45,6 +49,9 @@ public final class TopicCodec {
             }
             topic.settings = topic.settings.withPartitions((int) count);
         }
+        if ((flags & HAS_CHANGES) != 0) {
+            topic.changes = ChangeRecord.read(in);
+        }
         topic.end = in.varint();
         topic.bytesAppended = in.varint();
         topic.maxTimestamp = in.signedVarint();
@@ -63,6 +70,7 @@ public final class TopicCodec {
         return (topic.isDeleted() ? DELETED : 0)
                 | (topic.settings.version() > 0 || topic.deletedBefore > 0 ? HAS_SETTINGS : 0)
                 | (topic.partition() > 0 || topic.partitioning.target() > 1 ? PARTITIONED : 0)
+                | (topic.changes != null && formatLevel >= FormatLevel.SECOND ? HAS_CHANGES : 0)
                 | (topic.settings.partitions() > 0 && formatLevel >= FormatLevel.SECOND ? HAS_COUNT : 0)
                 | (topic.hasForgotten() ? HAS_FORGOTTEN : 0);
     }
@@ -88,6 +96,9 @@ public final class TopicCodec {
         }
         if ((flags & HAS_COUNT) != 0) {
             out.varint(topic.settings.partitions());
+        }
+        if ((flags & HAS_CHANGES) != 0) {
+            Objects.requireNonNull(topic.changes).writeTo(out);
         }
         out.varint(topic.end)
                 .varint(topic.bytesAppended)

@@ -1,6 +1,8 @@
 package io.cleave.core.node.serve;
 
+import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.Group;
+import io.cleave.core.group.GroupBroker.Written;
 import io.cleave.core.group.GroupChange;
 import io.cleave.core.group.GroupCoordinator;
 import io.cleave.core.group.GroupError;
@@ -12,7 +14,9 @@ import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
+import io.cleave.core.ordering.Tenure;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.TopicMemory;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +57,28 @@ public final class GroupRequestHandler {
                 hash,
                 request.failure(GroupError.NOT_COORDINATOR),
                 answer,
-                inTurn -> decide(hash, request, written, inTurn));
+                inTurn -> decide(
+                        hash,
+                        request,
+                        (bytes, changesGroup) -> written.accept(bytes),
+                        inTurn,
+                        coordinator -> request.serve(coordinator, inTurn)));
+    }
+
+    public <R> void change(long ringVersion, ClientsChange<R> change, Written written, Consumer<Optional<R>> answer) {
+        GroupRequest<R> request = change.request();
+        long hash = GroupIds.hash(request.groupId());
+        runtime.serve(
+                ringVersion,
+                hash,
+                Optional.of(request.failure(GroupError.NOT_COORDINATOR)),
+                answer,
+                inTurn ->
+                        decide(hash, request, written, refusal -> inTurn.accept(Optional.of(refusal)), coordinator -> {
+                            Tenure tenure = state.tenures.of(
+                                    hash, change.attempt(), environment.clock().nanos());
+                            coordinator.serve(change, tenure, inTurn);
+                        }));
     }
 
     public void list(Consumer<Optional<GroupList>> answer) {
@@ -106,14 +131,20 @@ public final class GroupRequestHandler {
         runtime.abandon();
     }
 
-    private <R> void decide(long hash, GroupRequest<R> request, IntConsumer written, Consumer<R> answer) {
+    private <R> void decide(
+            long hash,
+            GroupRequest<R> request,
+            Written written,
+            Consumer<R> refusal,
+            Consumer<GroupCoordinator> decision) {
         if (runtime.collides(hash, request.groupId()) || !GroupIds.isLegal(request.groupId())) {
-            answer.accept(request.failure(GroupError.INVALID_GROUP_ID));
+            refusal.accept(request.failure(GroupError.INVALID_GROUP_ID));
             return;
         }
         GroupCoordinator coordinator = Objects.requireNonNullElseGet(
-                runtime.machineOf(hash), () -> coordinatorOf(Group.created(request.groupId()), false));
-        run(coordinator, () -> request.serve(coordinator, answer), written);
+                runtime.machineOf(hash),
+                () -> coordinatorOf(Group.created(request.groupId()).inheriting(state.topics.item(hash)), false));
+        run(coordinator, () -> decision.accept(coordinator), written);
     }
 
     private GroupCoordinator coordinatorOf(Group group, boolean exists) {
@@ -121,7 +152,7 @@ public final class GroupRequestHandler {
                 group, exists, environment.random(), environment.clock().nanos());
     }
 
-    private void run(GroupCoordinator coordinator, Runnable decision, IntConsumer written) {
+    private void run(GroupCoordinator coordinator, Runnable decision, Written written) {
         Group group = coordinator.group();
         boolean isNew = !runtime.machines().containsKey(group.hash());
         coordinator.begin(environment.clock().nanos(), roomFor(group.name(), isNew));
@@ -131,17 +162,34 @@ public final class GroupRequestHandler {
         sweep.changed(group, group.heapBytes() - heapBefore, coordinator.subscriptionBytes() - subscriptionsBefore);
 
         List<GroupChange> changes = coordinator.takeChanges();
+        List<GroupChange> edits = changes.stream()
+                .filter(change -> !(change instanceof GroupChange.Note))
+                .toList();
+        List<GroupChange> logged = state.log.formatLevel() >= FormatLevel.SECOND ? changes : edits;
         if (coordinator.isDeleted()) {
-            written.accept(runtime.delete(coordinator, group.tombstone()));
+            written.logged(runtime.delete(coordinator, group.tombstone()), true);
             sweep.changed(group, -group.heapBytes(), 0);
+        } else if (!coordinator.exists() && !changes.isEmpty()) {
+            keepWhatWasAsked(coordinator, written);
+            sweep.changed(group, heapBefore - group.heapBytes(), 0);
         } else if (isNew && !changes.isEmpty()) {
-            written.accept(runtime.create(coordinator));
+            written.logged(runtime.create(coordinator), true);
             sweep.changed(group, heapBefore, 0);
-        } else if (!changes.isEmpty()) {
-            written.accept(
-                    runtime.change(coordinator, RecordKind.GROUP, out -> changes.forEach(each -> each.writeTo(out))));
+        } else if (!logged.isEmpty()) {
+            int bytes = runtime.change(coordinator, RecordKind.GROUP, out -> logged.forEach(each -> each.writeTo(out)));
+            written.logged(bytes, !edits.isEmpty());
         }
         runtime.settle(coordinator);
+    }
+
+    /** Of a group that doesn't exist. */
+    private void keepWhatWasAsked(GroupCoordinator coordinator, Written written) {
+        Group tombstone = coordinator.group().tombstone();
+        if (state.topics.item(tombstone.hash()) != null || memory.hasRoomForTombstone(state.topics.tombstones())) {
+            written.logged(runtime.delete(coordinator, tombstone), false);
+        } else {
+            state.tenures.dropped.add(Objects.requireNonNull(tombstone.changes()));
+        }
     }
 
     private GroupCoordinator.Room roomFor(String groupId, boolean isNew) {
@@ -168,7 +216,7 @@ public final class GroupRequestHandler {
             if (afterStall) {
                 coordinator.restartTimers(environment.clock().nanos());
             }
-            run(coordinator, coordinator::tick, bytes -> {});
+            run(coordinator, coordinator::tick, (bytes, changesGroup) -> {});
         }
 
         @Override

@@ -41,6 +41,8 @@ import io.cleave.server.kafka.group.FindCoordinatorApi;
 import io.cleave.server.kafka.group.GroupApis;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
+import io.cleave.server.kafka.order.Sender;
+import io.cleave.server.kafka.order.Senders;
 import io.cleave.server.kafka.produce.ProduceApi;
 import io.cleave.server.kafka.topic.Caller;
 import io.cleave.server.kafka.topic.Controller;
@@ -62,6 +64,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The real node and its Kafka APIs behind one connection, all on the caller's thread, with a log in memory. */
 final class LoneNode implements ConnectionHandler, Clock {
@@ -72,7 +75,10 @@ final class LoneNode implements ConnectionHandler, Clock {
     final MemoryPools budgets = MemoryPools.of(Limits.SMALL);
     final EmbeddedChannel channel = new EmbeddedChannel();
     final List<KafkaRequest> started = new ArrayList<>();
-    ChangeClaim claim = ChangeClaim.UNCONTESTED;
+
+    /** Takes the place of the real one. */
+    @Nullable
+    ChangeClaim claim;
 
     /** What ListOffsets is told about every log. */
     Supplier<CompletableFuture<Long>> firstKept = () -> CompletableFuture.completedFuture(0L);
@@ -81,6 +87,7 @@ final class LoneNode implements ConnectionHandler, Clock {
     Executor inflater = channel.eventLoop();
 
     private final EventExecutor thread = channel.eventLoop();
+    private final Sender sender = new Senders().connected();
     private final MemoryLogs logs = new MemoryLogs();
     private final Watches watches = new Watches();
     private final RingUpdates ringUpdates = new RingUpdates(() -> TABLE);
@@ -118,8 +125,7 @@ final class LoneNode implements ConnectionHandler, Clock {
                 thread);
         produce = new ProduceApi(
                 0, node, node, new TopicAuthorizer(directory), () -> TABLE, ringUpdates, logs, token -> inflater);
-        controller = new Controller(
-                0, node, directory, () -> TABLE, names -> CompletableFuture.completedFuture(true), thread);
+        controller = new Controller(0, node, directory, () -> TABLE, thread);
         caller = controller.newCaller();
         node.manage(List.of(TopicOrder.of(TopicAction.CREATE, PartitionRef.named("t"))), outcomes -> {});
         channel.pipeline().addLast(new Connection(channel, Limits.SMALL, budgets, this));
@@ -133,6 +139,15 @@ final class LoneNode implements ConnectionHandler, Clock {
 
     void create(String topic, int partitions) {
         node.manage(List.of(TopicOrder.of(TopicAction.CREATE, PartitionRef.named(topic), partitions)), outcomes -> {});
+    }
+
+    long endOf(String topic) {
+        List<TopicStateResult> states = new ArrayList<>();
+        node.readState(Broker.NO_RING, nanos(), List.of(PartitionRef.named(topic)), states::addAll);
+        for (int turn = 0; turn < 10 && states.isEmpty(); turn++) {
+            pass(Duration.ofMillis(10));
+        }
+        return Objects.requireNonNull(states.get(0).view()).end();
     }
 
     void grow(String topic, int partitions) {
@@ -171,7 +186,10 @@ final class LoneNode implements ConnectionHandler, Clock {
     @Override
     public void handle(KafkaRequest request) {
         started.add(request);
-        request.lateness().orderBy(claim);
+        sender.admit(request, thread);
+        if (claim != null) {
+            request.lateness().orderBy(claim);
+        }
         switch (request.api()) {
             case PRODUCE -> produce.handle(request);
             case API_VERSIONS -> new ApiVersionsApi().answer(request, "lone", 0);
