@@ -33,6 +33,14 @@ The count is stored only at format level 2. When the level is raised, each owner
 
 A node that has waited in vain for an owner doesn't wait for it again until it has been heard. Clients ask all the time while a partition has no leader, and each wait held up their appends.
 
+A cut between two nodes evicts neither, and may last. `Detours` therefore copies lookups by way of a third node once one has gone unanswered, so such an owner isn't away at all.
+
+## What was run
+
+An owner was killed while the coordinator was paused, for about half a minute. Four librdkafka consumers and two of kafka-python, half of them behind a gateway, read three topics without ever committing, and refreshed their metadata
+every 2 s. One topic was healthy, and the others, of one and of four partitions, were that owner's. No consumer rebalanced or skipped a record, and all read the healthy topic throughout. New librdkafka producers that also wrote
+to the other two had their healthy topic's first acknowledgement after 1.4 s directly, and 0.8 s through the gateway.
+
 ## What is left
 
 [Two waits](bugs/named-producer-held-up.md). Only a second stored copy of every topic would end them, and that didn't seem worth its cost for an outage that already stops the topic.

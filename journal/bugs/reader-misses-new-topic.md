@@ -22,7 +22,7 @@ whichever topic the offset came from.
 
 **What it costs.** 11 bytes for each partition in an answer to a tail, 8 bytes in each record object, and a look-up in `endPosition`.
 
-**Kafka's consumers** name no life that a server could hold them to. Java's fetches by id, but an independent tester showed that it takes the new id and keeps its position, and against Kafka 4.4 it skipped the same records.
+**Kafka's consumers** name no life that a server could hold them to. Java's fetches by id, but an independent tester showed that it takes the new id and keeps its position, and [against Kafka 4.4 it skips the same records](../../docs/reference/client-faults.md#a-topic-that-is-made-anew).
 A node could refuse that position if it had seen the same connection read the old topic. But the consumer would then start where `auto.offset.reset` says, which by default skips more, so that wasn't built.
 
 **The tests.** `ReadersTest.aTailFailsIfItsTopicWasDeletedAndHasGrownPastItsOffset` and `GatewayPollTest.aLiveReaderIsToldTheLifeOfItsTopic` show the first fix.

@@ -2,6 +2,7 @@ package io.cleave.core.format;
 
 import static io.cleave.core.format.Format.map;
 
+import com.google.protobuf.ByteString;
 import io.cleave.core.ordering.OwnerClock;
 import io.cleave.core.proto.DirectoryProto;
 import io.cleave.core.protocol.Directory;
@@ -40,6 +41,11 @@ final class DirectoryMapper {
             proto.getListGroupsBuilder().setId(question.id()).addAllRanges(map(question.ranges(), RingMapper::toProto));
         } else if (directory instanceof Directory.GroupsListed page) {
             proto.setGroupsListed(GroupLagMapper.toProto(page));
+        } else if (directory instanceof Directory.Detour detour) {
+            proto.getDetourBuilder()
+                    .setOrigin(detour.origin())
+                    .setDestination(detour.destination())
+                    .setMessage(ByteString.copyFrom(detour.message()));
         } else if (directory instanceof Directory.WillYouList question) {
             proto.getWillYouListBuilder().setId(question.id()).setClient(question.client());
         } else if (directory instanceof Directory.ListPromised promised) {
@@ -100,6 +106,11 @@ final class DirectoryMapper {
                         proto.getListGroups().getId(),
                         map(proto.getListGroups().getRangesList(), RingMapper::fromProto));
             case GROUPS_LISTED -> GroupLagMapper.fromProto(proto.getGroupsListed());
+            case DETOUR ->
+                new Directory.Detour(
+                        proto.getDetour().getOrigin(),
+                        proto.getDetour().getDestination(),
+                        proto.getDetour().getMessage().toByteArray());
             case WILL_YOU_LIST ->
                 new Directory.WillYouList(
                         proto.getWillYouList().getId(), proto.getWillYouList().getClient());

@@ -71,6 +71,9 @@ public sealed interface Directory extends Message {
     /** Every group in what was asked for, but for the ranges that are {@code left}. A node that can't answer leaves them all. */
     record GroupsListed(long id, List<GroupResponse.Summary> groups, List<HashRange> left) implements Directory {}
 
+    /** An encoded question that changes nothing, or its answer, on its way through a third node. */
+    record Detour(int origin, int destination, byte[] message) implements Directory {}
+
     /** Asks the lister whether it will give a client all groups. A node of commit 5ad369d doesn't answer. */
     record WillYouList(long id, long client) implements Directory {}
 

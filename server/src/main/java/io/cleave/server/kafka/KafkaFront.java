@@ -59,6 +59,7 @@ import io.cleave.server.listing.GroupShares;
 import io.cleave.server.listing.TopicLister;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Samples;
+import io.cleave.server.peer.Detours;
 import io.cleave.server.process.PauseDetector;
 import io.cleave.server.security.Keys;
 import io.cleave.server.security.NodeAuthenticator;
@@ -125,7 +126,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         RingUpdates ringUpdates = new RingUpdates(tables);
         MemoryPools budgets = MemoryPools.of(limits, gate, WideRequests.forThisProcess());
         EventExecutor directoryThread = queryThreads.next();
-        directory = new TopicDirectory(self.id(), broker, context.peers(), tables, directoryThread);
+        Detours detours = new Detours(self.id(), context.peers(), SystemClock.INSTANCE, tables);
+        directory = new TopicDirectory(self.id(), broker, detours, tables, directoryThread);
         controller = new Controller(self.id(), broker, directory, tables, directoryThread);
         TopicAuthorizer authorizer = new TopicAuthorizer(directory);
         produce = new ProduceApi(self.id(), broker, relaying, authorizer, tables, ringUpdates, logs, inflaters::laneOf);
@@ -152,12 +154,12 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         topicAdmin = new TopicAdminApi(creator, controller, authorizer, tables);
         admin = new AdminApis(self, context.config().text(Setting.DATA_DIR), broker, directory, logs, tables);
         createPartitions = new CreatePartitionsApi(creator);
-        GroupShares shares = new GroupShares(
-                self.id(), groups::listGroups, context.peers(), SystemClock.INSTANCE, tables, listingThread);
+        GroupShares shares =
+                new GroupShares(self.id(), groups::listGroups, detours, SystemClock.INSTANCE, tables, listingThread);
         context.tables().onChange(table -> shares.tableChanged());
-        context.peers().on(Directory.class, shares::receive);
-        HeartbeatRelay relay = new HeartbeatRelay(groups, context.peers(), tables);
-        context.peers().on(Directory.class, relay::receive);
+        detours.on(shares::receive);
+        HeartbeatRelay relay = new HeartbeatRelay(groups, detours, tables);
+        detours.on(relay::receive);
         groupApis = thread -> new GroupApis(groups, shares, relay, directory, tables, thread);
         Optional<Keys> keys = context.config().keys();
         authenticator = keys.map(own -> authenticatorOf(context, own));
@@ -167,7 +169,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 authenticator.map(each -> new KafkaPort.Security(keys.orElseThrow(), each)),
                 context.audit(),
                 Dispatcher::new);
-        context.peers().on(Directory.class, directory::receive);
+        detours.on(directory::receive);
+        context.peers().on(Directory.class, detours::receive);
         context.peers().on(Directory.class, lister::receive);
         context.peers().on(Directory.class, new FirstLevelNews(self.id(), context.peers(), tables)::receive);
         context.tables().onChange(table -> controller.tableChanged(table, senders::controllerChanged));
