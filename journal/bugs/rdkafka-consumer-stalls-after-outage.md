@@ -8,6 +8,6 @@ Status: fixed.
 
 **Cause.** A node closed the connection when the owner hadn't answered for 4 s. librdkafka tries a Metadata request three times, and its group then waits for the next periodic refresh.
 
-**Fix.** Its request [is held](../metadata-in-an-outage.md) until there is an answer, and its other answers pass it. It now takes an outage of three of the client's own timeouts, which is 3 minutes, to use up the tries.
+**Fix.** Its request [is held](../metadata-in-an-outage.md) until there is an answer, and its other answers pass it. So is its request for all topics, which a subscription by pattern sends. It now takes an outage of three of the client's own timeouts, which is 3 minutes, to use up the tries.
 
 **Test.** `OwnerlessMetadataIT.librdkafkasRequestIsHeldUntilTheOwnerIsBack` and `OwnerlessTopicsTest`.

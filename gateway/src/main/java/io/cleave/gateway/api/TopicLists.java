@@ -4,6 +4,7 @@ import io.cleave.gateway.forward.Forwarder;
 import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.forward.RetryPolicy;
 import io.cleave.gateway.forward.VerbatimCall;
+import io.cleave.server.kafka.api.OwnerlessTopics;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.time.Duration;
@@ -61,11 +62,20 @@ public final class TopicLists {
         Queue<KafkaRequest> askers =
                 new ArrayDeque<>(waiting.stream().filter(sharesTheList).toList());
         waiting.removeIf(sharesTheList);
+        long startedAtNanos = System.nanoTime();
         forwarder.forward(
                 first,
                 VerbatimCall.toAnyNode(first, POLICY)
                         .onAnswer(response -> rewrite(response, askers))
-                        .onFailure(() -> refuse(askers)));
+                        .onFailure(() -> failed(askers, startedAtNanos)));
+    }
+
+    /** Nodes refuse at once if there are too many topics, and are slow if an owner is away. */
+    private void failed(Queue<KafkaRequest> askers, long startedAtNanos) {
+        if (System.nanoTime() - startedAtNanos >= POLICY.hold().toNanos()) {
+            askers.removeIf(asker -> OwnerlessTopics.awaitsNextList(asker) && waiting.add(asker));
+        }
+        refuse(askers);
     }
 
     private void rewrite(RawMessage response, Queue<KafkaRequest> askers) {

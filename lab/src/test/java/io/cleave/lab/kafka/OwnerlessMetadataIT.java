@@ -178,15 +178,17 @@ class OwnerlessMetadataIT {
     void librdkafkasRequestIsHeldUntilTheOwnerIsBack() throws IOException {
         try (RawClient direct = client(doors.get(0), LIBRDKAFKA);
                 RawClient indirect = client(doors.get(1), LIBRDKAFKA);
-                RawClient impatient = client(doors.get(1), JAVA)) {
-            for (RawClient each : List.of(direct, indirect, impatient)) {
-                each.send(RawClient.frame(question(narrow, false)));
-            }
+                RawClient lister = client(doors.get(0), LIBRDKAFKA);
+                RawClient impatient = client(doors.get(0), JAVA)) {
+            direct.send(RawClient.frame(question(narrow, false)));
+            indirect.send(RawClient.frame(question(narrow, false)));
+            lister.send(RawClient.frame(new MetadataRequestData().setTopics(null)));
+            impatient.send(RawClient.frame(new MetadataRequestData().setTopics(null)));
             assertThat(impatient.isClosedByNode()).isTrue();
 
             stock.cluster().node(AWAY).resume();
 
-            for (RawClient held : List.of(direct, indirect)) {
+            for (RawClient held : List.of(direct, indirect, lister)) {
                 MetadataResponseTopic topic =
                         held.receive(new MetadataResponseData()).topics().find(narrow);
                 assertThat(topic.topicId()).isNotEqualTo(Uuid.ZERO_UUID);

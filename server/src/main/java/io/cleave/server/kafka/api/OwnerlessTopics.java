@@ -19,6 +19,11 @@ public final class OwnerlessTopics {
 
     private final Set<KafkaRequest> held = new HashSet<>();
 
+    /** Whether a request for all topics is to wait for another try, when one has failed for want of an owner. */
+    public static boolean awaitsNextList(KafkaRequest request) {
+        return request.client().givesUpOnMetadataAfterHangUps() && !request.hasLostItsClient();
+    }
+
     /**
      * Returns false if the caller is to send the answer. Otherwise the request has been ended, or is being tried again.
      *

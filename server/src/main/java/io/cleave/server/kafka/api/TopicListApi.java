@@ -196,7 +196,13 @@ public final class TopicListApi {
         if (page.timedOut()) {
             String reason = "all topics can't be listed just now, since no owner has answered for hash "
                     + HashRange.format(page.next().getAsLong()) + " in time";
-            askers.forEach(asker -> asker.hangUp(reason));
+            for (KafkaRequest asker : askers) {
+                if (OwnerlessTopics.awaitsNextList(asker)) {
+                    enqueue(asker);
+                } else {
+                    asker.hangUp(reason);
+                }
+            }
         } else {
             refusedUntilNanos.put(query, System.nanoTime() + REFUSAL_STANDS.toNanos());
             refuseAsTooMany(query, askers);
