@@ -128,13 +128,6 @@ public final class Client {
         return shown.reconnectedAtNanos.stream().anyMatch(at -> at - nanos > 0);
     }
 
-    // Guesses on which an answer still depends. Add no caller.
-
-    /** Whether it has called itself Kafka's Java client, and has sent no request that only producers send. */
-    public boolean mayBeJavaConsumer() {
-        return isJava() && !shown.producer;
-    }
-
     private boolean isJava() {
         return shown.software == Software.JAVA;
     }

@@ -22,7 +22,7 @@ class SecureGreetingTest {
     void theConnectionKnowsWhatItsClientCalledItselfBeforeLoggingIn() {
         assertThat(connectionOf("librdkafka").clientKind().client().reordersCommits())
                 .isTrue();
-        assertThat(connectionOf("apache-kafka-java").clientKind().client().mayBeJavaConsumer())
+        assertThat(connectionOf("apache-kafka-java").clientKind().client().renumbersTimedOutBatches())
                 .isTrue();
         assertThat(connectionOf("other").clientKind().client().reordersCommits())
                 .isFalse();
