@@ -54,3 +54,7 @@ Five clients listed 60 groups on four nodes, directly and through a gateway, thr
 | kafkajs 2.2 | 641 | 2 | 1 | 0 | 923 | 0 |
 
 All failures came with a kill or the cut, and all repeats with a kill.
+
+That run showed the design's price: a cut between the lister and any owner failed every direct list for as long as it lasted. So `Detours` now copies such questions by way of a third node.
+In a second run, with two such cuts, a kill of the lister and a split, no list of Java, librdkafka, kafka-python or Sarama failed in a cut. Two of kafkajs's did, probably because it first asks for all topics.
+None of about 2,270 direct lists was short, and one had repeats, soon after the lister's restart.
