@@ -55,6 +55,7 @@ Then it kills ZooKeeper and a node, and reads everything.
 
 The times include the JVM's start on a busy machine. The build has `StockZooKeeperTest`, `OwnMembersTest`, and `ServerIT`, which follows the procedure with a stock server on a member's files.
 `StoreVerifierTest` and `InterruptedProceduresTest` ran on a standalone stock server, and now run the same cases on one of Cleave's members, in about the same time.
+None of the scripted cases from independent testing starts a stock server. Only one variant of [the mistakes with founding](bugs/kb41-founding-unreviewed.md) did, and the same mistakes are played on Cleave's own members.
 
 ## BookKeeper's metadata
 

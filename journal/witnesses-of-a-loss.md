@@ -12,8 +12,8 @@ The arguments ask only what the closer can know. Somebody else often knows bette
 | The log's writer. | How many entries were durable. No tolerated fault ends a log before that, so a report is never false. | Built (`WriterWitness`). It is the only witness on BookKeeper. |
 | A disk that the closer didn't have. | Each entry says how many were durable before it, and repair copies only ended ledgers. | Built (`DiskWitness`), as part of the sweep, which reads those chains anyway. |
 | A group's commit. | That a reader got that far, if a reader made it. | Built, but only as a metric, an alert and a warning. Kafka lets anybody commit any offset, so a tenant could otherwise fail the status. New records also soon take the end past it, so only a scrape in between sees it. |
-| A producer's sequence number. | That a batch is missing. | Not built. After every failover, a batch that overtakes a refused one shows the same gap. |
-| The lease holder, from heartbeats. | What the writer knows, a moment later. | Not built. It would add the case in which the writer's own disk goes back, which is usual on three machines, but only while that one process lives on. |
+| A producer's sequence number. | That a batch is missing. | Not built. After every failover, a batch that overtakes a refused one shows the same gap. A gap that is never filled is rarer, but a batch that timed out or was too large leaves one too, and only the producer can tell those apart. |
+| The lease holder, from heartbeats. | What the writer knows, a moment later. | Not built. It would add the case in which the writer's own disk goes back, but only while that one process lives on. On three machines, where that case is usual, the third either was away or has more on its disk than any heartbeat said. |
 
 The first plan was the two witnesses among the clients alone. They turned out to be the weakest, since neither is certain.
 

@@ -86,10 +86,7 @@ class CutOffNodesIT {
                 }
             }
         }
-        await(
-                "the report is dismissed",
-                () -> cluster.admin().status().problems().stream()
-                        .noneMatch(problem -> problem.contains("may be lost")));
+        onCall.awaitAllClear();
     }
 
     private static boolean isReport(Path file) {

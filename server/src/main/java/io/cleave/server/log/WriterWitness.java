@@ -141,6 +141,10 @@ public final class WriterWitness implements AutoCloseable {
             return;
         }
         long end = isUnknown ? 0 : chain.end();
+        // The closer may have gone by an operator's word that hasn't reached this node yet.
+        if (end < log.entries() && scheduler.await(chains.tableVersion()) > table.version()) {
+            return;
+        }
         String finding =
                 ("the log of %s ends after %d entries, but this node had acknowledged at least %d, the last at %s."
                                 + " Its topics may lack records up to that time, and give their offsets out again")

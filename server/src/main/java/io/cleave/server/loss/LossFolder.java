@@ -27,7 +27,7 @@ public final class LossFolder implements Losses {
     public boolean report(String subject, String text) throws IOException {
         Path report = folder.resolve(subject + ENDING);
         Path reported = folder.resolve("reported").resolve(subject);
-        if (Files.notExists(reported)) {
+        if (!Files.exists(reported)) {
             LOG.error("acknowledged records may be lost: {}", text);
             Files.createDirectories(folder.resolve("reported"));
             Disk.replace(

@@ -2,6 +2,7 @@ package io.cleave.server.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +67,23 @@ class TwoBadDisksTest {
                 .singleElement()
                 .asString()
                 .contains("ends after 10 entries", "at least 19");
+    }
+
+    @Test
+    void aReportThatCannotBeSavedStopsNoSweepAndIsMadeLater(@TempDir Path elsewhere) throws Exception {
+        Path newest = cluster.snapshot(1);
+        cluster.restartFrom(0, first);
+        cluster.restartFrom(1, second);
+        close();
+        cluster.restartFrom(1, newest);
+        LossWitnesses hindered = new LossWitnesses(cluster, elsewhere);
+        Path inTheWay = Files.createFile(
+                Files.createDirectories(elsewhere.resolve("witness/losses")).resolve("reported"));
+
+        assertThat(hindered.diskReports(1, cluster.members.table())).isEmpty();
+
+        Files.delete(inTheWay);
+        assertThat(hindered.diskReports(1, cluster.members.table())).hasSize(1);
     }
 
     @Test

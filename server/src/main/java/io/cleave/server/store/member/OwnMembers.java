@@ -21,7 +21,7 @@ import org.apache.zookeeper.ZooKeeper;
  * code and not from its tree, so a stock server on a member's files doesn't give it. Every method blocks.
  */
 public final class OwnMembers {
-    /** Every ZooKeeper has this node, and anybody may read it. */
+    /** Every ZooKeeper has this node. */
     static final String ASKED = "/zookeeper";
 
     private static final String PREFIX = "a member of Cleave's store ";
@@ -62,7 +62,7 @@ public final class OwnMembers {
                             server.host(), Ensemble.rollAddress(server).getPort()))
                     == PortProbe.STOPPED;
             // A member that has just stopped refuses them too.
-            client.exists(ASKED, false);
+            introductionOf(client);
             return Optional.of(new Refused(server, certain));
         });
     }
@@ -79,8 +79,7 @@ public final class OwnMembers {
     /** A member of 5ad369d, as in a rolling upgrade, says what it is only at its port for startup polls. */
     private static Optional<String> storeIdOf(ZooKeeper client, Supplier<InetSocketAddress> member, Config config)
             throws KeeperException, InterruptedException {
-        byte[] answer = client.getData(ASKED, false, null);
-        String said = answer == null ? "" : new String(answer, UTF_8);
+        String said = introductionOf(client);
         if (said.startsWith(PREFIX)) {
             return Optional.of(said.substring(PREFIX.length()));
         }
@@ -94,6 +93,15 @@ public final class OwnMembers {
             Thread.sleep(ASK_AGAIN.toMillis());
         } while (System.nanoTime() - deadline < 0);
         return Optional.empty();
+    }
+
+    private static String introductionOf(ZooKeeper client) throws KeeperException, InterruptedException {
+        try {
+            byte[] answer = client.getData(ASKED, false, null);
+            return answer == null ? "" : new String(answer, UTF_8);
+        } catch (KeeperException.NoAuthException lockedByItsOperators) {
+            return "";
+        }
     }
 
     private static Address addressOf(InetSocketAddress member) {

@@ -9,10 +9,14 @@ import io.cleave.server.store.MemberStatus;
 import io.cleave.server.store.StoreSession;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.data.ACL;
+import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZooKeeperServer;
 import org.junit.jupiter.api.Test;
@@ -34,14 +38,28 @@ class OwnMembersTest {
         }
     }
 
+    @Test
+    void aStockServerThatLetsNobodyReadItsOwnNodeIsNamedAsOne() throws Exception {
+        try (LocalEnsemble store = new LocalEnsemble(folder, 1)) {
+            ServerCnxnFactory server = startStockIn(store);
+            try (StoreSession session = store.connect()) {
+                List<ACL> admins = Arrays.asList(new ACL(ZooDefs.Perms.ALL, new Id("digest", "admin:secret")));
+                session.current().setACL(OwnMembers.ASKED, admins, -1);
+
+                assertThatThrownBy(OwnMembers.require(session, store.configOf(1, Map.of()))::checkMember)
+                        .isInstanceOf(OwnMembers.Refused.class);
+            } finally {
+                server.shutdown();
+            }
+        }
+    }
+
     /** As a member of 5ad369d does. While it gives no answer it isn't used, but that is no reason to exit. */
     @Test
     void aServerThatIntroducesItselfOnlyInAPollIsUsedOnceItHas() throws Exception {
         try (LocalEnsemble store = new LocalEnsemble(folder, 1)) {
             Config config = store.configOf(1, Map.of());
-            ServerCnxnFactory server = ServerCnxnFactory.createFactory(
-                    new InetSocketAddress(store.host(), store.address(1).port()), 0);
-            server.startup(new ZooKeeperServer(folder.toFile(), folder.toFile(), 500));
+            ServerCnxnFactory server = startStockIn(store);
             try (StatusExchange polls = new StatusExchange(Ensemble.of(config));
                     StoreSession session = OwnMembers.require(store.connect(), config)) {
                 AtomicReference<Optional<MemberStatus>> answer = new AtomicReference<>(Optional.empty());
@@ -69,5 +87,12 @@ class OwnMembersTest {
                 server.shutdown();
             }
         }
+    }
+
+    private ServerCnxnFactory startStockIn(LocalEnsemble store) throws Exception {
+        ServerCnxnFactory server = ServerCnxnFactory.createFactory(
+                new InetSocketAddress(store.host(), store.address(1).port()), 0);
+        server.startup(new ZooKeeperServer(folder.toFile(), folder.toFile(), 500));
+        return server;
     }
 }

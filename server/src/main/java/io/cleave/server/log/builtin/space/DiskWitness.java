@@ -14,6 +14,8 @@ import java.nio.channels.ClosedByInterruptException;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds acknowledged entries on this disk that lie beyond the end of their closed log. The log was then closed without
@@ -21,6 +23,8 @@ import java.util.concurrent.TimeoutException;
  * leaves one.
  */
 final class DiskWitness {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskWitness.class);
+
     private final int node;
     private final Entries disk;
     private final Losses losses;
@@ -43,12 +47,22 @@ final class DiskWitness {
                 chain.ledger(ledgerId).flatMap(its -> its.copyOn(node)).isPresent();
         long acknowledged = acknowledgedIn(ledgerId, table.tableEpoch() > 0 && !wasAsked);
         return acknowledged > chain.end()
-                && losses.report(
+                && report(
                         "holder-of-ledger-" + ledgerId,
                         ("the log of %s ends after %d entries, but this node's copy of its ledger %d shows that at least %d"
                                         + " were acknowledged. It may be the only copy, and is kept until this report is"
                                         + " deleted or the retention has passed")
                                 .formatted(Incarnation.ofLog(logId.get()), chain.end(), ledgerId, acknowledged));
+    }
+
+    /** A disk that is too full for the report needs the rest of the sweep all the more. */
+    private boolean report(String subject, String text) {
+        try {
+            return losses.report(subject, text);
+        } catch (IOException e) {
+            LOG.warn("the report can't be saved for now: {}", e.toString());
+            return true;
+        }
     }
 
     /** Whether the log goes on in a later ledger, so that this one's entries all lie before its end. */
