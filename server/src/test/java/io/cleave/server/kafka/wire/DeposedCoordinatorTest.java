@@ -2,6 +2,8 @@ package io.cleave.server.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.ordering.Attempt;
+import io.cleave.core.ordering.ClientConnection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
@@ -32,8 +34,15 @@ class DeposedCoordinatorTest {
         }
 
         @Override
+        public Attempt attempt() {
+            return Attempt.arrivingAt(
+                    System.nanoTime(), new ClientConnection(1, 1, System.nanoTime(), ClientConnection.Route.GATEWAY));
+        }
+
+        @Override
         public @Nullable String actUnlessLate(Runnable act) {
-            return UNCONTESTED.actUnlessLate(act);
+            act.run();
+            return null;
         }
     };
 
