@@ -19,6 +19,9 @@ So with a request timeout of 8 s, a delivery timeout of 12 s and a second send a
 
 **A wrong guess.** At first Kafka seemed to do better with librdkafka's repeated commit. The test had made its second commit before librdkafka noticed the cut, so both were lost and then repeated in order. The test now waits until the client looks for its coordinator.
 
+**A race in the test of a reused address.** It failed in a full build, where librdkafka's record wasn't acknowledged. We guessed at its 30 s wait for new topics, but a longer pause changed nothing. Kafka's first answer about a topic
+that it is still creating has no partitions, and librdkafka then fails a record that it has already given to partition 0. The test had passed only when Java's producer asked first, and failed as soon as that was paused. Both clients now sleep until the new cluster has the topic.
+
 ## What Kafka did
 
 | case | Kafka | Cleave |

@@ -18,7 +18,9 @@ open_commits: set[int] = set()
 
 
 def delivered(error: Any, record: Any) -> None:
-    if not error:
+    if error:
+        print(error, file=sys.stderr)
+    else:
         acknowledged.append(record.value().decode())
 
 

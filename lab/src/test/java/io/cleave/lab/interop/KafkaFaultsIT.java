@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.cleave.core.ring.Address;
 import io.cleave.lab.Needs;
+import io.cleave.lab.cluster.LoopbackHosts;
 import io.cleave.lab.interop.GroupWire.Member;
 import io.cleave.lab.kafka.RawClient;
 import io.cleave.lab.kafka.Stock;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -173,6 +175,7 @@ class KafkaFaultsIT {
         session.create(new NewTopic("unreachable", Map.of(0, List.of(3, 1))));
         await().atMost(Stock.TIMEOUT).ignoreExceptions().until(() -> leaderOf("unreachable") == 3);
 
+        await().atMost(Stock.TIMEOUT).until(() -> !LoopbackHosts.isFree(third.port()));
         try (Socket stalled = new Socket(third.host(), third.port());
                 Socket honest = new Socket(third.host(), third.port())) {
             RawClient client = new RawClient(honest);
@@ -228,10 +231,19 @@ class KafkaFaultsIT {
             assertThat(librdkafka.order("flush")).isEqualTo("before");
             assertThat(java.order("reused before")).isEqualTo("sent");
 
+            // librdkafka fails a record if it finds the topic missing, so both sleep until the new cluster has it.
+            List<Program> clients = List.of(librdkafka, java);
+            clients.forEach(client -> Signal.STOP.send(client.process().pid()));
             kafka.foundAnew();
+            session.close();
+            session = new Session(kafka.servers(), topic -> 1, Oracle.PREFIX);
+            create("reused", 1).close();
+            clients.forEach(client -> Signal.CONTINUE.send(client.process().pid()));
 
             librdkafka.order("send reused librdkafka");
-            assertThat(librdkafka.order("flush")).isEqualTo("librdkafka");
+            assertThat(librdkafka.order("flush"))
+                    .as(Files.readString(librdkafka.errors()))
+                    .isEqualTo("librdkafka");
             assertThat(java.order("reused java")).isEqualTo("sent");
         }
         try (TopicWire wire = TopicWire.connect(session.servers, "reused")) {
