@@ -39,6 +39,10 @@ final class HeldRumours {
         }
     }
 
+    boolean isEmpty() {
+        return byVersion.isEmpty();
+    }
+
     /** Removes the oldest version's rumour, if its time has come or it is no news after {@code known}. */
     @Nullable
     Held takeDue(long known) {

@@ -13,18 +13,22 @@ import java.util.TreeMap;
  * Who passes rumours to whom. Live nodes sit on a circle by id, and each tells the first live node at distance 1, 2, 4
  * and so on. News reaches all in a logarithmic number of hops by many paths, and a node that comes or goes changes only
  * the few links that led to it.
+ *
+ * @param members those that it was worked out for
+ * @param includesSelf whether others pass rumours to this process. Nobody does to a coordinator, or to a node that hasn't joined
  */
-final class Overlay {
-    private Overlay() {}
+record Overlay(List<Member> members, boolean includesSelf, List<Address> neighbours) {
+    static Overlay of(Table table, Address self) {
+        return new Overlay(table.members(), includes(table, self), neighbours(table, self));
+    }
 
-    /** Whether others pass rumours to {@code self}. Nobody does to a coordinator, or to a node that hasn't joined. */
-    static boolean includes(Table table, Address self) {
+    private static boolean includes(Table table, Address self) {
         return table.members().stream()
                 .anyMatch(member -> member.live() && member.info().peer().equals(self));
     }
 
     /** A process that isn't on the circle tells the same nodes as one at its start would, and that one too. */
-    static List<Address> neighbours(Table table, Address self) {
+    private static List<Address> neighbours(Table table, Address self) {
         TreeMap<Integer, Address> circle = new TreeMap<>();
         int position = -1;
         for (Member member : table.members()) {

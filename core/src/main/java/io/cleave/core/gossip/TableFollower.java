@@ -66,6 +66,7 @@ public final class TableFollower {
     /** The last rumour that this table couldn't be brought up to. */
     private HeldRumours.@Nullable Held gap;
 
+    private @Nullable Overlay overlay;
     private int pullsLeft;
     private long spreadVersion;
     private long nextRumourNanos;
@@ -158,7 +159,13 @@ public final class TableFollower {
         }
     }
 
-    /** To be called about every {@link #TICK}. */
+    /** For how long no {@link #tick} is needed, unless another call comes first. */
+    public long restNanos() {
+        boolean busy = !held.isEmpty() || isPulling() || spreadVersion != table.version();
+        return busy ? 0 : Math.max(0, nextReminderNanos - clock.nanos());
+    }
+
+    /** To be called about every {@link #TICK}, except while it may {@linkplain #restNanos rest}. */
     public void tick() {
         heedRumours();
         spread();
@@ -166,7 +173,7 @@ public final class TableFollower {
             nextReminderNanos = clock.nanos() + REMINDER_GAP_NANOS;
             earlyQuestions.clear();
             anyNeighbour().ifPresent(to -> network.send(to, new Gossip.Rumour(table.version(), List.of())));
-            if (!Overlay.includes(table, self)) {
+            if (!overlay().includesSelf()) {
                 askAround();
             }
         }
@@ -231,15 +238,16 @@ public final class TableFollower {
                 pullsLeft = PULLS_FOR_A_GAP;
             }
         }
-        if (gap != null
-                && gap.rumour().version() > table.version()
-                && pullsLeft > 0
-                && clock.nanos() - nextPullNanos >= 0) {
+        if (gap != null && isPulling() && clock.nanos() - nextPullNanos >= 0) {
             nextPullNanos = clock.nanos() + PULL_GAP_NANOS;
             pullsLeft--;
             ask(gap.from());
         }
         spread();
+    }
+
+    private boolean isPulling() {
+        return gap != null && gap.rumour().version() > table.version() && pullsLeft > 0;
     }
 
     private void apply(List<Commit> commits) {
@@ -259,7 +267,7 @@ public final class TableFollower {
             return;
         }
         Gossip rumour = new Gossip.Rumour(table.version(), changesIn(news) <= MAX_RUMOUR_CHANGES ? news : List.of());
-        Overlay.neighbours(table, self).forEach(to -> network.send(to, rumour));
+        overlay().neighbours().forEach(to -> network.send(to, rumour));
         spreadVersion = table.version();
         long now = clock.nanos();
         long lastingGap = table.members().size() * LASTING_GAP_NANOS_PER_MEMBER;
@@ -275,8 +283,15 @@ public final class TableFollower {
                                 && put.split().phase() == Phase.INTENT);
     }
 
+    private Overlay overlay() {
+        if (overlay == null || overlay.members() != table.members()) {
+            overlay = Overlay.of(table, self);
+        }
+        return overlay;
+    }
+
     private Optional<Address> anyNeighbour() {
-        List<Address> neighbours = Overlay.neighbours(table, self);
+        List<Address> neighbours = overlay().neighbours();
         return neighbours.isEmpty() ? Optional.empty() : Optional.of(neighbours.get(random.nextInt(neighbours.size())));
     }
 }

@@ -167,6 +167,16 @@ class TableFollowerTest {
     }
 
     @Test
+    void aQuietClusterNeedsOneTickASecond() {
+        found(8, 16, Duration.ZERO);
+        int before = nodes.get(0).ticks;
+
+        world.runFor(10 * SECOND);
+
+        assertThat(nodes.get(0).ticks - before).isBetween(9, 11);
+    }
+
+    @Test
     void anotherClustersTableIsNeverBelieved() {
         Table theirs = Table.UNSEEDED.apply(new Commit(1, 1, 1, 1, 0, "", "", List.of(new Change.Seed("theirs", 4))));
 
@@ -205,6 +215,7 @@ class TableFollowerTest {
 
     private final class Gossiper extends Host {
         final TableFollower follower;
+        int ticks;
 
         Gossiper(String name, Duration delay) {
             super(TableFollowerTest.this.world, TableFollowerTest.this.wire, name);
@@ -218,7 +229,12 @@ class TableFollowerTest {
 
         @Override
         protected void boot() {
-            every(TableFollower.TICK.toNanos(), () -> follower.tick());
+            every(TableFollower.TICK.toNanos(), () -> {
+                if (follower.restNanos() == 0) {
+                    ticks++;
+                    follower.tick();
+                }
+            });
         }
 
         @Override

@@ -25,6 +25,8 @@ final class ReachabilityProbe {
     private final Function<Address, CompletableFuture<Boolean>> connect;
     private final Map<Integer, Integer> failuresByNode = new HashMap<>();
     private final Set<Integer> underWay = new HashSet<>();
+    private Collection<Member> seen = List.of();
+    private List<Member> others = List.of();
     private long turn;
 
     ReachabilityProbe(Address self, Function<Address, CompletableFuture<Boolean>> connect) {
@@ -35,24 +37,32 @@ final class ReachabilityProbe {
     }
 
     void probe(Collection<Member> members) {
-        List<Member> others = members.stream()
-                .filter(member -> member.live() && !member.info().peer().host().equals(self.host()))
-                .toList();
+        if (members != seen) {
+            seen = members;
+            others = members.stream()
+                    .filter(member ->
+                            member.live() && !member.info().peer().host().equals(self.host()))
+                    .toList();
+        }
         failuresByNode.keySet().removeIf(node -> others.stream().noneMatch(member -> member.id() == node));
-        others.stream()
-                .filter(member -> failuresByNode.containsKey(member.id()))
-                .forEach(this::attempt);
+        if (!failuresByNode.isEmpty()) {
+            others.stream()
+                    .filter(member -> failuresByNode.containsKey(member.id()))
+                    .forEach(this::attempt);
+        }
         if (!others.isEmpty() && failuresByNode.size() < MAX_SUSPECTS) {
             attempt(others.get(Math.floorMod(turn++, others.size())));
         }
     }
 
     List<Integer> unreachableNodes() {
-        return failuresByNode.entrySet().stream()
-                .filter(failures -> failures.getValue() >= FAILURES_IN_A_ROW)
-                .map(Map.Entry::getKey)
-                .sorted()
-                .toList();
+        return failuresByNode.isEmpty()
+                ? List.of()
+                : failuresByNode.entrySet().stream()
+                        .filter(failures -> failures.getValue() >= FAILURES_IN_A_ROW)
+                        .map(Map.Entry::getKey)
+                        .sorted()
+                        .toList();
     }
 
     private void attempt(Member member) {

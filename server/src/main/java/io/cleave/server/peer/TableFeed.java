@@ -141,7 +141,9 @@ public final class TableFeed implements AutoCloseable {
         long nextTickNanos = System.nanoTime();
         try {
             while (!closed) {
-                Runnable task = inbox.poll(nextTickNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                long restNanos = current.version() == 0 ? 0 : follower.restNanos();
+                Runnable task =
+                        inbox.poll(Math.max(restNanos, nextTickNanos - System.nanoTime()), TimeUnit.NANOSECONDS);
                 if (task != null) {
                     task.run();
                 }

@@ -1,5 +1,6 @@
 package io.cleave.server.process;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -111,17 +112,23 @@ public final class FolderGuard implements AutoCloseable {
     /** A path that must stay the same file from when it is first seen. Not every process has every folder. */
     private static final class Watched {
         private final Path path;
+        private final File file;
         private boolean seen;
         private @Nullable Object fileKey;
         private @Nullable FileChannel held;
 
         Watched(Path path) {
             this.path = path;
+            file = path.toFile();
         }
 
         boolean hasChanged() {
             try {
                 if (!seen) {
+                    // Most processes lack some of the folders for good, and an exception costs far more than a look.
+                    if (!file.exists()) {
+                        return false;
+                    }
                     remember();
                 }
                 return !Objects.equals(fileKey, currentKey());

@@ -32,6 +32,7 @@ class AwayStoreTest {
             assertThat(chains.remembered(log.id).ledgers()).isEmpty();
 
             table.set(cluster.members.allOwnedBy(0));
+            follower.tableChanged();
 
             eventually().until(() -> !chains.remembered(log.id).holding(0).isEmpty());
         }

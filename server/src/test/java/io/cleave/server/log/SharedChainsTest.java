@@ -102,6 +102,7 @@ class SharedChainsTest {
         heir.close(cluster.members.member(1).incarnation().logId()).join();
         cluster.storeNextTableVersion();
         cluster.members.rejoin(1);
+        followers.values().forEach(ChainFollower::tableChanged);
     }
 
     private BookieLogs outsider() {

@@ -13,6 +13,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -31,6 +33,7 @@ import org.slf4j.LoggerFactory;
 public final class ChainFollower {
     private static final Logger LOG = LoggerFactory.getLogger(ChainFollower.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
+    private static final Duration LONGEST_REST = Duration.ofSeconds(5);
     private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
 
     /** Repair and expiry change closed chains too. */
@@ -57,6 +60,7 @@ public final class ChainFollower {
     private final Scheduler scheduler;
     private final @Nullable Preparation preparation;
     private final double patience;
+    private final Semaphore news = new Semaphore(0);
     private final Set<Long> unread = new LinkedHashSet<>();
     private List<Long> followed = List.of();
     private boolean followsAll;
@@ -97,6 +101,7 @@ public final class ChainFollower {
     }
 
     private ChainFollower start() {
+        chains.doubts().onRaise(news::release);
         task = scheduler.repeat("log-chains", Duration.ZERO, this::round);
         return this;
     }
@@ -117,6 +122,11 @@ public final class ChainFollower {
         return pass.version() >= pass.table().version() && pass.table().hasSameNodesAs(now)
                 ? Math.max(pass.version(), now.version())
                 : pass.version();
+    }
+
+    /** It otherwise looks at the table only every few seconds. */
+    public void tableChanged() {
+        news.release();
     }
 
     public void stop() {
@@ -142,11 +152,19 @@ public final class ChainFollower {
             }
             prepareIfDue(member.incarnation().logId());
             finished = begun;
-            return CHECK_INTERVAL;
+            return preparation == null ? rest() : CHECK_INTERVAL;
         } catch (ExecutionException | TimeoutException e) {
             LOG.debug("can't get ready to read without the store yet", e);
             return RETRY_PAUSE;
         }
+    }
+
+    /** Blocks until something has changed or a pass is due. News that keeps coming is then left to gather for a moment. */
+    private Duration rest() throws InterruptedException {
+        long nanos = Math.min(LONGEST_REST.toNanos(), passDueAtNanos - scheduler.nanos());
+        boolean changed = news.tryAcquire(nanos, TimeUnit.NANOSECONDS);
+        news.drainPermits();
+        return changed ? CHECK_INTERVAL.dividedBy(2) : Duration.ZERO;
     }
 
     private void notice(Table table, Member member) throws InterruptedException, ExecutionException, TimeoutException {

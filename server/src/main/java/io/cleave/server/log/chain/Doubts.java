@@ -9,12 +9,19 @@ import java.util.Set;
  */
 final class Doubts {
     private final Set<Long> settledLogs = new HashSet<>();
+    private Runnable onRaise = () -> {};
     private long raised;
     private long settledForAll;
 
     synchronized void raise() {
         raised++;
         settledLogs.clear();
+        onRaise.run();
+    }
+
+    /** The listener must not block. */
+    synchronized void onRaise(Runnable listener) {
+        onRaise = listener;
     }
 
     synchronized long raised() {

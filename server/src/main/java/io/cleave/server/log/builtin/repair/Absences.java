@@ -30,6 +30,10 @@ public final class Absences {
         refusingSince.remove(node);
     }
 
+    boolean any() {
+        return !downSince.isEmpty() || !refusingSince.isEmpty();
+    }
+
     Set<Integer> lost(Table table, long now) {
         for (Member member : table.members()) {
             if (member.draining()) {

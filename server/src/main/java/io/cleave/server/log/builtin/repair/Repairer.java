@@ -26,6 +26,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +60,11 @@ public final class Repairer implements AutoCloseable {
     private long scannedAt;
     private Scheduler.Task task = () -> {};
     private Table lastSeen = Table.UNSEEDED;
+
+    /** The last round found nothing to do with this table and these chains. */
+    private @Nullable Table soundAt;
+
+    private List<Chain> soundChains = List.of();
     private volatile long backlogEntries;
 
     public Repairer(
@@ -104,6 +110,11 @@ public final class Repairer implements AutoCloseable {
         if (isChurning(table)) {
             return false;
         }
+        if (table == soundAt
+                && scheduler.nanos() - scannedAt < RESCAN_NANOS
+                && keptChains().equals(soundChains)) {
+            return false;
+        }
         RepairPlan plan =
                 new RepairPlan(table, absences.lost(table, scheduler.nanos()), absences.refusing(scheduler.nanos()));
         try {
@@ -112,6 +123,7 @@ public final class Repairer implements AutoCloseable {
             return false;
         }
         Map<Integer, List<Job>> bySoundCopies = new TreeMap<>();
+        soundChains = keptChains();
         for (long logId : kept) {
             for (Ledger ledger : chains.remembered(logId).ledgers()) {
                 plan.next(ledger, random)
@@ -120,6 +132,9 @@ public final class Repairer implements AutoCloseable {
                                 .add(new Job(logId, ledger, step)));
             }
         }
+        // Only an absence can bring work by lasting.
+        boolean sound = bySoundCopies.isEmpty() && table.hasSameNodesAs(scannedWith) && !absences.any();
+        soundAt = sound ? table : null;
         backlogEntries = bySoundCopies.values().stream()
                 .flatMap(List::stream)
                 .mapToLong(job -> RepairPlan.entriesToCopy(job.ledger(), job.step(), table))
@@ -138,6 +153,10 @@ public final class Repairer implements AutoCloseable {
             }
         }
         return false;
+    }
+
+    private List<Chain> keptChains() {
+        return kept.stream().map(chains::remembered).toList();
     }
 
     /** While many nodes come and go, as in a full restart, the store and the bookies are better left to failover. */

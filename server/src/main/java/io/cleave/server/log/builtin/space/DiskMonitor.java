@@ -20,6 +20,11 @@ import org.slf4j.LoggerFactory;
 public final class DiskMonitor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskMonitor.class);
     private static final Duration INTERVAL = Duration.ofMillis(250);
+
+    /** For a disk with room that takes no entries. Every write looks at the free space by itself. */
+    private static final Duration IDLE_INTERVAL = Duration.ofSeconds(1);
+
+    private static final long IDLE_LISTING_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long REMINDER_NANOS = TimeUnit.MINUTES.toNanos(10);
 
     /** A large disk has tens of thousands of files, and is listed less often. */
@@ -34,6 +39,7 @@ public final class DiskMonitor implements AutoCloseable {
     private final Scheduler scheduler;
     private Scheduler.Task task = () -> {};
     private Map<FileId, Long> sizes = Map.of();
+    private long acceptedAtListing = -1;
     private long listAtNanos;
     private long grownBytes;
     private long warnedAtNanos;
@@ -62,7 +68,12 @@ public final class DiskMonitor implements AutoCloseable {
     }
 
     private Duration round() {
-        if (scheduler.nanos() - listAtNanos >= 0) {
+        long accepted = bookie.store().accepted();
+        boolean idle = accepted == acceptedAtListing
+                && usage.level() == DiskUsage.Level.OK
+                && !tables.get().retention().limitsSize();
+        if (scheduler.nanos() - listAtNanos >= (idle ? IDLE_LISTING_NANOS : 0)) {
+            acceptedAtListing = accepted;
             try {
                 measureFiles();
             } catch (IOException e) {
@@ -76,7 +87,7 @@ public final class DiskMonitor implements AutoCloseable {
             warnedAtNanos = scheduler.nanos();
             report(usage);
         }
-        return INTERVAL;
+        return idle ? IDLE_INTERVAL : INTERVAL;
     }
 
     private void measureFiles() throws IOException {

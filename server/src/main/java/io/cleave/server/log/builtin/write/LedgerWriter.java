@@ -66,6 +66,16 @@ final class LedgerWriter {
         return bytesSent;
     }
 
+    /** Whether every bookie has every entry, and none has failed a check or is full. */
+    boolean isIdle() {
+        for (int place = 0; place < quorum.replicas().size(); place++) {
+            if (quorum.replicas().get(place).whole() < tail.end() || fullDisks.isFull(quorum.nodeAt(place))) {
+                return false;
+            }
+        }
+        return failedChecks.isEmpty();
+    }
+
     long startedAt() {
         return startedAt;
     }

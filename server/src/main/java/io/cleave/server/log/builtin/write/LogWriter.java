@@ -38,6 +38,8 @@ public final class LogWriter implements Logs.Writer {
     private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
     static final long TICK_MILLIS = 100;
 
+    private static final long IDLE_TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private final long logId;
     private final Logs.Listener listener;
     private final RollPolicy policy;
@@ -49,6 +51,9 @@ public final class LogWriter implements Logs.Writer {
     private final ChainRequests requests;
     private final LatencySampler sampler;
     private @Nullable LedgerWriter current;
+    private @Nullable Table tickedWith;
+    private @Nullable Chain tickedChain;
+    private long tickedAt;
     private boolean rolling;
     private boolean stopped;
     private boolean full;
@@ -195,6 +200,9 @@ public final class LogWriter implements Logs.Writer {
         bookies.loop().schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
         long now = bookies.loop().nanos();
         policy.looking(now);
+        if (isAsItWas(now)) {
+            return;
+        }
         if (current != null) {
             watchDisks(current, now);
         }
@@ -216,6 +224,25 @@ public final class LogWriter implements Logs.Writer {
                 ? policy.first(tables.get())
                 : policy.next(tables.get(), current.quorum(), current.bytes(), now - current.startedAt(), now);
         roll.ifPresent(this::join);
+    }
+
+    /** Whether nothing has happened since the last whole tick, which was under a second ago. */
+    private boolean isAsItWas(long now) {
+        Table table = tables.get();
+        Chain chain = chains.remembered(logId);
+        boolean same = table == tickedWith
+                && chain == tickedChain
+                && now - tickedAt < IDLE_TICK_NANOS
+                && !table.retention().limitsSize()
+                && checksDone == checksAsked
+                && current != null
+                && current.isIdle();
+        if (!same) {
+            tickedWith = table;
+            tickedChain = chain;
+            tickedAt = now;
+        }
+        return same;
     }
 
     private void join(RollPolicy.Roll roll) {
