@@ -283,6 +283,7 @@ public final class TableFollower {
                                 && put.split().phase() == Phase.INTENT);
     }
 
+    @SuppressWarnings("ReferenceEquality") // A table keeps the same list until a member changes.
     private Overlay overlay() {
         if (overlay == null || overlay.members() != table.members()) {
             overlay = Overlay.of(table, self);

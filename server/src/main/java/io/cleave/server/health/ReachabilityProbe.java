@@ -36,6 +36,7 @@ final class ReachabilityProbe {
         turn = self.hashCode();
     }
 
+    @SuppressWarnings("ReferenceEquality") // A table keeps the same list until a member changes.
     void probe(Collection<Member> members) {
         if (members != seen) {
             seen = members;

@@ -61,6 +61,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -222,6 +223,12 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     /** Gets this process, and the bookies of its log, ready for a failover. That log must have taken a write. */
     public void warmUpReads(long logId) {
         var unused = new ReadWarmup(chains, reading, reader).play(logId);
+    }
+
+    /** Wakes the idle parts that look at the table only now and then. */
+    public void tableChanged() {
+        Optional.ofNullable(newestWriter).ifPresent(LogWriter::tableChanged);
+        Optional.ofNullable(follower).ifPresent(ChainFollower::tableChanged);
     }
 
     /** Readers who follow their topics to this node may be a few records behind, and those are in the source's log. */

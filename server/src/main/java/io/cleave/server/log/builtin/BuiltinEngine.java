@@ -15,7 +15,6 @@ import io.cleave.server.log.builtin.bookie.BookieHost;
 import io.cleave.server.log.builtin.disk.Entries;
 import io.cleave.server.log.builtin.wire.ReservedMemory;
 import io.cleave.server.log.chain.Chain;
-import io.cleave.server.log.chain.ChainFollower;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.metrics.Metric;
@@ -131,8 +130,8 @@ public final class BuiltinEngine implements LogEngine {
         public void start(Peers peers, TableFeed tables) {
             peers.on(Records.class, logs.startBulkReads(bookie, peers));
             tables.onChange(logs::prepareForReaders);
-            ChainFollower follower = logs.startFollowingChains();
-            tables.onChange(table -> follower.tableChanged());
+            logs.startFollowingChains();
+            tables.onChange(table -> logs.tableChanged());
             logs.startRepair();
             logs.startScrub(bookie);
             logs.startRetention(bookie);

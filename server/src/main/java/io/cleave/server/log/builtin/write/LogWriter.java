@@ -36,7 +36,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class LogWriter implements Logs.Writer {
     private static final Logger LOG = LoggerFactory.getLogger(LogWriter.class);
-    static final long TICK_MILLIS = 100;
+    private static final long TICK_MILLIS = 100;
+    private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(TICK_MILLIS);
 
     private static final long IDLE_TICK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -54,6 +55,9 @@ public final class LogWriter implements Logs.Writer {
     private @Nullable Table tickedWith;
     private @Nullable Chain tickedChain;
     private long tickedAt;
+    private long tickDueAt;
+    private long tickTurn;
+    private boolean dozing;
     private boolean rolling;
     private boolean stopped;
     private boolean full;
@@ -86,7 +90,14 @@ public final class LogWriter implements Logs.Writer {
     }
 
     public void start() {
-        bookies.loop().execute(this::tick);
+        bookies.loop().execute(() -> tickIn(0));
+    }
+
+    /** An idle writer otherwise looks at the table only once a second. */
+    public void tableChanged() {
+        if (!bookies.loop().isShuttingDown()) {
+            bookies.loop().execute(() -> wakeIn(0));
+        }
     }
 
     public long logId() {
@@ -117,6 +128,7 @@ public final class LogWriter implements Logs.Writer {
     @Override
     public void checkOpen() {
         bookies.loop().execute(() -> {
+            wakeIn(TICK_NANOS);
             checksAsked++;
             check();
         });
@@ -141,6 +153,7 @@ public final class LogWriter implements Logs.Writer {
     }
 
     private void send() {
+        wakeIn(TICK_NANOS);
         if (current != null) {
             sampler.sent(tail.end(), bookies.loop().nanos());
             current.send();
@@ -197,10 +210,11 @@ public final class LogWriter implements Logs.Writer {
         if (stopped) {
             return;
         }
-        bookies.loop().schedule(this::tick, TICK_MILLIS, TimeUnit.MILLISECONDS);
         long now = bookies.loop().nanos();
-        policy.looking(now);
-        if (isAsItWas(now)) {
+        policy.looking(now, now - tickDueAt);
+        dozing = isAsItWas(now);
+        tickIn(dozing ? tickedAt + IDLE_TICK_NANOS - now : TICK_NANOS);
+        if (dozing) {
             return;
         }
         if (current != null) {
@@ -226,7 +240,30 @@ public final class LogWriter implements Logs.Writer {
         roll.ifPresent(this::join);
     }
 
+    /** In place of any tick that is due. */
+    private void tickIn(long nanos) {
+        long turn = ++tickTurn;
+        tickDueAt = bookies.loop().nanos() + nanos;
+        bookies.loop()
+                .schedule(
+                        () -> {
+                            if (turn == tickTurn) {
+                                tick();
+                            }
+                        },
+                        nanos,
+                        TimeUnit.NANOSECONDS);
+    }
+
+    private void wakeIn(long nanos) {
+        if (dozing) {
+            dozing = false;
+            tickIn(nanos);
+        }
+    }
+
     /** Whether nothing has happened since the last whole tick, which was under a second ago. */
+    @SuppressWarnings("ReferenceEquality") // Comparing their contents is the work that this saves.
     private boolean isAsItWas(long now) {
         Table table = tables.get();
         Chain chain = chains.remembered(logId);

@@ -69,12 +69,9 @@ public final class RollPolicy {
     }
 
     /** To be called at each of the writer's ticks. While it was held up, it couldn't hear any bookie's answer. */
-    void looking(long now) {
-        if (hasLooked) {
-            slowness.note(now - lookedAt - TimeUnit.MILLISECONDS.toNanos(LogWriter.TICK_MILLIS), now);
-        } else {
-            beganAt = now;
-        }
+    void looking(long now, long lateNanos) {
+        slowness.note(lateNanos, now);
+        beganAt = hasLooked ? beganAt : now;
         hasLooked = true;
         lookedAt = now;
     }

@@ -85,6 +85,7 @@ class RollStormTest {
         final long[] answerAt = new long[Ledger.COPIES];
         WriteQuorum quorum;
         long startedAt;
+        long lookedAt;
         long now;
         int rolls;
         boolean outrunsOne;
@@ -120,7 +121,8 @@ class RollStormTest {
         }
 
         void look() {
-            policy.looking(now);
+            policy.looking(now, now - lookedAt - 100 * MS);
+            lookedAt = now;
             policy.next(members.table(), quorum, 0, now - startedAt, now).ifPresent(roll -> {
                 quorum = new WriteQuorum(roll.next().startingAt(quorum.durable()), 1);
                 Arrays.fill(answerAt, 0);
