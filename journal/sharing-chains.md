@@ -41,7 +41,7 @@ The marks rest on the same argument, with three ledgers. The new check misses wh
 
 ## Limits
 
-- Under a size limit, a pass still reads the chain of every log that has entries on the disk, because it has to order all of them by age.
+- A disk that is over the size limit still reads the chain of every log that has entries on it, because it has to order all of them by age.
 - With `log.engine=bookkeeper` every node still follows every chain. It must open a ledger before the metadata store goes away, so a borrowed chain is of no use.
 - An older version lends nothing. While most of a large cluster is still old, a new node may be unable to read an unfamiliar log without the store.
 - Without the store, a log can't be found if its writer and all five followers are down too.

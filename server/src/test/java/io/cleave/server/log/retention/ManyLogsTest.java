@@ -78,6 +78,21 @@ class ManyLogsTest {
     }
 
     @Test
+    void aSizeLimitCostsAllChainsOnlyOnceTheDiskIsOverIt() throws Exception {
+        DiskSweeper sweeper = new DiskSweeper(0, chains, cluster.bookie(0), new NoLosses(), Scheduler.SYSTEM);
+        long ageMs = Retention.DEFAULT.ageMs();
+
+        sweeper.sweep(Members.withRetention(cluster.members.table(), new Retention(ageMs, 1L << 40)), logIds);
+        assertThat(chainsRead()).isEqualTo(Rotation.FEW);
+        assertThat(disk.ledgers()).hasSize(LOGS);
+
+        expireFirst(LOGS);
+        new DiskSweeper(0, cluster.newChains(), cluster.bookie(0), new NoLosses(), Scheduler.SYSTEM)
+                .sweep(Members.withRetention(cluster.members.table(), new Retention(ageMs, 1000)), logIds);
+        assertThat(disk.ledgers()).isEmpty();
+    }
+
+    @Test
     void anOldFileIsClearedInOnePassButNotOfWhatAChainStillHas() throws Exception {
         expireFirst(LOGS - 1);
 

@@ -17,6 +17,7 @@ import io.cleave.server.loss.Losses;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -66,9 +67,12 @@ public final class DiskSweeper implements Sweeper {
         Retention retention = table.retention();
         finishFileIfOlderThan(retention.grain());
         ChainLookup lookup = new ChainLookup(logIds, chains, scheduler);
-        forgetExpiredLedgers(
-                retention.limitsSize() ? store.ledgers() : worthAskingAbout(retention, lookup), lookup, table);
-        if (retention.limitsSize()) {
+        Map<FileId, Set<Long>> oldFiles = store.filesUntouchedFor(retention.age());
+        Set<Long> ledgers = store.ledgers();
+        Set<Long> inTurn = worthAskingAbout(ledgers, oldFiles.values(), lookup);
+        boolean cuts = retention.limitsSize() && (inTurn.size() == ledgers.size() || needsRoom(retention));
+        forgetExpiredLedgers(cuts ? ledgers : inTurn, lookup, table);
+        if (cuts) {
             new SizeLimiter(node, table, chains, lookup, bookie, scheduler)
                     .dropOldest(keptStretches(retention, lookup));
             forgetExpiredLedgers(store.ledgers(), lookup, table);
@@ -76,7 +80,7 @@ public final class DiskSweeper implements Sweeper {
         }
         for (Map.Entry<FileId, Set<Long>> file :
                 store.filesUntouchedFor(retention.age()).entrySet()) {
-            if (haveAllExpired(file.getValue(), lookup)) {
+            if (oldFiles.containsKey(file.getKey()) && haveAllExpired(file.getValue(), lookup)) {
                 remove(file.getKey(), retention);
             }
         }
@@ -86,16 +90,24 @@ public final class DiskSweeper implements Sweeper {
      * In time a disk holds ledgers of nearly every log. Only those in old files can free any room, so the others' chains
      * take turns to be read. A ledger that is left out just stays for longer.
      */
-    private Set<Long> worthAskingAbout(Retention retention, ChainLookup lookup) throws IOException {
-        Set<Long> ledgers = new LinkedHashSet<>(store.ledgers());
+    private Set<Long> worthAskingAbout(Set<Long> onDisk, Collection<Set<Long>> inOldFiles, ChainLookup lookup) {
+        Set<Long> ledgers = new LinkedHashSet<>(onDisk);
         Set<Long> logs = new HashSet<>(rotation.next(
                 ledgers.stream().flatMap(id -> lookup.logOf(id).stream()).toList(), Rotation.FEW));
-        for (Set<Long> inOldFile : store.filesUntouchedFor(retention.age()).values()) {
+        for (Set<Long> inOldFile : inOldFiles) {
             inOldFile.forEach(id -> lookup.logOf(id).ifPresent(logs::add));
         }
         ledgers.removeIf(
                 id -> lookup.logOf(id).filter(log -> !logs.contains(log)).isPresent());
         return ledgers;
+    }
+
+    /** Cutting needs the chain of every log on the disk, so a disk with many waits until it has to. */
+    private boolean needsRoom(Retention retention) throws IOException {
+        return bookie.space().isFull()
+                || retention.isExceededBy(store.fileSizes().values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum());
     }
 
     private void forgetExpiredLedgers(Set<Long> ledgerIds, ChainLookup lookup, Table table)
