@@ -44,7 +44,11 @@ final class Link implements Backlog.Holder {
                 channel.close();
             }
         });
-        whenClosed(this::dropWaiting);
+        // Without a file descriptor to spare there is no channel that could close.
+        closed = connecting.cause() != null;
+        if (!closed) {
+            whenClosed(this::dropWaiting);
+        }
     }
 
     Hello hello() {
