@@ -1,6 +1,6 @@
 # After a move, Sarama's admin client can't describe or list groups
 
-Status: partly fixed.
+Status: fixed.
 
 **Found by** an independent tester of the clients.
 
@@ -13,10 +13,6 @@ After five refusals the node closed the connection, and every later call failed 
 
 **Cost.** A round trip between two nodes for each such fetch.
 
-**Why the rest is open.** Descriptions could be relayed in the same way, and a list could wait until it is whole. Neither was tried, because the bug was found late and each failure is reported to the caller.
+**The second fix** came with [the new lists of groups](../listing-groups.md). A node has any group described by its owner, and no move fails a list.
 
-**Test.** `FormerCoordinatorIT.theNodeThatAGroupHasLeftStillGivesItsOffsets` fails without the fix, and its assertion about a description is expected to fail.
-
-Known issue: Sarama's directly connected admin client never looks for a group's coordinator a second time, and doesn't open every closed connection again. After a group has moved, it can't
-describe that group, and a list of groups within 5 s of any move fails. Its later calls may then fail too. Nothing is changed or lost. Make a new admin client after any error, or
-connect it through a gateway.
+**Test.** `FormerCoordinatorIT.theNodeThatAGroupHasLeftStillGivesItsOffsets` fails without either fix.

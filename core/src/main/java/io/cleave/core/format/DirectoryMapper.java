@@ -2,6 +2,7 @@ package io.cleave.core.format;
 
 import static io.cleave.core.format.Format.map;
 
+import io.cleave.core.ordering.OwnerClock;
 import io.cleave.core.proto.DirectoryProto;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.TopicOrder;
@@ -39,6 +40,17 @@ final class DirectoryMapper {
             proto.getListGroupsBuilder().setId(question.id()).addAllRanges(map(question.ranges(), RingMapper::toProto));
         } else if (directory instanceof Directory.GroupsListed page) {
             proto.setGroupsListed(GroupLagMapper.toProto(page));
+        } else if (directory instanceof Directory.WillYouList question) {
+            proto.getWillYouListBuilder().setId(question.id()).setClient(question.client());
+        } else if (directory instanceof Directory.ListPromised promised) {
+            proto.setListPromised(GroupQuestionMapper.toProto(promised));
+        } else if (directory instanceof Directory.PassedDescribe passed) {
+            proto.getPassedDescribeBuilder()
+                    .setId(passed.id())
+                    .setGroup(passed.group())
+                    .setMaxBytes(passed.maxBytes());
+        } else if (directory instanceof Directory.Described described) {
+            proto.setDescribed(GroupQuestionMapper.toProto(described));
         } else if (directory instanceof Directory.ListLags listLags) {
             proto.getListLagsBuilder().setId(listLags.id()).setLimit(listLags.limit());
         } else if (directory instanceof Directory.Lags lags) {
@@ -48,13 +60,9 @@ final class DirectoryMapper {
                     .setId(readEnds.id())
                     .addAllPartitions(map(readEnds.partitions(), DirectoryMapper::toProto));
         } else if (directory instanceof Directory.Told told) {
-            proto.setTold(NewsMapper.toProto(told));
+            proto.getToldBuilder().setId(told.id());
         } else if (directory instanceof Directory.Heard heard) {
-            proto.getHeardBuilder()
-                    .setId(heard.id())
-                    .setNode(heard.node())
-                    .setLiveNodes(heard.liveNodes())
-                    .setEcho(heard.echo());
+            proto.getHeardBuilder().setId(heard.id()).setNode(heard.node()).setLiveNodes(heard.liveNodes());
         } else if (directory instanceof Directory.PassedHeartbeat passed) {
             proto.getPassedHeartbeatBuilder()
                     .setId(passed.id())
@@ -92,6 +100,16 @@ final class DirectoryMapper {
                         proto.getListGroups().getId(),
                         map(proto.getListGroups().getRangesList(), RingMapper::fromProto));
             case GROUPS_LISTED -> GroupLagMapper.fromProto(proto.getGroupsListed());
+            case WILL_YOU_LIST ->
+                new Directory.WillYouList(
+                        proto.getWillYouList().getId(), proto.getWillYouList().getClient());
+            case LIST_PROMISED -> GroupQuestionMapper.fromProto(proto.getListPromised());
+            case PASSED_DESCRIBE ->
+                new Directory.PassedDescribe(
+                        proto.getPassedDescribe().getId(),
+                        proto.getPassedDescribe().getGroup(),
+                        proto.getPassedDescribe().getMaxBytes());
+            case DESCRIBED -> GroupQuestionMapper.fromProto(proto.getDescribed());
             case LIST_LAGS ->
                 new Directory.ListLags(
                         proto.getListLags().getId(), proto.getListLags().getLimit());
@@ -103,13 +121,12 @@ final class DirectoryMapper {
             case ENDS ->
                 new Directory.Ends(
                         proto.getEnds().getId(), List.copyOf(proto.getEnds().getOffsetsList()));
-            case TOLD -> NewsMapper.fromProto(proto.getTold());
+            case TOLD -> new Directory.Told(proto.getTold().getId());
             case HEARD ->
                 new Directory.Heard(
                         proto.getHeard().getId(),
                         proto.getHeard().getNode(),
-                        proto.getHeard().getLiveNodes(),
-                        proto.getHeard().getEcho());
+                        proto.getHeard().getLiveNodes());
             case PASSED_HEARTBEAT ->
                 new Directory.PassedHeartbeat(
                         proto.getPassedHeartbeat().getId(),
@@ -172,6 +189,9 @@ final class DirectoryMapper {
         if (!order.settings().equals(TopicSettings.NONE)) {
             proto.setSettings(toProto(order.settings()));
         }
+        if (order.asker() != null) {
+            proto.setAsker(AskerMapper.toProto(order.asker()));
+        }
         return proto.build();
     }
 
@@ -185,7 +205,8 @@ final class DirectoryMapper {
                 fromProto(proto.getSettings()),
                 new SettingsEdit(
                         settingsIn(proto.getGivenList()),
-                        new TreeSet<>(map(proto.getRemovedList(), DirectoryMapper::settingWith))));
+                        new TreeSet<>(map(proto.getRemovedList(), DirectoryMapper::settingWith))),
+                proto.hasAsker() ? AskerMapper.fromProto(proto.getAsker()) : null);
     }
 
     private static DirectoryProto.TopicSettings toProto(TopicSettings settings) {
@@ -237,6 +258,9 @@ final class DirectoryMapper {
         if (!result.settings().equals(TopicSettings.NONE)) {
             proto.setSettings(toProto(result.settings()));
         }
+        if (!result.clock().equals(OwnerClock.NONE)) {
+            proto.setClock(AskerMapper.toProto(result.clock()));
+        }
         return proto.build();
     }
 
@@ -245,7 +269,8 @@ final class DirectoryMapper {
                 fromProto(proto.getOutcome()),
                 proto.hasTopic() ? fromProto(proto.getTopic()) : null,
                 proto.getToken(),
-                fromProto(proto.getSettings()));
+                fromProto(proto.getSettings()),
+                proto.hasClock() ? AskerMapper.fromProto(proto.getClock()) : OwnerClock.NONE);
     }
 
     private static DirectoryProto.TopicInfo toProto(TopicInfo topic) {
@@ -303,6 +328,7 @@ final class DirectoryMapper {
             case DISK_FULL -> DirectoryProto.Outcome.OUTCOME_DISK_FULL;
             case TOO_LARGE -> DirectoryProto.Outcome.OUTCOME_TOO_LARGE;
             case TOPIC_QUOTA_EXCEEDED -> DirectoryProto.Outcome.OUTCOME_TOPIC_QUOTA_EXCEEDED;
+            case LATE -> DirectoryProto.Outcome.OUTCOME_LATE;
             case UNKNOWN -> DirectoryProto.Outcome.OUTCOME_UNKNOWN;
             case NO_SUCH_TOPIC -> DirectoryProto.Outcome.OUTCOME_NO_SUCH_TOPIC;
             case ALREADY_EXISTS -> DirectoryProto.Outcome.OUTCOME_ALREADY_EXISTS;
@@ -326,6 +352,7 @@ final class DirectoryMapper {
             case OUTCOME_DISK_FULL -> Outcome.DISK_FULL;
             case OUTCOME_TOO_LARGE -> Outcome.TOO_LARGE;
             case OUTCOME_TOPIC_QUOTA_EXCEEDED -> Outcome.TOPIC_QUOTA_EXCEEDED;
+            case OUTCOME_LATE -> Outcome.LATE;
             case OUTCOME_UNKNOWN -> Outcome.UNKNOWN;
             case OUTCOME_NO_SUCH_TOPIC -> Outcome.NO_SUCH_TOPIC;
             case OUTCOME_ALREADY_EXISTS -> Outcome.ALREADY_EXISTS;

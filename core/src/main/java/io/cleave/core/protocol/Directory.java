@@ -3,6 +3,7 @@ package io.cleave.core.protocol;
 import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.GroupLag;
 import io.cleave.core.group.GroupResponse;
+import io.cleave.core.group.GroupState;
 import io.cleave.core.group.OffsetKey;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
@@ -20,50 +21,11 @@ public sealed interface Directory extends Message {
 
     record Managed(long id, List<TopicResult> results) implements Directory {}
 
-    /** What a node tells the others of its clients' changes. */
-    sealed interface News {}
+    /** News of a client's change, which only nodes of commit 5ad369d send. They send it again until it is answered. */
+    record Told(long id) implements Directory {}
 
-    /**
-     * Tells the other nodes what a client has asked to have set, in case it has left a first attempt with one of them.
-     *
-     * @param settings each a hash of a topic and one of its settings
-     * @param edits for each of those, a hash of the client and what it asked for
-     * @param others such hashes for creations, growth and deletions of records
-     * @param source an id of the client's connection
-     */
-    record Edited(List<Long> settings, List<Long> edits, List<Long> others, long source) implements News {}
-
-    /** Tells the other nodes that topics' lives are ending, by hashes of their names, or by other hashes that a change has found them missing. */
-    record Deleted(List<Long> topics) implements News {}
-
-    /**
-     * Tells the other nodes what gateways' clients have changed, since any of them may get those clients' next requests.
-     *
-     * @param asOfNanos when the connections had those ages, by the sender's monotonic clock
-     */
-    record Guests(List<Change> changes, long asOfNanos) implements News {
-        /**
-         * @param kind of the subject, or 100 with only an age, which says how far back the news of a welcome was whole
-         * @param subject a hash of who changed what
-         * @param asker a hash that stands for the client once the subject has been forgotten
-         * @param connection an id of the client's connection to its gateway
-         */
-        public record Change(int kind, long subject, long asker, long connection, long ageNanos) {}
-    }
-
-    /**
-     * It is sent again until it is answered.
-     *
-     * @param sentAtNanos when this copy was sent, by the sender's monotonic clock
-     * @param echo what the receiver last asked for in a {@link Heard}, or 0
-     */
-    record Told(long id, News news, long sentAtNanos, long echo) implements Directory {}
-
-    /**
-     * @param liveNodes a hash of the incarnations that the answering node takes to be live
-     * @param echo unless it is 0, the news hasn't been taken yet, and must be sent again with this
-     */
-    record Heard(long id, int node, long liveNodes, long echo) implements Directory {}
+    /** @param liveNodes a hash of the incarnations that the answering node takes to be live */
+    record Heard(long id, int node, long liveNodes) implements Directory {}
 
     /** A member's heartbeat, from the node that its group has left. */
     record PassedHeartbeat(long id, String group, String member, int generation) implements Directory {}
@@ -108,6 +70,42 @@ public sealed interface Directory extends Message {
 
     /** Every group in what was asked for, but for the ranges that are {@code left}. A node that can't answer leaves them all. */
     record GroupsListed(long id, List<GroupResponse.Summary> groups, List<HashRange> left) implements Directory {}
+
+    /** Asks the lister whether it will give a client all groups. A node of commit 5ad369d doesn't answer. */
+    record WillYouList(long id, long client) implements Directory {}
+
+    record ListPromised(long id, Promise promise) implements Directory {
+        /** What the lister says of a client. */
+        public enum Promise {
+            /** It isn't the lister, or has just given that client nothing. */
+            NONE,
+            IF_ASKED,
+            WAS_ASKED
+        }
+    }
+
+    /** A client's request for a group's description, from a node that doesn't serve the group. */
+    record PassedDescribe(long id, String group, int maxBytes) implements Directory {}
+
+    /** @param served false if the node doesn't serve the group, or the description is {@code tooLarge} */
+    record Described(
+            long id,
+            boolean served,
+            boolean exists,
+            boolean tooLarge,
+            GroupState state,
+            String protocolType,
+            String protocol,
+            List<Member> members)
+            implements Directory {
+        public record Member(
+                String id,
+                String instanceId,
+                String clientId,
+                String clientHost,
+                byte[] subscription,
+                byte[] assignment) {}
+    }
 
     /** Asks a node for its latest measurement of its own groups. If it has none, it starts one and doesn't answer. */
     record ListLags(long id, int limit) implements Directory {}

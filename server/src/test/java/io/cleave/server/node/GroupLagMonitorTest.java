@@ -2,6 +2,7 @@ package io.cleave.server.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
@@ -51,6 +52,11 @@ class GroupLagMonitorTest {
     private static GroupBroker oneGroupWith(Map<OffsetKey, CommittedOffset> offsets) {
         return new GroupBroker() {
             @Override
+            public <R> void change(long ring, ClientsChange<R> change, Written written, Consumer<Optional<R>> answer) {
+                throw new UnsupportedOperationException();
+            }
+
+            @Override
             @SuppressWarnings("unchecked")
             public <R> void coordinate(long ring, GroupRequest<R> request, IntConsumer written, Consumer<R> answer) {
                 answer.accept((R) new GroupResponse.Fetched(GroupError.NONE, offsets));
@@ -59,7 +65,7 @@ class GroupLagMonitorTest {
             @Override
             public void listGroups(Consumer<Optional<GroupList>> answer) {
                 answer.accept(Optional.of(new GroupList(
-                        List.of(new GroupResponse.Summary("readers", GroupState.EMPTY, "", 0)), List.of(), true)));
+                        List.of(new GroupResponse.Summary("readers", GroupState.EMPTY, "", 0)), List.of())));
             }
         };
     }

@@ -108,11 +108,6 @@ public final class Client {
 
     // Groups
 
-    /** Sarama, for one, takes an error for an empty list. */
-    public boolean noticesErrorsInGroupLists() {
-        return mayBeJavaConsumer() || isLibrdkafka();
-    }
-
     /** Whether it goes on without its group's offsets, or waits for them for ever, when it is told to ask another node. */
     public boolean mishandlesRefusedOffsetFetch() {
         return isLibrdkafka() || hasSaramasVersion();
@@ -131,13 +126,6 @@ public final class Client {
     /** It means something only for a client that {@link #reordersCommits}. */
     public boolean hasReconnectedSince(long nanos) {
         return shown.reconnectedAtNanos.stream().anyMatch(at -> at - nanos > 0);
-    }
-
-    // Guesses on which an answer still depends. Add no caller.
-
-    /** Whether it has called itself Kafka's Java client, and has sent no request that only producers send. */
-    public boolean mayBeJavaConsumer() {
-        return isJava() && !shown.producer;
     }
 
     private boolean isJava() {

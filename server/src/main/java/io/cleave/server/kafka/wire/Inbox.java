@@ -45,7 +45,6 @@ final class Inbox {
 
     private long progressAtNanos;
     private long bytesSinceProgress;
-    private long stalls;
     private long reads;
     private boolean closed;
 
@@ -99,11 +98,6 @@ final class Inbox {
         return progressAtNanos;
     }
 
-    /** It rises whenever there is no room to begin a request. */
-    long stalls() {
-        return stalls;
-    }
-
     void throttle(long nanos) {
         if (!closed && nanos > 0) {
             throttler.paused(nanos);
@@ -150,7 +144,6 @@ final class Inbox {
             connection.hangUp(String.valueOf(e.getMessage()));
         }
         frames.tidy();
-        stalls += hasRoom() ? 0 : 1;
         channel.config().setAutoRead(arriving != null || hasRoom());
     }
 

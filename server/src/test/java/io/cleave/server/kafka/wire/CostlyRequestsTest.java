@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.common.SystemClock;
 import io.cleave.core.access.Scope;
+import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.quota.WriteLimiter;
+import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Table;
 import io.cleave.server.audit.AuditEvent;
 import io.cleave.server.audit.AuditLog;
@@ -19,8 +21,7 @@ import io.cleave.server.kafka.group.HeartbeatRelay;
 import io.cleave.server.kafka.memory.CostlyRequests;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
-import io.cleave.server.kafka.order.OtherNodes;
-import io.cleave.server.kafka.order.Precedence;
+import io.cleave.server.kafka.order.Senders;
 import io.cleave.server.listing.GroupShares;
 import io.cleave.server.security.Principal;
 import io.cleave.server.security.Throttles;
@@ -34,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -72,11 +74,10 @@ class CostlyRequestsTest implements GroupBroker {
     private final Queue<Runnable> atNode = new ArrayDeque<>();
     private final List<AuditEvent> audited = new ArrayList<>();
     private GroupError error = GroupError.NOT_COORDINATOR;
-    private Optional<GroupList> list = Optional.of(new GroupList(List.of(), List.of(), true));
+    private Optional<GroupList> list = Optional.of(new GroupList(List.of(), List.of(HashRange.ALL)));
     private String software = "apache-kafka-java";
     private int bytesWrittenByEach;
     private @Nullable Throttles throttles;
-    private @Nullable Precedence precedence;
 
     static List<ApiMessage> costly() {
         return List.of(
@@ -122,11 +123,14 @@ class CostlyRequestsTest implements GroupBroker {
         sendOnManyConnections(new ListGroupsRequestData());
         assertThat(atNode).hasSize(CostlyRequests.AT_ONCE);
 
-        assertThat(answerAll()).isEqualTo(channels.size());
-        assertThat(channels)
-                .allMatch(channel -> client.equals("another")
-                        ? !channel.isOpen()
-                        : channel.outboundMessages().size() == 1);
+        for (int served = 0; served < channels.size(); served += CostlyRequests.AT_ONCE) {
+            answerAll();
+            channels.forEach(channel -> channel.advanceTimeBy(GroupShares.PATIENCE.toNanos(), TimeUnit.NANOSECONDS));
+            channels.forEach(EmbeddedChannel::runPendingTasks);
+        }
+        answerAll();
+
+        assertThat(channels).noneMatch(EmbeddedChannel::isOpen);
         assertThat(budgets.arrived().used()).isZero();
     }
 
@@ -134,7 +138,6 @@ class CostlyRequestsTest implements GroupBroker {
     void oneThatFailsWhileItWaitsForItsTurnKeepsNoTurnsForThoseBehindIt() {
         ApiMessage deletion = new OffsetDeleteRequestData().setGroupId("g");
         sendOnManyConnections(deletion);
-        precedence = new Precedence(OtherNodes.NONE);
         ByteBuf burst = UnansweredRequestsTest.truncated(UnansweredRequestsTest.frame(deletion));
         for (int i = 0; i < CostlyRequests.AT_ONCE; i++) {
             burst.writeBytes(UnansweredRequestsTest.frame(new ListGroupsRequestData()));
@@ -352,7 +355,7 @@ class CostlyRequestsTest implements GroupBroker {
                 this::listGroups,
                 (to, message) -> {},
                 SystemClock.INSTANCE,
-                () -> Table.UNSEEDED,
+                () -> LoneNode.TABLE,
                 channel.eventLoop());
         GroupApis groups = new GroupApis(
                 this,
@@ -365,9 +368,7 @@ class CostlyRequestsTest implements GroupBroker {
             @Override
             public void handle(KafkaRequest request) {
                 request.connection.noteSoftware(software);
-                if (precedence != null) {
-                    var unused = precedence.connected().admit(request, task -> request.on(channel.eventLoop(), task));
-                }
+                new Senders().connected().admit(request, task -> request.on(channel.eventLoop(), task));
                 GroupRequests.servedBy(groups, channel.eventLoop()).accept(request);
             }
 
@@ -393,6 +394,15 @@ class CostlyRequestsTest implements GroupBroker {
             written.accept(bytesWrittenByEach);
             answer.accept(request.failure(error));
         });
+    }
+
+    @Override
+    public <R> void change(long ringVersion, ClientsChange<R> change, Written written, Consumer<Optional<R>> answer) {
+        coordinate(
+                ringVersion,
+                change.request(),
+                bytes -> written.logged(bytes, true),
+                result -> answer.accept(Optional.of(result)));
     }
 
     @Override
