@@ -42,6 +42,19 @@ class RefillTest {
         assertThat(stage.ownedBy(2)).map(Partition::range).isEqualTo(own);
     }
 
+    @Test
+    void busyMachinesAreFilledMoreSlowlyButFilled() {
+        assertThat(msToFillANewNode(95)).isGreaterThan(msToFillANewNode(20) + 2000);
+    }
+
+    private static long msToFillANewNode(int busyPercent) {
+        ScriptedCluster stage = cluster(40, 410);
+        stage.nodes.add(new ScriptedCluster.Actor(40));
+        stage.nodes.forEach(node -> node.machineBusyPercent = busyPercent);
+        stage.runUntil(() -> stage.ownedBy(40).size() == 10);
+        return stage.wallMillis();
+    }
+
     private static ScriptedCluster cluster(int nodes, int partitions) {
         return new ScriptedCluster(
                 IntStream.range(0, nodes).mapToObj(ScriptedCluster.Actor::new).toList(),

@@ -39,6 +39,11 @@ public final class Rebalancer {
     /** Filling is never urgent, and every node applies every move's commits. So 400 nodes make one move a second. */
     private static final double FILL_GAP_MS_PER_MEMBER = 2.5;
 
+    /** Nor may it take the CPU that a backlog needs, as after a restart. It goes this much slower where machines are this busy. */
+    private static final int SLOWER_WHEN_BUSY = 8;
+
+    private static final double BUSY_SHARE = 0.8;
+
     private static final int TOPICS_PER_SECOND = 20_000;
     private static final int MAX_AT_ONCE = 16;
     private static final Split.Terms TERMS =
@@ -57,6 +62,7 @@ public final class Rebalancer {
     private long lookedAt;
     private long filledAt;
     private boolean due;
+    private boolean machinesAreBusy;
 
     public Rebalancer(
             CoordinatorSettings settings, TermClock time, FailureDetector failureDetector, PartitionLoads loads) {
@@ -78,6 +84,11 @@ public final class Rebalancer {
                 .map(Member::incarnation)
                 .toList();
         share = index.table().partitions().size() / Math.max(1, destinations.size());
+        machinesAreBusy = destinations.stream()
+                        .mapToDouble(failureDetector::machineBusyOf)
+                        .average()
+                        .orElse(0)
+                >= BUSY_SHARE;
         full.values().removeIf(foundAt -> time.since(foundAt) >= fillAfterMs);
         filling.retainAll(new HashSet<>(destinations));
         for (Incarnation destination : destinations) {
@@ -112,7 +123,8 @@ public final class Rebalancer {
         boolean calm = open == index.openSplits().size()
                 && table.evicted().isEmpty()
                 && index.unsettled().stream().allMatch(partition -> index.busyWith(partition.id()) != null);
-        boolean rested = time.since(filledAt) >= table.members().size() * FILL_GAP_MS_PER_MEMBER;
+        boolean rested = time.since(filledAt)
+                >= table.members().size() * FILL_GAP_MS_PER_MEMBER * (machinesAreBusy ? SLOWER_WHEN_BUSY : 1);
         if (draft.isEmpty() && calm && rested && !filling.isEmpty()) {
             filledAt = time.now();
             fill(draft, index);
