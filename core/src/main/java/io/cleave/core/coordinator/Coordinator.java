@@ -11,6 +11,7 @@ import io.cleave.core.coordinator.failover.Failover;
 import io.cleave.core.coordinator.failover.FollowerPlanner;
 import io.cleave.core.coordinator.failover.HeirPlanner;
 import io.cleave.core.coordinator.failover.LogClosings;
+import io.cleave.core.coordinator.failover.SizeNotes;
 import io.cleave.core.coordinator.membership.CommitBatching;
 import io.cleave.core.coordinator.membership.DiskAdmission;
 import io.cleave.core.coordinator.membership.FailureDetector;
@@ -93,6 +94,7 @@ public final class Coordinator {
     private final HeirPlanner heirPlanner;
     private final FollowerPlanner followers;
     private final Failover failover;
+    private final SizeNotes sizes;
     private final SplitProgress progress;
     private final AdoptionTracker adoptions;
     private final SplitSteps steps;
@@ -148,6 +150,7 @@ public final class Coordinator {
         heirPlanner = new HeirPlanner(time, failureDetector, hotNodes, loads, network, logs);
         followers = new FollowerPlanner(settings, time, failureDetector, loads, network);
         failover = new Failover(settings, time, failureDetector, loads, closings, heirPlanner);
+        sizes = new SizeNotes(time, failureDetector, loads);
         progress = new SplitProgress(time);
         adoptions = new AdoptionTracker(settings, time, failureDetector, progress);
         steps = new SplitSteps(settings, failureDetector, loads, progress, adoptions);
@@ -279,6 +282,7 @@ public final class Coordinator {
                 () -> requests.weigh(draft, index),
                 () -> adoptions.unstick(draft, index),
                 () -> progress.record(draft),
+                () -> sizes.record(draft, index),
                 ifNodesChecked(() -> rebalanceUnlessAsked(draft)));
         for (Runnable concern : byUrgency) {
             concern.run();

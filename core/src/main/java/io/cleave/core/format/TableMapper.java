@@ -182,6 +182,7 @@ public final class TableMapper {
                 .setOwner(toProto(partition.owner()))
                 .setEpoch(partition.epoch())
                 .addAllLineage(map(partition.lineage(), TableMapper::toProto))
+                .setNotedBytes(partition.notedBytes())
                 .build();
     }
 
@@ -191,7 +192,8 @@ public final class TableMapper {
                 RingMapper.fromProto(proto.getRange()),
                 fromProto(proto.getOwner()),
                 proto.getEpoch(),
-                map(proto.getLineageList(), TableMapper::fromProto));
+                map(proto.getLineageList(), TableMapper::fromProto),
+                proto.getNotedBytes());
     }
 
     private static TableProto.Tenure toProto(Tenure tenure) {

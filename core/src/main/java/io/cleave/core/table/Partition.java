@@ -14,10 +14,21 @@ import java.util.List;
  * hold the range only if they hold an adoption at their tenure's epoch.
  *
  * @param epoch the ring version that last changed the owner
+ * @param notedBytes about how much memory its topics take, if that is far more than its range suggests, or else 0. It is
+ *     noted from format level 2 on
  */
-public record Partition(long id, HashRange range, Incarnation owner, long epoch, List<Tenure> lineage) {
+public record Partition(
+        long id, HashRange range, Incarnation owner, long epoch, List<Tenure> lineage, long notedBytes) {
     public Partition {
         lineage = List.copyOf(lineage);
+    }
+
+    public Partition(long id, HashRange range, Incarnation owner, long epoch, List<Tenure> lineage) {
+        this(id, range, owner, epoch, lineage, 0);
+    }
+
+    public Partition withNotedBytes(long bytes) {
+        return new Partition(id, range, owner, epoch, lineage, bytes);
     }
 
     public Route route() {
@@ -38,7 +49,7 @@ public record Partition(long id, HashRange range, Incarnation owner, long epoch,
     }
 
     public Partition settled() {
-        return new Partition(id, range, owner, epoch, List.of());
+        return new Partition(id, range, owner, epoch, List.of(), notedBytes);
     }
 
     public Partition passedTo(Incarnation heir, long newEpoch) {
@@ -46,6 +57,6 @@ public record Partition(long id, HashRange range, Incarnation owner, long epoch,
         if (!owner.equals(Incarnation.NONE)) {
             longer.add(new Tenure(owner, epoch));
         }
-        return new Partition(id, range, heir, newEpoch, longer);
+        return new Partition(id, range, heir, newEpoch, longer, notedBytes);
     }
 }

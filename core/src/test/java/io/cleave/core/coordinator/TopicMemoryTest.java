@@ -9,6 +9,8 @@ import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Change;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
@@ -206,6 +208,28 @@ class TopicMemoryTest {
 
         KnownBug.stillShows(
                 "kb21-holes-in-the-reserve", () -> assertThat(heldByNodeFive()).isLessThanOrEqualTo(24));
+    }
+
+    @Test
+    void fromLevelTwoOnSuchSizesAreNotedOnceForTheSuccessor() {
+        stage.commit(new Change.RaiseFormatLevel(FormatLevel.SECOND), stage.table.ringVersion());
+        stage.replaceCoordinator();
+        limitAllTo(12);
+        stage.run(6000);
+        assertThat(notes()).as("in an even cluster").isZero();
+        List.of(0, 3).forEach(node -> stage.ownedBy(node).forEach(large -> stage.growth.put(large.id(), 6L)));
+        stage.run(20_000);
+        assertThat(notes()).isOne();
+
+        loseTwoNodesWithLargePartitions(6, stage::replaceCoordinator);
+
+        assertThat(heldByNodeFive()).isBetween(10L, 24L);
+    }
+
+    private long notes() {
+        return stage.commits.stream()
+                .filter(commit -> commit.why().contains("the sizes of"))
+                .count();
     }
 
     @Test

@@ -163,16 +163,18 @@ public final class PartitionLoads {
         return byPartition.containsKey(partition.id());
     }
 
-    /** Topics are spread evenly over the hashes, so the size of one that isn't measured is guessed from its range. */
+    /** Topics are spread evenly over the hashes, so the size of one that isn't measured is guessed from its range,
+     * unless the table notes a larger one. */
     public long heapBytesOf(Partition partition) {
         PartitionLoad load = byPartition.get(partition.id());
         if (load != null) {
             return load.heapBytes();
         }
-        return measuredTopics >= TOPICS_FOR_A_DENSITY
+        long guess = measuredTopics >= TOPICS_FOR_A_DENSITY
                 ? Math.round(
                         measuredHeapBytes / measuredShare * partition.range().share())
                 : measuredHeapBytes / Math.max(1, byPartition.size());
+        return Math.max(guess, partition.notedBytes());
     }
 
     public double totalRate() {
