@@ -268,10 +268,10 @@ public final class Coordinator {
         List<Runnable> byUrgency = List.of(
                 ifNodesChecked(() -> membership.evict(overdue(), draft, index)),
                 () -> admissions.ifDue(
-                        draft, index.table(), membership.applicants() >= failureDetector.unfit(), () -> admit(draft)),
+                        draft, index, membership.applicants() >= failureDetector.unfit(), () -> admit(draft)),
                 () -> inheritances.ifDue(
                         draft,
-                        index.table(),
+                        index,
                         failureDetector.unfit() == 0 && closings.areAllClosed(),
                         () -> failover.bequeath(draft, index)),
                 () -> steps.step(draft, index),

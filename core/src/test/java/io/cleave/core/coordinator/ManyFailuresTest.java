@@ -3,6 +3,7 @@ package io.cleave.core.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.table.Change;
+import io.cleave.core.table.FormatLevel;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,25 @@ class ManyFailuresTest {
         assertThat(stage.commits.subList(before, stage.commits.size()))
                 .filteredOn(commit -> commit.changes().get(0) instanceof Change.PutMember)
                 .hasSizeLessThanOrEqualTo(21);
+    }
+
+    @Test
+    void soDoTheNodesThatFoundACluster() {
+        List<ScriptedCluster.Actor> founders =
+                IntStream.range(0, 400).mapToObj(ScriptedCluster.Actor::new).toList();
+        founders.subList(200, 400).forEach(node -> node.silent = true);
+        ScriptedCluster fresh = new ScriptedCluster(founders, 400, FormatLevel.newest());
+        int before = fresh.commits.size();
+
+        for (ScriptedCluster.Actor node : founders.subList(200, 400)) {
+            node.silent = false;
+            fresh.run(20);
+        }
+        fresh.run(1500);
+
+        assertThat(fresh.table.partitions()).allMatch(partition -> fresh.table.isLive(partition.owner()));
+        // Heartbeats and requests to join come every 100 ms, which would make 40.
+        assertThat(fresh.commits.size() - before).isLessThanOrEqualTo(10);
     }
 
     private void growToTenMachines() {
