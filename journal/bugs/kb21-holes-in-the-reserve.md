@@ -20,10 +20,14 @@ its last partition can wait for memory although it would just have fitted.
 
 A guess can still be too low, as when one range has unusually heavy topics, or when no node has reported any size yet. `TopicMemoryTest.norIfTheyAreSixTimesAsLarge…` is expected to fail.
 Passing on one partition at a time always would slow every recovery from the loss of the lease holder's machine, and would still not bound that one partition.
-A whole fix needs the sizes in the store, with a new format and steady writes, or an heir that can give up a replay.
+
+**From format level 2 on, the table notes such sizes** (`SizeNotes`). Every 5 s the lease holder looks for partitions that take over a 64th of their owner's memory, and over one and a half times what the
+sparsest quarter of the ring suggests. It renews a note when the size has changed by half, so an even or steady cluster writes none. Noting every size would have sent every node a commit for routine growth.
+`TopicMemoryTest.fromLevelTwoOn…` plays the case above, which still fails at level 1. A guess can still be low by a third, or by what has grown in the last 5 s. The margin for several guesses covers
+that, but a single partition gets none at a node under its limit, since it would otherwise wait although it fits. A whole fix needs an heir that can give up a replay.
 
 **Indexes may grow into the reserve. This is open.** The growth is counted, so no heir is overfilled, but a failover may then find no room and wait, as in `whatFitsInNoReserveWaitsForItsOwnNode`.
 The alternative is to refuse appends to existing topics on a healthy node.
 
-Known issue: when nodes are near their limit of topics, a failover can wait for memory, because topics with long histories grow into the reserve. If several nodes are lost together with
-the lease holder, and their partitions are several times as large as their share of the ring suggests, an heir can be given more than it can hold, and exit. No record is lost. Add nodes or memory before `cleave status` shows nodes near their limit.
+Known issue: when nodes are near their limit of topics, a failover can wait for memory, because topics with long histories grow into the reserve. If nodes are lost together with the lease holder, an heir
+can be given more than it can hold, and exit: at format level 1, or if their partitions have just grown, or if a single one nearly fills it. No record is lost. Add nodes or memory before `cleave status` shows nodes near their limit.
