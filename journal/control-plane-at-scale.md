@@ -63,7 +63,7 @@ code since then is to blame isn't known. In calm traffic 24 cores were in use, o
 | seconds after the kill | what happened |
 | --- | --- |
 | 30 to 45 | The lease was taken. |
-| 45 to 135 | The 300 nodes that had the store joined, 211 of them in the first 15 s. The JIT took 4.7 cores, and `peers` up to 4.6. There were 27 commits of admissions and 33 of inheritances. |
+| 45 to 135 | The 300 nodes that had the store joined, 211 of them in the first 15 s. The JIT took 4.7 cores, and `peers` up to 4.6. There were 26 commits of admissions and 33 of inheritances. |
 | 120 to 150 | The grace ended, and the cut-off nodes' partitions passed to heirs. The split was copying again. |
 | 150 to 180 | The cut-off nodes joined. The split was done at 178 s. |
 | 195 on | 63 moves filled those nodes while the backlog drained. The longest wait was 219 s. |
