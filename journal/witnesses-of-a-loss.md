@@ -57,3 +57,5 @@ and takes half a second in each round of the file watcher. It adds at most one r
 - Each limit's test now asserts the loss and the report, where it used to be marked as failing. `CutOffNodesIT` plays the refusal, a wrong declaration, the report, the status and the alert with real processes.
 - The log's simulation runs `DiskWitness` on every node, and fails at any report. None came in its 5,000 runs. With the comparison moved by one entry, several of the first 300 seeds failed, so the simulation does reach the edge.
 - `WriterWitness` isn't in the simulation. The drills with empty, old and corrupt disks, and with accepted losses, run it, and wait for a healthy status.
+- [A script](patches/two-old-disks-are-reported.patch) kills four real nodes under librdkafka's load, and starts three from snapshots that are 3 s old. 865 of 19,876 acknowledged records were gone, the fourth node reported that its log
+  ended after 760 of at least 1,180 entries, and the status said so. With one old disk nothing was lost, and nothing was reported in 75 s. Each ran once.
