@@ -30,7 +30,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | --- | --- |
 | [After a failover had ended, an idle librdkafka admin client's next call failed](bugs/admin-refused-after-failover.md) | partly fixed |
 | [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | a limit of the fault model |
-| [A commit for a deleted topic made its group skip a new topic's records](bugs/commit-reaches-new-topic.md) | partly fixed |
+| [A commit for a deleted topic made its group skip a new topic's records](bugs/commit-reaches-new-topic.md) | settled |
 | [Clients of one token can keep each other's large requests waiting](bugs/clients-of-one-token-share-memory.md) | settled |
 | [Nodes that are cut off together go on acknowledging after an accepted loss](bugs/cut-off-nodes-outlive-their-epoch.md) | fixed |
 | [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | settled |
@@ -76,7 +76,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A new epoch took its retention from whichever node answered first, and deleted records](bugs/fork-forgets-retention.md) | fixed |
 | [A fork took the original's store while that was barred](bugs/fork-takes-barred-store.md) | fixed |
 | [A late change acted once its partition had come back to the node](bugs/late-change-meets-returning-partition.md) | fixed |
-| [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | partly fixed |
+| [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | settled |
 | [A restore gives up a moved ledger whose holders aren't running](bugs/moved-ledger-of-absent-node.md) | a limit of the fault model |
 | [While one topic has no owner, a Java producer with its own client id may not get at its healthy topics](bugs/named-producer-held-up.md) | partly fixed |
 | [An older store is believed while all who know better are away](bugs/older-store-unnoticed.md) | a limit of the fault model |
@@ -87,7 +87,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [One token's flood of stamps could have other tenants' deletions refused](bugs/stamp-flood-refuses-others.md) | fixed |
 | [A held edit acted although its client had repeated it over an older connection to a gateway](bugs/repeat-over-older-connection.md) | fixed |
 | [A Java consumer's held heartbeats vouched for its late commit](bugs/held-heartbeats-vouch-for-commit.md) | fixed |
-| [After a group's move, librdkafka's admin client crashed when it listed the offsets, and can't change them](bugs/rdkafka-admin-crashes-after-move.md) | partly fixed |
 | [After a move, Sarama's admin client can't describe or list groups](bugs/sarama-admin-fails-after-move.md) | fixed |
 | [A reader couldn't tell that its topic had been deleted and had grown past its offset](bugs/reader-misses-new-topic.md) | fixed |
 | [A gateway repeats a request that no node can answer for 20 s](bugs/gateway-repeats-unanswerable.md) | fixed |
@@ -217,6 +216,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [One cut link stopped changes to topics that neither end owned](bugs/cut-link-stops-topic-changes.md) | fixed |
 | [After the controller had moved, kafka-python's admin client could never delete a topic again](bugs/python-admin-never-deletes-again.md) | fixed |
 | [Sarama loses its connection when its group returns to a node that it is fetching from](bugs/sarama-eof-when-group-returns.md) | fixed |
+| [After a group's move, librdkafka's admin client crashed when it listed the offsets, and couldn't change them](bugs/rdkafka-admin-crashes-after-move.md) | fixed |
 | [A late CreateTopics brought back a topic that another client had deleted](bugs/late-creation-revives-topic.md) | fixed |
 | [A late DeleteGroups erased a later commit](bugs/late-delete-groups.md) | fixed |
 | [A late DeleteRecords removed records that had been acknowledged since](bugs/late-delete-records.md) | fixed |

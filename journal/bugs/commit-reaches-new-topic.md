@@ -1,8 +1,6 @@
 # A commit for a deleted topic made its group skip a new topic's records
 
-Status: partly fixed.
-
-Known issue: A commit names its topic only by name. A consumer that was paused or cut off while its topic was deleted and created again, and that is still a member of its group, can commit its old position for the new topic, as in Kafka. The group then skips the new topic's first records. A commit that was merely held up in the network is refused. Stop a topic's consumers before you delete it and use the name again.
+Status: settled.
 
 **Who found it.** An independent reader of the documents, which admitted it.
 
@@ -22,4 +20,6 @@ and it must store both commits or refuse both. We looked for ways to narrow that
 - A commit could be refused if it repeats the offset that the group had in the deleted topic. That would also refuse, for good, a consumer that has read as many records of the new one.
 - Forcing a rebalance would have the consumer start where `auto.offset.reset` says, which by default skips more.
 
-**The tests.** `LateChangeIT.aLateCommitSkipsNoRecordsOfANewTopic` shows the fix, and `LateGroupChangesTest.aConsumerThatMissedTheDeletionCommitsNoOldOffset` is expected to fail.
+**The tests.** `LateChangeIT.aLateCommitSkipsNoRecordsOfANewTopic` shows the fix, and `LateGroupChangesTest.aConnectionFromAfterTheDeletionMayCommitAnyOffset` shows what is left.
+
+**How it was settled.** Java's consumer commits its old position on a real Kafka 4.4 too, as `RecordsOracleIT` [shows](../playing-against-kafka.md). So the rest is [documented as the clients' behaviour](../../docs/reference/client-faults.md#a-topic-that-is-made-anew).

@@ -18,7 +18,7 @@ and its heartbeats follow. In three moves, one idle and two under load, its grou
 A commit could then be held up between the nodes and overtaken by a direct one, and nothing orders those two. That would trade records that are read twice for [offsets that go back](commit-goes-back.md).
 The new coordinator could keep the generation if a leader that rejoins assigns the same as before. But each of these clients starts again from its last commit anyway, so its user would gain nothing.
 Nor can Cleave give a partition without a commit the position that the client has dropped: a fetch names no group, and no request says where a consumer wants to start. Any offset that it made up would make the other kind of consumer skip records or read old ones.
-[Sarama's `EOF`](sarama-eof-when-group-returns.md) is the price of [refusing a late commit after a group's return](late-change-meets-returning-partition.md). It loses nothing, so that safeguard was left as it is.
+[Sarama's `EOF`](sarama-eof-when-group-returns.md) was the price of [refusing a late commit after a group's return](late-change-meets-returning-partition.md), and has been fixed.
 
 **Tests.** `MovedGroupIT.theOldNodePassesSaramasHeartbeatsOn` shows the fix. The last assertion of `OtherClientsIT` shows the rejoining, and not the skipped records that follow from it.
 

@@ -1,6 +1,6 @@
-# After a group's move, librdkafka's admin client crashed when it listed the offsets, and can't change them
+# After a group's move, librdkafka's admin client crashed when it listed the offsets, and couldn't change them
 
-Status: partly fixed.
+Status: fixed.
 
 **Found by** an independent tester of the clients.
 
@@ -13,10 +13,8 @@ In the tester's script both kinds of list now succeed after the move. In a build
 
 **Cost.** Two new messages between nodes, `PassedFetch` and `FetchAnswer`, and a round trip for each such list.
 
-**Why the rest is open.** The node would have to pass changes on too. One could then be held up between the nodes and act after a later one, and [nothing orders those two](kb31-rejoin-at-a-new-coordinator.md). That would trade a refusal for offsets that go back.
+**The second fix.** Changes couldn't be passed on at first, since one could be held up between the nodes and act after a later one. [The owner's record](../ordering-at-the-owner.md) now orders those two, so the node passes on
+commits without a member, and deletions of offsets and groups (`ChangeRelay`). It does so only for a connection that began after the move. On an older one the request may have been given up, so it gets `NOT_COORDINATOR`, as
+it would from Kafka, and the connection is closed. The client's next call then succeeds. A question or a change of over 128 KiB, which is about 3,000 offsets, isn't passed on.
 
-**Test.** `FormerCoordinatorIT.theNodeThatAGroupHasLeftStillGivesItsOffsets` fails without the fix. Its last assertion is expected to fail.
-
-Known issue: After a group has moved, a directly connected librdkafka admin client that has used it before can't change or delete its offsets: the client keeps asking the former node, and gets
-`NOT_COORDINATOR` on every call. Nothing is changed. Listing the offsets works, unless they are more than about 3,000, or have much metadata. Make a new admin client, or
-connect it through a gateway.
+**Test.** `FormerCoordinatorIT.theNodeThatAGroupHasLeftStillGivesItsOffsets` fails without either fix.

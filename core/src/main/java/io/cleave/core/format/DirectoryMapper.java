@@ -76,6 +76,10 @@ final class DirectoryMapper {
                     .setMember(passed.member());
         } else if (directory instanceof Directory.PassedFetch passed) {
             proto.setPassedFetch(PassedFetchMapper.toProto(passed));
+        } else if (directory instanceof Directory.PassedChange passed) {
+            proto.setPassedChange(PassedFetchMapper.toProto(passed));
+        } else if (directory instanceof Directory.ChangeAnswer answer) {
+            proto.setChangeAnswer(PassedFetchMapper.toProto(answer));
         } else if (directory instanceof Directory.FetchAnswer answer) {
             proto.setFetchAnswer(PassedFetchMapper.toProto(answer));
         } else if (directory instanceof Directory.HeartbeatAnswer answer) {
@@ -139,6 +143,8 @@ final class DirectoryMapper {
                         proto.getPassedLeave().getGroup(),
                         proto.getPassedLeave().getMember());
             case PASSED_FETCH -> PassedFetchMapper.fromProto(proto.getPassedFetch());
+            case PASSED_CHANGE -> PassedFetchMapper.fromProto(proto.getPassedChange());
+            case CHANGE_ANSWER -> PassedFetchMapper.fromProto(proto.getChangeAnswer());
             case FETCH_ANSWER -> PassedFetchMapper.fromProto(proto.getFetchAnswer());
             case HEARTBEAT_ANSWER ->
                 new Directory.HeartbeatAnswer(

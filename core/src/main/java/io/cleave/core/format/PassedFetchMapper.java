@@ -7,7 +7,7 @@ import io.cleave.core.group.OffsetKey;
 import io.cleave.core.proto.DirectoryProto;
 import io.cleave.core.protocol.Directory;
 
-/** A question for a group's offsets between nodes, and its answer, to and from {@code directory.proto}. */
+/** What a node passes on about a group's offsets, and the answers, to and from {@code directory.proto}. */
 final class PassedFetchMapper {
     private PassedFetchMapper() {}
 
@@ -39,6 +39,55 @@ final class PassedFetchMapper {
     static Directory.FetchAnswer fromProto(DirectoryProto.FetchAnswer proto) {
         return new Directory.FetchAnswer(
                 proto.getId(), proto.getServed(), map(proto.getOffsetsList(), PassedFetchMapper::fromProto));
+    }
+
+    static DirectoryProto.PassedChange toProto(Directory.PassedChange passed) {
+        var proto = DirectoryProto.PassedChange.newBuilder()
+                .setId(passed.id())
+                .setGroup(passed.group())
+                .setAsker(AskerMapper.toProto(passed.asker()))
+                .setRing(passed.ring())
+                .setSender(passed.senderLog())
+                .addAllCommitted(map(passed.committed(), PassedFetchMapper::toProto))
+                .addAllDeleted(map(passed.deleted(), PassedFetchMapper::toProto));
+        passed.ended()
+                .forEach(each -> proto.addEndedBuilder().setTopic(each.topic()).setAgoNanos(each.agoNanos()));
+        return proto.build();
+    }
+
+    static Directory.PassedChange fromProto(DirectoryProto.PassedChange proto) {
+        return new Directory.PassedChange(
+                proto.getId(),
+                proto.getGroup(),
+                AskerMapper.fromProto(proto.getAsker()),
+                proto.getRing(),
+                proto.getSender(),
+                map(proto.getCommittedList(), PassedFetchMapper::fromProto),
+                map(proto.getDeletedList(), PassedFetchMapper::fromProto),
+                map(
+                        proto.getEndedList(),
+                        each -> new Directory.PassedChange.EndedTopic(each.getTopic(), each.getAgoNanos())));
+    }
+
+    static DirectoryProto.ChangeAnswer toProto(Directory.ChangeAnswer answer) {
+        return DirectoryProto.ChangeAnswer.newBuilder()
+                .setId(answer.id())
+                .setClock(AskerMapper.toProto(answer.clock()))
+                .setLate(answer.late())
+                .setKafkaError(answer.kafkaError())
+                .addAllInUse(map(answer.inUse(), PassedFetchMapper::toProto))
+                .setWrittenBytes(answer.writtenBytes())
+                .build();
+    }
+
+    static Directory.ChangeAnswer fromProto(DirectoryProto.ChangeAnswer proto) {
+        return new Directory.ChangeAnswer(
+                proto.getId(),
+                AskerMapper.fromProto(proto.getClock()),
+                proto.getLate(),
+                proto.getKafkaError(),
+                map(proto.getInUseList(), PassedFetchMapper::fromProto),
+                proto.getWrittenBytes());
     }
 
     private static DirectoryProto.FetchAnswer.Offset toProto(Directory.FetchAnswer.Offset offset) {

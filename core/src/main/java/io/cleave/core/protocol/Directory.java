@@ -5,6 +5,8 @@ import io.cleave.core.group.GroupLag;
 import io.cleave.core.group.GroupResponse;
 import io.cleave.core.group.GroupState;
 import io.cleave.core.group.OffsetKey;
+import io.cleave.core.ordering.Asker;
+import io.cleave.core.ordering.OwnerClock;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.TopicInfo;
@@ -43,6 +45,33 @@ public sealed interface Directory extends Message {
     record FetchAnswer(long id, boolean served, List<Offset> offsets) implements Directory {
         public record Offset(OffsetKey key, CommittedOffset committed) {}
     }
+
+    /**
+     * An admin's change to a group, from the node that the group has left. Until the asker knows the owner's clock, it is only
+     * answered with that.
+     *
+     * @param asker its purpose is the group's deletion, or else the offsets' commit or deletion
+     * @param ring the one that the node had when the client's connection began
+     * @param senderLog the log id of that node's incarnation
+     */
+    record PassedChange(
+            long id,
+            String group,
+            Asker asker,
+            long ring,
+            long senderLog,
+            List<FetchAnswer.Offset> committed,
+            List<OffsetKey> deleted,
+            List<EndedTopic> ended)
+            implements Directory {
+        /** @param agoNanos how long ago a topic of that name was deleted, at least */
+        public record EndedTopic(String topic, long agoNanos) {}
+    }
+
+    /** @param inUse the offsets that a deletion has left, because a member reads their topic */
+    record ChangeAnswer(
+            long id, OwnerClock clock, boolean late, int kafkaError, List<OffsetKey> inUse, int writtenBytes)
+            implements Directory {}
 
     /**
      * Asks the owner of the range's first hash for up to {@code limit} names, from the start of the range.

@@ -171,6 +171,12 @@ public final class Table {
         return member != null && member.live() && member.incarnation().equals(incarnation);
     }
 
+    /** False also for an incarnation that is newer than this table. */
+    public boolean hasEvicted(long logId) {
+        Incarnation incarnation = Incarnation.ofLog(logId);
+        return incarnation.joinedAt() <= version() && !isLive(incarnation);
+    }
+
     /** Whether an incarnation that this table once admitted has had its log fenced and closed. */
     public boolean isBuried(Incarnation incarnation) {
         return !isLive(incarnation) && !state.evicted().contains(incarnation);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import io.cleave.core.group.GroupIds;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.lab.cluster.ClusterSpec;
@@ -21,6 +20,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
@@ -61,7 +61,11 @@ class FormerCoordinatorIT {
             String group = topic + "-readers";
             Address former = stock.cluster().kafkaAddresses().get(home.owner());
             admin.createTopics(List.of(new NewTopic(topic, 1, (short) 3))).all().get();
-            stock.move(TOPIC);
+            try (RawClient older = client(former, LIBRDKAFKA)) {
+                stock.move(TOPIC);
+                assertThat(commit(older, topic, 6)).isEqualTo(Errors.NOT_COORDINATOR);
+                assertThat(older.isClosedByNode()).isTrue();
+            }
             admin.alterConsumerGroupOffsets(group, Map.of(Stock.partition(topic), new OffsetAndMetadata(7)))
                     .all()
                     .get();
@@ -95,16 +99,17 @@ class FormerCoordinatorIT {
                 assertThat(described.groupState()).isEqualTo("Empty");
             }
 
-            try (RawClient client = client(former, LIBRDKAFKA)) {
-                var changed = (OffsetCommitResponseData) Calls.call(client, Changes.commit(topic, 8));
-                KnownBug.stillShows(
-                        "rdkafka-admin-crashes-after-move",
-                        () -> assertThat(changed.topics()
-                                        .get(0)
-                                        .partitions()
-                                        .get(0)
-                                        .errorCode())
-                                .isZero());
+            try (RawClient client = client(former, LIBRDKAFKA);
+                    RawClient held = client(former, LIBRDKAFKA)) {
+                assertThat(List.of(commit(client, topic, 8), commit(client, topic, 9)))
+                        .containsOnly(Errors.NONE);
+                assertThat(commit(held, topic, 8)).isEqualTo(Errors.COORDINATOR_NOT_AVAILABLE);
+                assertThat(offsetAsSarama(former, named)).isEqualTo(9);
+
+                Calls.call(client, Changes.offsetDeletion(topic));
+                assertThat(offsetAsSarama(former, named)).isEqualTo(-1);
+                var deleted = (DeleteGroupsResponseData) Calls.call(client, Changes.groupDeletion(topic));
+                assertThat(deleted.results().find(group).errorCode()).isZero();
             }
         }
     }
@@ -124,6 +129,16 @@ class FormerCoordinatorIT {
             assertThat(List.of(Objects.requireNonNull(standIn).host(), standIn.port()))
                     .isEqualTo(List.of(live.host(), live.port()));
         }
+    }
+
+    /** Every client repeats a commit whose topic couldn't be looked up in time. */
+    private static Errors commit(RawClient client, String topic, int offset) throws IOException {
+        Errors error;
+        do {
+            var answer = (OffsetCommitResponseData) Calls.call(client, Changes.commit(topic, offset));
+            error = Errors.forCode(answer.topics().get(0).partitions().get(0).errorCode());
+        } while (error == Errors.COORDINATOR_LOAD_IN_PROGRESS);
+        return error;
     }
 
     private static OffsetFetchRequestData fetchOf(String group, String topic, int partitions) {

@@ -156,7 +156,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 self.id(), groups::listGroups, context.peers(), SystemClock.INSTANCE, tables, listingThread);
         context.tables().onChange(table -> shares.tableChanged());
         context.peers().on(Directory.class, shares::receive);
-        HeartbeatRelay relay = new HeartbeatRelay(groups, context.peers(), tables);
+        HeartbeatRelay relay = new HeartbeatRelay(self.id(), groups, context.peers(), tables);
         context.peers().on(Directory.class, relay::receive);
         groupApis = thread -> new GroupApis(groups, shares, relay, directory, tables, thread);
         Optional<Keys> keys = context.config().keys();

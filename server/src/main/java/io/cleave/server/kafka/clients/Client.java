@@ -118,6 +118,11 @@ public final class Client {
         return isLibrdkafka();
     }
 
+    /** Its admin client goes on sending a group's changes to the first coordinator that it found, whatever that answers. */
+    public boolean keepsItsFirstCoordinator() {
+        return isLibrdkafka();
+    }
+
     /** It repeats commits by itself, and may send them behind younger ones. */
     public boolean reordersCommits() {
         return isLibrdkafka();

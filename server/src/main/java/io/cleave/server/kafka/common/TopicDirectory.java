@@ -6,7 +6,6 @@ import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
 import io.cleave.core.ring.Address;
-import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import java.time.Duration;
@@ -66,9 +65,7 @@ public final class TopicDirectory {
 
     /** Its clients have probably gone elsewhere, and it will refuse their changes itself once it knows. */
     private boolean isFromEvictedNode(Directory.Manage manage) {
-        Incarnation sender = Incarnation.ofLog(manage.senderLog());
-        Table table = tables.get();
-        return manage.senderLog() != 0 && sender.joinedAt() <= table.version() && !table.isLive(sender);
+        return manage.senderLog() != 0 && tables.get().hasEvicted(manage.senderLog());
     }
 
     /** For orders that change nothing. */

@@ -32,7 +32,8 @@ public final class GroupApis {
             Executor thread) {
         this.thread = thread;
         this.tables = tables;
-        GroupCalls calls = new GroupCalls(broker, thread);
+        GroupCalls calls = new GroupCalls(
+                broker, new RelayedChanges(relay.changes, tables.get().ringVersion()), thread);
         membership = new MembershipApi(calls, relay, new UnreadPartitions(calls, directory));
         offsets = new OffsetsApi(calls, directory, new RepeatedCommits(), relay);
         admin = new GroupAdminApi(calls, shares, relay);

@@ -23,7 +23,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
 /** Puts one connection's requests to the node, and builds the responses on the connection's query thread. */
-record GroupCalls(GroupBroker broker, Executor thread) {
+record GroupCalls(GroupBroker broker, RelayedChanges relayed, Executor thread) {
     /** Each answer waits for a write to the log, and these share one. */
     private static final int DESCRIPTIONS_AT_ONCE = 64;
 
@@ -149,7 +149,9 @@ record GroupCalls(GroupBroker broker, Executor thread) {
                 || question instanceof GroupRequest.DeleteOffsets
                 || question instanceof GroupRequest.Delete;
         long ring = request.lateness().senderRing();
-        if (!concernsOffsets || ring == Broker.NO_RING) {
+        boolean mayBeRelayed =
+                ring == Broker.NO_RING && request.client().keepsItsFirstCoordinator() && ChangeRelay.carries(question);
+        if (!mayBeRelayed && (!concernsOffsets || ring == Broker.NO_RING)) {
             broker.change(ring, change, (bytes, changesGroup) -> written.accept(bytes), answer);
             return;
         }
@@ -159,7 +161,10 @@ record GroupCalls(GroupBroker broker, Executor thread) {
             isInLog.set(changesGroup);
         };
         broker.change(ring, change, watched, result -> {
-            if (isInLog.get() && result.equals(Optional.of(question.failure(GroupError.NOT_COORDINATOR)))) {
+            boolean isElsewhere = result.equals(Optional.of(question.failure(GroupError.NOT_COORDINATOR)));
+            if (isElsewhere && mayBeRelayed && !isInLog.get()) {
+                request.on(thread, () -> relayed.pass(request, change, answer));
+            } else if (isElsewhere && !mayBeRelayed && isInLog.get()) {
                 request.hangUp("this node was deposed before it knew whether the change was stored");
             } else {
                 answer.accept(result);

@@ -27,23 +27,26 @@ public final class HeartbeatRelay {
 
     final OffsetsRelay offsets;
     final DescriptionRelay descriptions;
+    final ChangeRelay changes;
 
     private final GroupBroker broker;
     private final Network network;
     private final Supplier<Table> tables;
     private final OwnerCalls<Short> calls;
 
-    public HeartbeatRelay(GroupBroker broker, Network network, Supplier<Table> tables) {
+    public HeartbeatRelay(int self, GroupBroker broker, Network network, Supplier<Table> tables) {
         this.broker = broker;
         this.network = network;
         this.tables = tables;
         calls = new OwnerCalls<>(network);
         descriptions = new DescriptionRelay(broker, network, tables);
+        changes = new ChangeRelay(self, broker, network, tables);
         offsets = new OffsetsRelay(broker, network, tables);
     }
 
     public void receive(Address from, Directory message) {
         offsets.receive(from, message);
+        changes.receive(from, message);
         descriptions.receive(from, message);
         if (message instanceof Directory.PassedHeartbeat passed && GroupIds.isLegal(passed.group())) {
             broker.coordinate(

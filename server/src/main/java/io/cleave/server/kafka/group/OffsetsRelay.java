@@ -34,7 +34,7 @@ final class OffsetsRelay {
     private static final Fetched REFUSED = new Fetched(GroupError.NOT_COORDINATOR, Map.of());
 
     /** Of a question or an answer, roughly. No budget counts them, but a connection has few requests open. */
-    private static final int MAX_BYTES = 128 << 10;
+    static final int MAX_BYTES = 128 << 10;
 
     private static final int ENTRY_BYTES = 32;
 
@@ -92,7 +92,7 @@ final class OffsetsRelay {
         return new FetchAnswer(id, fetched.error() == GroupError.NONE, offsets);
     }
 
-    private static int bytesOf(OffsetKey key) {
+    static int bytesOf(OffsetKey key) {
         return ENTRY_BYTES + key.topic().length();
     }
 }

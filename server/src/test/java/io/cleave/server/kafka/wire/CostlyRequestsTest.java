@@ -360,7 +360,7 @@ class CostlyRequestsTest implements GroupBroker {
         GroupApis groups = new GroupApis(
                 this,
                 shares,
-                new HeartbeatRelay(this, (to, message) -> {}, () -> Table.UNSEEDED),
+                new HeartbeatRelay(0, this, (to, message) -> {}, () -> Table.UNSEEDED),
                 directory,
                 () -> Table.UNSEEDED,
                 channel.eventLoop());

@@ -39,6 +39,7 @@ import io.cleave.server.kafka.fetch.LowWatermarks;
 import io.cleave.server.kafka.fetch.Watches;
 import io.cleave.server.kafka.group.FindCoordinatorApi;
 import io.cleave.server.kafka.group.GroupApis;
+import io.cleave.server.kafka.group.HeartbeatRelay;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.order.Sender;
@@ -134,7 +135,15 @@ final class LoneNode implements ConnectionHandler, Clock {
     /** Lists and relayed heartbeats still need a real node. */
     @SuppressWarnings("NullAway")
     void serveOffsets() {
-        groups = GroupRequests.servedBy(new GroupApis(node, null, null, directory, () -> TABLE, thread), thread);
+        groups = GroupRequests.servedBy(
+                new GroupApis(
+                        node,
+                        null,
+                        new HeartbeatRelay(0, node, this::loopBack, () -> TABLE),
+                        directory,
+                        () -> TABLE,
+                        thread),
+                thread);
     }
 
     void create(String topic, int partitions) {
