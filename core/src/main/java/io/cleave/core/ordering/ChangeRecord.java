@@ -103,7 +103,11 @@ public final class ChangeRecord {
      * @param maxEntries doesn't count those without a client, of which there are 19 at most
      */
     public void add(Entry entry, int maxEntries) {
-        clock = Math.max(clock, entry.at());
+        if (entry.at() < clock) {
+            // A replay has met a record that its owner began anew, after all of the last had expired.
+            entries.clear();
+        }
+        clock = entry.at();
         dropWhatIsImpliedBy(entry);
         entries.add(entry.kind() == Kind.EDIT ? inPlaceOfSameEdits(entry) : mergedWithSameKind(entry));
         while (count(Kind::hasClient) > maxEntries || subjects() > MAX_SUBJECTS) {

@@ -60,6 +60,24 @@ class ChangeRecordTest {
     }
 
     @Test
+    void aReplayTakesNoEntryOfANewRecordForAnOldOne() {
+        note(connect(1), TRIM);
+        record.advance(adoptedAt, now += 24 * HOUR);
+        ByteWriter checkpoint = new ByteWriter(0);
+        record.writeTo(checkpoint);
+        record = new ChangeRecord();
+        ClientConnection held = connect(2);
+        note(connect(2), TRIM);
+        Entry logged = record.entries().get(0);
+
+        record = ChangeRecord.read(new ByteReader(checkpoint.toBytes()));
+        record.add(logged, ChangeRecord.USUAL_ENTRIES);
+        adoptedAt = now;
+
+        assertThat(isLate(held)).isTrue();
+    }
+
+    @Test
     void aDroppedRecordCountsAgainstItsOwnClientsOtherConnectionsAlone() {
         long flooder = ClientConnection.clientKey(1, -1);
         ClientConnection busy = connect(flooder);
