@@ -57,7 +57,7 @@ That spares healthy clients, and lets the source serve until it is sealed.
 | | before | after |
 | --- | --- | --- |
 | messages to uninvolved nodes for a topic's creation, at N nodes | 2(N-2) | none |
-| lines in `server/kafka/order` and `core/ordering`, with their callers in `core` | 1,952 | about as many, of which the simulator runs two thirds |
+| lines in `server/kafka/order` and `core/ordering`, with their callers in `core` | 1,952, none simulated | about 2,000, of which the simulator runs 1,500 |
 | heap for a topic that was created by CreateTopics, for a day | | about 270 bytes more |
 | log bytes for a commit | | about 50 more |
 
@@ -70,9 +70,13 @@ A topic that is created by a write has no record, and an append does no more wor
 - What a node knows of the tombstones that it dropped early doesn't move with its ranges. A held request could pass after both a flood of that size and a move.
 - A group with more than 128 connections that commit without being members keeps only that the others have committed. A late commit among those can then raise an offset, but not lower one.
 - While some nodes run 5ad369d, they neither say who asks nor hear any news, so a repeat may go unnoticed. They are still answered (`FirstLevelNews`), or they would change no topic.
+  A node's doubt about what it took over at level 1 ends with that node, so a held request could pass after a move, the raise and a failover, all within its ten minutes.
   Below level 2, a member's late commit can raise an offset after a move. Refusing it would have had gateways' consumers refused at every step of a rolling upgrade.
 
 ## Wrong guesses
 
 - The first record had one entry for all that it had forgotten, with a mask of clients and one date. In a flood the date kept rising and the mask never cleared, so a busy healthy client was refused. Now there are sixteen.
+- Independent testing read the first version, and named five holes, each of which now has a test. A member's rewind wasn't seen by other clients' commits, nor their deletion by the member's.
+  A commit for a missing topic wasn't noted. An instance's record went with its member. Below level 2, a topic's move forgot its deletion. And a restart just after the level was raised forgot that the log lacked records.
+- Tombstones were limited only by the next checkpoint, which on a large node is far off. So a flood of missing names could have filled the heap.
 - The simulation failed in 10 of its first 129 seeds. Its client had opened two connections to one node in the same nanosecond, which made them one.

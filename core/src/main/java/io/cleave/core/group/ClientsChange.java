@@ -1,6 +1,7 @@
 package io.cleave.core.group;
 
 import io.cleave.core.ordering.Attempt;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -8,5 +9,11 @@ import java.util.Map;
  *
  * @param topicsEndedBy for those of a commit's topics whose names have lately been deleted, when that was at the latest, by
  *     the same clock as the attempt
+ * @param missing the partitions that have been left out of a commit, since they don't exist
  */
-public record ClientsChange<R>(GroupRequest<R> request, Attempt attempt, Map<String, Long> topicsEndedBy) {}
+public record ClientsChange<R>(
+        GroupRequest<R> request, Attempt attempt, Map<String, Long> topicsEndedBy, List<OffsetKey> missing) {
+    public ClientsChange(GroupRequest<R> request, Attempt attempt, Map<String, Long> topicsEndedBy) {
+        this(request, attempt, topicsEndedBy, List.of());
+    }
+}

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts one change to a group before the {@link LateRule}, and notes it with the group or its member if it passes. */
@@ -63,31 +64,43 @@ final class GroupOrdering {
     private boolean commit(GroupRequest.CommitOffsets commit, Runnable serve) {
         String memberId = commit.sender().memberId();
         boolean isMember = !memberId.isEmpty();
-        if (commit.offsets().isEmpty() || (isMember && !isCurrent(commit.sender()))) {
+        List<OffsetKey> keys = Stream.concat(commit.offsets().keySet().stream(), asked.missing().stream())
+                .toList();
+        if (keys.isEmpty() || (isMember && !isCurrent(commit.sender()))) {
             serve.run();
             return true;
         }
         LateRule rule = isMember ? ruleFor(memberId, editor.generationBeganAtNanos) : ruleForOthers();
-        Change change =
-                isMember ? Change.of(Kind.OFFSETS) : changeTo(commit.offsets().keySet());
+        Change change = isMember ? Change.of(Kind.OFFSETS) : changeTo(keys);
         Effect effect = commit.offsets().entrySet().stream()
                 .map(each -> effectOf(each.getKey(), each.getValue()))
                 .max(Comparator.naturalOrder())
-                .orElseThrow();
+                .orElse(Effect.NONE);
         boolean followsItsOwn = rule.record().wasLastChangedOver(rule.attempt().connection(), change);
-        if (rule.isLate(change, effect) || mayBeForDeletedTopic(commit.offsets(), rule, followsItsOwn)) {
+        if (rule.isLate(change, isMember && mayReviveAnOffset(commit, rule) ? Effect.DESTROYS : effect)
+                || mayBeForDeletedTopic(commit.offsets(), rule, followsItsOwn)) {
             return false;
         }
         serve.run();
-        if (hasChangedOffsets()) {
-            note(memberId, rule, change, effect == Effect.DESTROYS ? Kind.REWOUND : null);
-        } else if (!isMember) {
-            note(memberId, rule, change, effect == Effect.NONE ? null : Kind.MISSING);
-        } else if (effect != Effect.NONE || !followsItsOwn) {
-            // An idle member's commits needn't fill the log.
-            note(memberId, rule, change, null);
+        boolean isStored = hasChangedOffsets();
+        boolean isPutOff = !asked.missing().isEmpty() || (!isMember && !isStored && effect != Effect.NONE);
+        Kind event = isPutOff ? Kind.MISSING : null;
+        boolean rewinds = isStored && effect == Effect.DESTROYS;
+        // An idle member's commits needn't fill the log.
+        if (!isMember || effect != Effect.NONE || isPutOff || !followsItsOwn) {
+            note(memberId, rule, change, rewinds ? Kind.REWOUND : event);
+        }
+        if (isMember && rewinds && group.changes() != null) {
+            add(GroupRecords.OTHERS, recordOf(GroupRecords.OTHERS).entryFor(Kind.REWOUND));
         }
         return true;
+    }
+
+    /** A member's own record doesn't show that somebody else has deleted an offset. */
+    private boolean mayReviveAnOffset(GroupRequest.CommitOffsets commit, LateRule rule) {
+        return group.changes() != null
+                && !group.offsets().keySet().containsAll(commit.offsets().keySet())
+                && rule.mayFollow(recordOf(GroupRecords.OTHERS).lastDateOf(Kind.REWOUND));
     }
 
     /** A commit names its topics only by name, so this needs no sign that its client has gone on. */
@@ -100,7 +113,8 @@ final class GroupOrdering {
             }
         });
         // A deletion looks more recent after its topic's failover. That is no reason to doubt a connection afresh.
-        if (followsItsOwn && !doubted.isEmpty()) {
+        // Below format level 2 any move looks like one, and the group's own move leaves only the offsets to go by.
+        if ((followsItsOwn || rule.mayFollow(tenure.unrecordedUntilNanos())) && !doubted.isEmpty()) {
             offsets.forEach((key, offset) -> {
                 if (storedInLifeOf(key, offset) != null) {
                     doubted.remove(key.topic());
@@ -135,13 +149,28 @@ final class GroupOrdering {
         Change change = Change.of(Kind.JOIN);
         Effect effect = sender.memberId().isEmpty() ? Effect.DESTROYS : Effect.OVERWRITES;
         GroupMember earlier = memberFor(sender);
-        if (earlier != null && ruleFor(earlier.id(), Tenure.NEVER).isLate(change, effect)) {
+        // An instance's record must outlast its member, or a late join would bring back one that has left.
+        LateRule ofInstance =
+                sender.memberId().isEmpty() && !sender.instanceId().isEmpty()
+                        ? new LateRule(
+                                recordOf(GroupRecords.OTHERS),
+                                tenure,
+                                asked.attempt().by(hashOf(sender.instanceId())),
+                                LateRule.Sender.MEMBER,
+                                Tenure.NEVER)
+                        : null;
+        if (earlier != null
+                ? ruleFor(earlier.id(), Tenure.NEVER).isLate(change, effect)
+                : ofInstance != null && ofInstance.isLate(change, Effect.OVERWRITES)) {
             return false;
         }
         serve.run();
         GroupMember member = memberFor(sender);
         if (member != null) {
             note(member.id(), ruleFor(member.id(), Tenure.NEVER), change, null);
+            if (ofInstance != null) {
+                note(GroupRecords.OTHERS, ofInstance, change, null);
+            }
         }
         return true;
     }
@@ -185,8 +214,9 @@ final class GroupOrdering {
                 recordOf(GroupRecords.OTHERS), tenure, asked.attempt(), LateRule.Sender.TO_OWNER, Tenure.NEVER);
     }
 
+    /** A member is one client, whatever its host and id. */
     private LateRule ruleFor(String memberId, long notBeforeNanos) {
-        Attempt attempt = asked.attempt().asMember();
+        Attempt attempt = asked.attempt().by(0);
         return new LateRule(recordOf(memberId), tenure, attempt, LateRule.Sender.MEMBER, notBeforeNanos);
     }
 
@@ -200,13 +230,17 @@ final class GroupOrdering {
             return;
         }
         ChangeRecord record = rule.record();
-        int room = memberId.isEmpty() && editor.room.inMemory() ? ChangeRecord.USUAL_ENTRIES : ChangeRecord.FEW_ENTRIES;
         group.changeRecords().put(memberId, record);
-        Entry entry = record.entryFor(change, rule.attempt(), tenure);
-        editor.apply(new GroupChange.Note(memberId, entry, room));
+        add(memberId, record.entryFor(change, rule.attempt(), tenure));
         if (event != null) {
-            editor.apply(new GroupChange.Note(memberId, record.entryFor(event), room));
+            add(memberId, record.entryFor(event));
         }
+    }
+
+    private void add(String memberId, Entry entry) {
+        boolean hasRoom = memberId.isEmpty() && editor.room.inMemory();
+        editor.apply(
+                new GroupChange.Note(memberId, entry, hasRoom ? ChangeRecord.USUAL_ENTRIES : ChangeRecord.FEW_ENTRIES));
     }
 
     /** A long name is hashed once, however many partitions follow it. */

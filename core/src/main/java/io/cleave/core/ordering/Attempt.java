@@ -15,9 +15,9 @@ public record Attempt(
         return new Attempt(connection, nowNanos - connection.beganAt(), 0, connection.beganAt(), connection.beganAt());
     }
 
-    /** The same, as a member of a group makes it. A member is one client, whatever its host and id. */
-    public Attempt asMember() {
-        var own = new ClientConnection(0, connection.server(), connection.beganAt(), connection.route());
+    /** The same, with another key for its client. */
+    public Attempt by(long client) {
+        var own = new ClientConnection(client, connection.server(), connection.beganAt(), connection.route());
         return new Attempt(own, ageNanos, backlogNanos, beganAfterNanos, beganByNanos);
     }
 

@@ -6,7 +6,7 @@ package io.cleave.core.ordering;
  *
  * @param log the owner's incarnation, or 0 for none
  * @param leadNanos how far that clock is ahead of the asker's at least. In the answer itself it is the clock's reading.
- * @param endedAtNanos by that clock, when a topic of the name was last deleted, or {@link Tenure#NEVER}
+ * @param endedAtNanos by that clock, when a topic of the name was or may have been last deleted, or {@link Tenure#NEVER}
  */
 public record OwnerClock(long log, long leadNanos, long endedAtNanos) {
     public static final OwnerClock NONE = new OwnerClock(0, 0, Tenure.NEVER);

@@ -21,6 +21,8 @@ import io.cleave.core.group.OffsetKey;
 import io.cleave.core.group.Subscriptions;
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.sim.StockConnection.Answer;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.TopicAction;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -212,6 +214,75 @@ class LateGroupChangesTest {
             assertThat(ask(s, joiner, new GroupRequest.Heartbeat(GROUP, member)))
                     .contains(GroupError.NONE);
             assertThat(ask(s, s.gateway(1, ONE), join())).isPresent();
+        });
+    }
+
+    @Test
+    void aRepeatedCommitUndoesNoMembersRewind() {
+        play(s -> {
+            StockConnection older = s.gateway(1, ONE);
+            StockConnection held = s.gateway(1, ONE);
+            s.commit(older, 100);
+            StockConnection consumer = s.gateway(1, OTHER);
+            Sender member = joined(s, consumer);
+            assertThat(s.commit(consumer, member, 20)).isEqualTo(SERVED);
+            ask(s, consumer, new GroupRequest.Leave(GROUP, List.of(member)));
+
+            assertThat(s.commit(held, 100)).isEqualTo(REFUSED);
+        });
+    }
+
+    @Test
+    void aMembersRepeatedCommitRevivesNoDeletedOffset() {
+        play(s -> {
+            StockConnection older = s.gateway(1, ONE);
+            StockConnection held = s.gateway(1, ONE);
+            Sender member = joined(s, older);
+            s.commit(older, member, 100);
+            ask(s, s.gateway(1, OTHER), new GroupRequest.DeleteOffsets(GROUP, List.of(KEY)));
+
+            assertThat(s.commit(held, member, 100)).isEqualTo(REFUSED);
+        });
+    }
+
+    @Test
+    void aRepeatThatFoundNoTopicStopsTheFirstAttempt() {
+        play(s -> {
+            StockConnection older = s.gateway(1, ONE);
+            StockConnection held = s.gateway(1, ONE);
+            OffsetKey key = new OffsetKey("next", 0);
+            Answer repeat = s.scenario.awaitAnswer(answer -> older.commit(GROUP, Sender.NO_MEMBER, key, 5, answer));
+            s.scenario.manage(s.scenario.ownerOf("next"), TopicAction.CREATE, "next");
+            Answer late = s.scenario.awaitAnswer(answer -> held.commit(GROUP, Sender.NO_MEMBER, key, 5, answer));
+
+            assertThat(List.of(repeat, late)).containsExactly(Answer.MISSING, REFUSED);
+        });
+    }
+
+    @Test
+    void aLateJoinBringsBackNoInstanceThatHasLeft() {
+        play(s -> {
+            StockConnection held = s.gateway(1, ONE);
+            StockConnection consumer = s.gateway(1, ONE);
+            ask(s, consumer, new GroupRequest.Leave(GROUP, List.of(joined(s, consumer))));
+
+            assertThat(ask(s, held, join())).isEmpty();
+        });
+    }
+
+    @Test
+    void atTheFirstLevelAMoveHidesNoDeletionAndCostsARunningConsumerNothing() {
+        play(ClusterShape.plain().foundedAt(FormatLevel.FIRST), s -> {
+            StockConnection consumer = s.gateway(1, ONE);
+            Sender member = joined(s, consumer);
+            s.commit(consumer, member, 10);
+            s.failOver(GROUPS_HASH);
+            s.failOver(TOPICS_HASH);
+            assertThat(s.commit(consumer, member, 20)).isEqualTo(SERVED);
+
+            s.deleteAndCreateAgain();
+            s.failOver(TOPICS_HASH);
+            assertThat(s.commit(consumer, member, 30)).isEqualTo(REFUSED);
         });
     }
 

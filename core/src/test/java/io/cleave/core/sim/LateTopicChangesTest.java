@@ -10,9 +10,11 @@ import static io.cleave.core.sim.StockScript.TOPICS_HASH;
 import static io.cleave.core.sim.StockScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.ordering.ClientConnection;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicMemory;
@@ -253,6 +255,20 @@ class LateTopicChangesTest {
             assertThat(s.create(bystander, 1)).isEqualTo(SERVED);
             assertThat(s.edit(held, 1)).isEqualTo(REFUSED);
             assertThat(s.edit(busy, 1)).isEqualTo(SERVED);
+        });
+    }
+
+    @Test
+    void aRestartJustAfterTheLevelIsRaisedHidesNoRepeat() {
+        play(ClusterShape.plain().foundedAt(FormatLevel.FIRST), s -> {
+            StockConnection held = s.gateway(1, ONE);
+            s.trimAll(s.gateway(1, ONE));
+            s.append(0);
+            s.scenario.ask(new OperatorRequest.RaiseFormatLevel(FormatLevel.SECOND, "operator"));
+            assertThat(s.scenario.table().formatLevel()).isEqualTo(FormatLevel.SECOND);
+            s.restartEverything();
+
+            assertThat(s.trimAll(held)).isEqualTo(REFUSED);
         });
     }
 }

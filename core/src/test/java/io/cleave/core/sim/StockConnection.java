@@ -125,8 +125,16 @@ final class StockConnection {
         atOwner(GroupIds.hash(group), answer, (owner, done) -> {
             Attempt attempt = attemptAt(owner);
             ask(owner, TopicOrder.of(TopicAction.CHECK, PartitionRef.named(key.topic())), MAX_STEPS, topic -> {
+                if (topic.outcome() == Outcome.NO_SUCH_TOPIC) {
+                    var empty = new GroupRequest.CommitOffsets(group, sender, Map.of());
+                    owner.change(
+                            ringOf(owner),
+                            new ClientsChange<>(empty, attempt, Map.of(), List.of(key)),
+                            error -> done.accept(Answer.MISSING));
+                    return;
+                }
                 if (topic.outcome() != Outcome.OK) {
-                    done.accept(answerFor(topic.outcome()));
+                    done.accept(Answer.FAILED);
                     return;
                 }
                 long endedBy = topic.clock().endedByNanos();

@@ -163,10 +163,11 @@ public final class HandoverDestination {
                 .int64(range.last());
         state.log.end();
         state.transfers.adopted(partition, intake.adoption(), state.table());
-        state.topics.paste(range, Objects.requireNonNull(state.stages.remove(partition.id())).topics);
+        Stage stage = Objects.requireNonNull(state.stages.remove(partition.id()));
+        state.topics.paste(range, stage.topics);
         state.log.expedite();
         local.adopted();
-        state.tenures.adopted(local, environment.clock().nanos());
+        state.tenures.adopted(local, stage, environment.clock().nanos());
         if (pauseMicros > 0) {
             pauses.record(pauseMicros * 1000, 1);
         }

@@ -204,7 +204,9 @@ final class Intake {
 
     private void restage(ItemMap topics, Replay from) {
         state.log.stampAfter(from.lastStamp());
-        state.stages.put(partition, new Stage(partition, range, topics, state.log));
+        Stage stage = new Stage(partition, range, topics, state.log);
+        stage.mayLackChanges = from.hasMetFirstLevel();
+        state.stages.put(partition, stage);
         unwritten = range;
         copy = null;
     }

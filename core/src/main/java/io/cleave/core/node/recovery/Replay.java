@@ -12,6 +12,7 @@ import io.cleave.core.node.state.Transfer;
 import io.cleave.core.node.state.TransferLog;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.AppendRecord;
 import io.cleave.core.topic.Topic;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ public final class Replay {
     private final List<HashRange> rewound = new ArrayList<>();
     private boolean hasAllTransfers;
     private long lastStamp;
+    private boolean hasMetFirstLevel;
     private long next;
 
     /** Written by one thread at a time. The node's thread reads it meanwhile, to report progress. */
@@ -93,6 +95,7 @@ public final class Replay {
         EntryHeader header = EntryHeader.read(in);
         lastStamp = header.stamp();
         topics.raiseFormatLevel(header.formatLevel());
+        hasMetFirstLevel |= header.formatLevel() < FormatLevel.SECOND;
         while (in.remaining() > 0) {
             RecordPosition position = new RecordPosition(logId, entry, in.position());
             apply(in.slice(in.int32()), position, header);
@@ -159,6 +162,11 @@ public final class Replay {
 
     long topicCount() {
         return topics.count(HashRange.ALL);
+    }
+
+    /** If so, its writer may have known of changes that it had yet to store with their items. */
+    public boolean hasMetFirstLevel() {
+        return hasMetFirstLevel;
     }
 
     public long lastStamp() {

@@ -113,7 +113,8 @@ final class TopicOrdering {
     /** A commit's node asks that, since the commit may have been meant for the earlier topic. */
     TopicResult withLastDeletion(Topic topic, TopicResult result) {
         long endedAt = topic.hasChanges() ? store.recordAt(topic.hash()).lastDateOf(Kind.ENDED) : Tenure.NEVER;
-        return endedAt == Tenure.NEVER ? result : result.with(new OwnerClock(0, 0, endedAt));
+        long endedBy = Math.max(endedAt, state.tenures.unstoredUntilNanos(topic.hash()));
+        return endedBy == Tenure.NEVER ? result : result.with(new OwnerClock(0, 0, endedBy));
     }
 
     private static Effect effectOf(TopicOrder order, @Nullable Topic topic) {

@@ -14,6 +14,10 @@ public final class Stage {
     public final long partition;
     public final HashRange range;
     public final ItemMap topics;
+
+    /** Whether its items' records of changes may be incomplete, because of the format level of the log that they came from. */
+    public boolean mayLackChanges;
+
     private final OwnLog log;
 
     /** Null unless the topics in the log are a copy that could be resumed. */

@@ -14,15 +14,15 @@ import java.util.TreeMap;
 /** When and how an incarnation came by each of its hashes, which dates the records of changes that came with them. */
 public final class Tenures {
     /** @param former what this node had had before */
-    private record Arrival(long namedAtNanos, long adoptedAtNanos, HashRanges former) {}
+    private record Arrival(long namedAtNanos, long adoptedAtNanos, HashRanges former, boolean mayLackChanges) {}
 
     public final DroppedRecords dropped = new DroppedRecords();
 
     private final OwnerState state;
 
     /** By the first hash that each is about. */
-    private final TreeMap<Long, Arrival> arrivals =
-            new TreeMap<>(Map.of(Long.MIN_VALUE, new Arrival(Tenure.NEVER, Tenure.NEVER, new HashRanges(List.of()))));
+    private final TreeMap<Long, Arrival> arrivals = new TreeMap<>(
+            Map.of(Long.MIN_VALUE, new Arrival(Tenure.NEVER, Tenure.NEVER, new HashRanges(List.of()), false)));
 
     /** Until then the format level kept owners from storing their records. */
     private long unstoredUntilNanos = Tenure.NEVER;
@@ -39,7 +39,7 @@ public final class Tenures {
         }
     }
 
-    public void adopted(LocalPartition local, long nowNanos) {
+    public void adopted(LocalPartition local, Stage stage, long nowNanos) {
         HashRange range = local.partition().range();
         List<HashRange> former = state.table().formerRanges().possiblyOf(state.self.node()).stream()
                 .filter(range::overlaps)
@@ -47,7 +47,9 @@ public final class Tenures {
         // After the last hash this wraps to the first, which is always there.
         arrivals.put(range.last() + 1, arrivalOf(range.last() + 1));
         arrivals.subMap(range.first(), true, range.last(), true).clear();
-        arrivals.put(range.first(), new Arrival(local.epochBeganAtNanos(), nowNanos, new HashRanges(former)));
+        arrivals.put(
+                range.first(),
+                new Arrival(local.epochBeganAtNanos(), nowNanos, new HashRanges(former), stage.mayLackChanges));
     }
 
     /** For a hash that is served here. */
@@ -59,9 +61,13 @@ public final class Tenures {
                 arrival.adoptedAtNanos,
                 arrival.former.contains(hash),
                 state.mayBeCopying(hash),
-                Math.max(
-                        Math.min(arrival.adoptedAtNanos, unstoredUntilNanos),
-                        dropped.untilNanosFor(attempt.connection())));
+                Math.max(unstoredUntilNanos(hash), dropped.untilNanosFor(attempt.connection())));
+    }
+
+    /** Up to when the format level may have kept changes and deletions out of the hash's record, or {@link Tenure#NEVER}. */
+    public long unstoredUntilNanos(long hash) {
+        Arrival arrival = arrivalOf(hash);
+        return arrival.mayLackChanges ? arrival.adoptedAtNanos : Math.min(arrival.adoptedAtNanos, unstoredUntilNanos);
     }
 
     public long adoptedAtNanos(long hash) {

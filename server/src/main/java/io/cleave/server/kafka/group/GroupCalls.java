@@ -18,6 +18,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
@@ -31,16 +32,11 @@ record GroupCalls(GroupBroker broker, RelayedChanges relayed, Executor thread) {
         coordinate(request, question, answer -> request.on(thread, () -> request.answer(response.apply(answer))));
     }
 
-    /** @param topicsEndedBy as in {@link ClientsChange} */
-    void commit(
-            KafkaRequest request,
-            GroupRequest.CommitOffsets commit,
-            Map<String, Long> topicsEndedBy,
-            Function<GroupError, ApiMessage> response) {
+    void commit(KafkaRequest request, ClientsChange<GroupError> commit, Function<GroupError, ApiMessage> response) {
         coordinate(
                 request,
-                commit,
-                topicsEndedBy,
+                commit.request(),
+                () -> commit,
                 error -> request.on(thread, () -> request.answer(response.apply(error))));
     }
 
@@ -103,12 +99,16 @@ record GroupCalls(GroupBroker broker, RelayedChanges relayed, Executor thread) {
     }
 
     <R> void coordinate(KafkaRequest request, GroupRequest<R> question, Consumer<R> answer) {
-        coordinate(request, question, Map.of(), answer);
+        coordinate(
+                request,
+                question,
+                () -> new ClientsChange<>(question, request.lateness().attempt(), Map.of()),
+                answer);
     }
 
     /** Every request about a group passes here, and one of a new kind needs the stronger permission. */
     private <R> void coordinate(
-            KafkaRequest request, GroupRequest<R> question, Map<String, Long> topicsEndedBy, Consumer<R> answer) {
+            KafkaRequest request, GroupRequest<R> question, Supplier<ClientsChange<R>> asChange, Consumer<R> answer) {
         boolean onlyLooks = question instanceof GroupRequest.Describe || question instanceof GroupRequest.FetchOffsets;
         IntConsumer written = request.access().principal()::chargeGroupWrite;
         if (!request.access().may(onlyLooks ? Permission.DESCRIBE_GROUP : Permission.USE_GROUP, question.groupId())) {
@@ -116,7 +116,7 @@ record GroupCalls(GroupBroker broker, RelayedChanges relayed, Executor thread) {
         } else if (!request.api().ordering().takesClaim() || isOwnLeave(question)) {
             broker.coordinate(0, question, written, answer);
         } else {
-            var change = new ClientsChange<>(question, request.lateness().attempt(), topicsEndedBy);
+            ClientsChange<R> change = asChange.get();
             Consumer<Optional<R>> unlessLate = unlessLate(request, question, answer);
             if (request.lateness().actUnlessLate(() -> change(request, change, written, unlessLate)) != null) {
                 unlessLate.accept(Optional.empty());

@@ -5,6 +5,7 @@ import static io.cleave.server.kafka.group.GroupCalls.orEmpty;
 import static io.cleave.server.kafka.group.GroupCalls.sender;
 
 import io.cleave.core.access.Permission;
+import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupRequest;
@@ -94,11 +95,17 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
                 return;
             }
             offsets.replaceAll((key, offset) -> offset.inLife(topics.lifeOf(key)));
-            offsets.values().removeIf(offset -> offset.topicLife() == TopicId.NO_LIFE);
+            List<OffsetKey> leftOut = offsets.keySet().stream()
+                    .filter(key -> topics.lifeOf(key) == TopicId.NO_LIFE)
+                    .toList();
+            leftOut.forEach(offsets::remove);
             calls.commit(
                     request,
-                    new GroupRequest.CommitOffsets(asked.groupId(), sender, offsets),
-                    topics.endedBy(),
+                    new ClientsChange<>(
+                            new GroupRequest.CommitOffsets(asked.groupId(), sender, offsets),
+                            request.lateness().attempt(),
+                            topics.endedBy(),
+                            leftOut),
                     error -> {
                         short missing =
                                 error == GroupError.NONE ? Errors.UNKNOWN_TOPIC_OR_PARTITION.code() : codeOf(error);
