@@ -18,3 +18,6 @@ commits without a member, and deletions of offsets and groups (`ChangeRelay`). I
 it would from Kafka, and the connection is closed. The client's next call then succeeds. A question or a change of over 128 KiB, which is about 3,000 offsets, isn't passed on.
 
 **Test.** `FormerCoordinatorIT.theNodeThatAGroupHasLeftStillGivesItsOffsets` fails without either fix.
+
+**What we ran.** A real admin client of librdkafka 2.0.2 changed a group's offset six times after its move. At 5ad369d all six calls failed. Now the first got `NOT_COORDINATOR`, and four succeeded.
+The other lowered the offset within 5 s of the reconnection, [which is refused for another reason](rdkafka-repeats-older-commit.md).
