@@ -158,7 +158,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 new GroupShares(self.id(), groups::listGroups, detours, SystemClock.INSTANCE, tables, listingThread);
         context.tables().onChange(table -> shares.tableChanged());
         detours.on(shares::receive);
-        HeartbeatRelay relay = new HeartbeatRelay(groups, detours, tables);
+        HeartbeatRelay relay = new HeartbeatRelay(self.id(), groups, detours, tables);
         detours.on(relay::receive);
         groupApis = thread -> new GroupApis(groups, shares, relay, directory, tables, thread);
         Optional<Keys> keys = context.config().keys();
