@@ -16,3 +16,5 @@ Java's consumer may create topics, so its lookups ask for tickets. Those are sha
 
 **Tests.** `TopicDirectoryTest.manyClientsThatAsk…` failed before the fix. In `WideQuestionsTest`, 100 members ask about 10,000 topics each, in orders of their own, and the owner is asked about
 fewer than 100,000 instead of a million. Two more cases show that no answer is older than its request, and that no ticket is shared.
+
+`large-group.yaml` has not been run since the fix, so these tests show that the cause is gone, and not how long the group now waits.
