@@ -137,6 +137,10 @@ class DisksIT {
         ServerProcess node = cluster.node(0);
         List<ServerProcess> victims = List.of(node, cluster.storeMembers().get(0));
         victims.forEach(DisksIT::moveToASmallDisk);
+        // Until the store is back and the eviction committed, the status still counts the killed process as serving.
+        await(
+                "the node has joined with its small disk",
+                () -> Files.exists(node.folder().data().resolve("bookie/cluster-id")));
         cluster.awaitServing();
         CheckedWriter load = drill.load();
 
