@@ -63,6 +63,11 @@ That spares healthy clients, and lets the source serve until it is sealed.
 
 A topic that is created by a write has no record, and an append does no more work than before.
 
+## Whether the simulation can fail
+
+Eight safeguards were taken out in turn. `StockSimulationTest` failed without the stored record of a topic, the repeats, the reading of the owner's clock, the kept tombstones, the doubt at level 1,
+and the exception for a client's own connection. It passed without a group's logged notes, which its frequent checkpoints make up for, and without the mark on what is noted during a move. `LateGroupChangesTest` fails without those two.
+
 ## What is left
 
 - A change that [nobody repeated](bugs/late-request-without-a-trace.md).
@@ -78,5 +83,6 @@ A topic that is created by a write has no record, and an append does no more wor
 - The first record had one entry for all that it had forgotten, with a mask of clients and one date. In a flood the date kept rising and the mask never cleared, so a busy healthy client was refused. Now there are sixteen.
 - Independent testing read the first version, and named five holes, each of which now has a test. A member's rewind wasn't seen by other clients' commits, nor their deletion by the member's.
   A commit for a missing topic wasn't noted. An instance's record went with its member. Below level 2, a topic's move forgot its deletion. And a restart just after the level was raised forgot that the log lacked records.
+- Its 334 held changes for each kind of disturbance, of which 5ad369d let about 140 through, then found one more: a static member's join, repeated over an older connection, still brought back a member that had left.
 - Tombstones were limited only by the next checkpoint, which on a large node is far off. So a flood of missing names could have filled the heap.
 - The simulation failed in 10 of its first 129 seeds. Its client had opened two connections to one node in the same nanosecond, which made them one.

@@ -150,6 +150,7 @@ final class GroupOrdering {
         Effect effect = sender.memberId().isEmpty() ? Effect.DESTROYS : Effect.OVERWRITES;
         GroupMember earlier = memberFor(sender);
         // An instance's record must outlast its member, or a late join would bring back one that has left.
+        // That costs only a rebalance, and a large group's joins overflow the record, so a mere doubt refuses nobody.
         LateRule ofInstance =
                 sender.memberId().isEmpty() && !sender.instanceId().isEmpty()
                         ? new LateRule(
@@ -161,7 +162,7 @@ final class GroupOrdering {
                         : null;
         if (earlier != null
                 ? ruleFor(earlier.id(), Tenure.NEVER).isLate(change, effect)
-                : ofInstance != null && ofInstance.isLate(change, Effect.OVERWRITES)) {
+                : ofInstance != null && ofInstance.wasRepeated(change)) {
             return false;
         }
         serve.run();

@@ -54,6 +54,12 @@ public record LateRule(ChangeRecord record, Tenure tenure, Attempt attempt, Send
         return hasGoneOn && (effect == Effect.DESTROYS || hasHadAnEvent());
     }
 
+    /** Whether its client is known to have asked for the same since. Unlike {@link #isLate}, it gives the benefit of a doubt. */
+    public boolean wasRepeated(Change change) {
+        return record.entries().stream()
+                .anyMatch(entry -> entry.change().isSameAs(change) && isOfItsClient(entry) && mayFollow(entry));
+    }
+
     /** Whether something with that date, by the owner's clock, may have happened after the request was sent. */
     public boolean mayFollow(long nanos) {
         return nanos != Tenure.NEVER && nanos >= Math.max(attempt.sentAfterNanos(), notBeforeNanos);

@@ -262,11 +262,13 @@ class LateGroupChangesTest {
     @Test
     void aLateJoinBringsBackNoInstanceThatHasLeft() {
         play(s -> {
-            StockConnection held = s.gateway(1, ONE);
+            StockConnection older = s.gateway(1, ONE);
             StockConnection consumer = s.gateway(1, ONE);
+            List<StockConnection> held = List.of(older, s.gateway(2, ONE), s.node(s.ownerOf(GROUPS_HASH), ONE));
             ask(s, consumer, new GroupRequest.Leave(GROUP, List.of(joined(s, consumer))));
 
-            assertThat(ask(s, held, join())).isEmpty();
+            assertThat(held).allMatch(each -> ask(s, each, join()).isEmpty());
+            assertThat(ask(s, consumer, join())).isPresent();
         });
     }
 
