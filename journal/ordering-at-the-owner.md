@@ -76,7 +76,7 @@ and the exception for a client's own connection. It passed without a group's log
 - A group with more than 128 connections that commit without being members keeps only that the others have committed. A late commit among those can then raise an offset, but not lower one.
 - While some nodes run 5ad369d, they neither say who asks nor hear any news, so a repeat may go unnoticed. They are still answered (`FirstLevelNews`), or they would change no topic.
   A node's doubt about what it took over at level 1 ends with that node, so a held request could pass after a move, the raise and a failover, all within its ten minutes.
-  Below level 2, a member's late commit can raise an offset after a move. Refusing it would have had gateways' consumers refused at every step of a rolling upgrade.
+  [That, and the refusals below level 2,](bugs/late-changes-during-upgrade.md) are a known issue.
 
 ## Wrong guesses
 
@@ -84,5 +84,6 @@ and the exception for a client's own connection. It passed without a group's log
 - Independent testing read the first version, and named five holes, each of which now has a test. A member's rewind wasn't seen by other clients' commits, nor their deletion by the member's.
   A commit for a missing topic wasn't noted. An instance's record went with its member. Below level 2, a topic's move forgot its deletion. And a restart just after the level was raised forgot that the log lacked records.
 - Its 334 held changes for each kind of disturbance, of which 5ad369d let about 140 through, then found one more: a static member's join, repeated over an older connection, still brought back a member that had left.
+- Below level 2 a member could at first raise its offsets after a move, to spare gateways' consumers a refusal at every step of an upgrade. Testing showed that a held commit then undid a rewind, so it is refused now.
 - Tombstones were limited only by the next checkpoint, which on a large node is far off. So a flood of missing names could have filled the heap.
 - The simulation failed in 10 of its first 129 seeds. Its client had opened two connections to one node in the same nanosecond, which made them one.

@@ -21,7 +21,7 @@ public record LateRule(ChangeRecord record, Tenure tenure, Attempt attempt, Send
         /** A client, of the node that it takes for the item's owner. */
         TO_OWNER,
 
-        /** The same, by a group's member. Nobody else changes its offsets, so a mere doubt doesn't stop it from raising them. */
+        /** The same, by a group's member. Its own record is whole after a return, so that doesn't stop it from raising its offsets. */
         MEMBER
     }
 
@@ -35,6 +35,10 @@ public record LateRule(ChangeRecord record, Tenure tenure, Attempt attempt, Send
                 && tenure.isReturn()
                 && mayFollow(tenure.namedAtNanos());
         if (sender != Sender.MEMBER && (isUnrecorded || (wasAway && effect != Effect.FOR_ONE_LIFE))) {
+            return true;
+        }
+        if (isUnrecorded && change.kind() == Kind.OFFSETS && !wasSentToThisTenure()) {
+            // The member may have gone back, and this would have its group skip records.
             return true;
         }
         boolean hasGoneOn = isUnrecorded || wasAway;

@@ -273,18 +273,33 @@ class LateGroupChangesTest {
     }
 
     @Test
-    void atTheFirstLevelAMoveHidesNoDeletionAndCostsARunningConsumerNothing() {
+    void atTheFirstLevelATopicsMoveHidesNoDeletionAndCostsARunningConsumerNothing() {
         play(ClusterShape.plain().foundedAt(FormatLevel.FIRST), s -> {
             StockConnection consumer = s.gateway(1, ONE);
             Sender member = joined(s, consumer);
             s.commit(consumer, member, 10);
-            s.failOver(GROUPS_HASH);
+            assertThat(s.ownerOf(TOPICS_HASH)).isNotEqualTo(s.ownerOf(GROUPS_HASH));
             s.failOver(TOPICS_HASH);
             assertThat(s.commit(consumer, member, 20)).isEqualTo(SERVED);
 
             s.deleteAndCreateAgain();
             s.failOver(TOPICS_HASH);
             assertThat(s.commit(consumer, member, 30)).isEqualTo(REFUSED);
+        });
+    }
+
+    @Test
+    void atTheFirstLevelAGroupsMoveHidesNoMembersRewind() {
+        play(ClusterShape.plain().foundedAt(FormatLevel.FIRST), s -> {
+            StockConnection held = s.gateway(1, ONE);
+            Sender member = joined(s, held);
+            StockConnection next = s.gateway(1, ONE);
+            assertThat(List.of(s.commit(next, member, 100), s.commit(next, member, 20)))
+                    .containsOnly(SERVED);
+            s.move(GROUPS_HASH, (s.ownerOf(GROUPS_HASH) + 1) % 5);
+
+            assertThat(s.commit(held, member, 100)).isEqualTo(REFUSED);
+            assertThat(s.commit(s.gateway(1, ONE), member, 30)).isEqualTo(SERVED);
         });
     }
 
