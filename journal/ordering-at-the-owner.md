@@ -75,7 +75,7 @@ and the exception for a client's own connection. It passed without a group's log
 - What a node knows of the tombstones that it dropped early doesn't move with its ranges. A held request could pass after both a flood of that size and a move.
 - A group with more than 128 connections that commit without being members keeps only that the others have committed. A late commit among those can then raise an offset, but not lower one.
 - While some nodes run 5ad369d, they neither say who asks nor hear any news, so a repeat may go unnoticed. They are still answered (`FirstLevelNews`), or they would change no topic.
-  A node's doubt about what it took over at level 1 ends with that node, so a held request could pass after a move, the raise and a failover, all within its ten minutes.
+  A node's doubt about what it inherited at level 1 isn't stored, so a held request could pass after a failover, the raise, a checkpoint and another failover to a node that has restarted, all within its ten minutes.
   [That, and the refusals below level 2,](bugs/late-changes-during-upgrade.md) are a known issue.
 
 ## Wrong guesses
@@ -85,5 +85,6 @@ and the exception for a client's own connection. It passed without a group's log
   A commit for a missing topic wasn't noted. An instance's record went with its member. Below level 2, a topic's move forgot its deletion. And a restart just after the level was raised forgot that the log lacked records.
 - Its 334 held changes for each kind of disturbance, of which 5ad369d let about 140 through, then found one more: a static member's join, repeated over an older connection, still brought back a member that had left.
 - Below level 2 a member could at first raise its offsets after a move, to spare gateways' consumers a refusal at every step of an upgrade. Testing showed that a held commit then undid a rewind, so it is refused now.
+  That would have had every split at level 1 noticed through a gateway, so a planned move also carries the records, in memory only.
 - Tombstones were limited only by the next checkpoint, which on a large node is far off. So a flood of missing names could have filled the heap.
 - The simulation failed in 10 of its first 129 seeds. Its client had opened two connections to one node in the same nanosecond, which made them one.

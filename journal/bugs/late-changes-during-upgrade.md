@@ -1,8 +1,8 @@
 # Late changes are ordered less well during an upgrade from 5ad369d
 
-Status: open.
+Status: partly fixed.
 
-Known issue: During an upgrade from commit 5ad369d, while some nodes still run that commit, a stock client's change that the network has held up can act although its client has repeated it, and a held commit can reach a topic that was created again. That can hide records or make a group skip some. So until every node is upgraded, delete no records or topics, and change no topic's settings. After that, and until the format level is 2, each move or failover has one change refused on each older connection, which can be a consumer's commit through a gateway. The refused change does nothing. Raise the level soon.
+Known issue: During an upgrade from commit 5ad369d, while some nodes still run that commit, a stock client's change that the network has held up can act although its client has repeated it, and a held commit can reach a topic that was created again. That can hide records or make a group skip some. So until every node is upgraded, delete no records or topics, and change no topic's settings. After that, and until the format level is 2, each failover has one change refused on each older connection, which can be a consumer's commit through a gateway. The refused change does nothing. Raise the level soon.
 
 **Found by** independent testing of [the record at the owner](../ordering-at-the-owner.md), which caused it.
 
@@ -10,6 +10,8 @@ Known issue: During an upgrade from commit 5ad369d, while some nodes still run t
 
 **Cause.** Old nodes judge by news that new ones don't send, and new owners by an asker that old nodes don't name. At level 1 no record may be stored, so a new owner must doubt every older connection.
 
-**Why it is open.** Closing the first half means running both designs side by side, with the broadcast that the new one is there to end. For the second, a planned move could pass the records on in a field that isn't stored. That wasn't tried.
+**Fix.** A planned move between new nodes passes the records on, in a field of the hand-over that isn't stored.
+
+**Why the rest is open.** Closing the first half means running both designs side by side, with the broadcast that the new one is there to end. And an heir has only the log, which may hold nothing new at level 1.
 
 **Tests.** `StockSimulationTest.norDoesItAtTheFirstFormatLevel` and `LateGroupChangesTest` show that level 1 only refuses. No test of the build mixes the versions with held requests.

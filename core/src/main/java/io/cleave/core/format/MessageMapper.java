@@ -162,6 +162,8 @@ final class MessageMapper {
                 .setStamp(chunk.stamp())
                 .setCount(chunk.count())
                 .setTopics(ByteString.copyFrom(chunk.topics()))
+                .setChanges(ByteString.copyFrom(chunk.changes()))
+                .setRecordedForNanos(chunk.recordedForNanos())
                 .addAllTrimmedLogs(chunk.starts().trimmed().stream()
                         .map(start -> MessageProto.LogStart.newBuilder()
                                 .setLogId(start.logId())
@@ -185,7 +187,9 @@ final class MessageMapper {
                                 .map(start -> new KnownStarts.Start(start.getLogId(), start.getFirstKept()))
                                 .toList(),
                         List.copyOf(proto.getRemovedLogsList()),
-                        proto.getStartsInDoubt()));
+                        proto.getStartsInDoubt()),
+                proto.getChanges().toByteArray(),
+                proto.getRecordedForNanos());
     }
 
     private static MessageProto.Pull toProto(Handover.Pull pull) {

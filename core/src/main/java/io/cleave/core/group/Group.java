@@ -95,6 +95,16 @@ public final class Group implements RingItem {
         changeRecords.advance(adoptedAtNanos, nowNanos);
     }
 
+    @Override
+    public void writeChanges(ByteWriter out) {
+        changeRecords.writeTo(out);
+    }
+
+    @Override
+    public void readChanges(ByteReader in) {
+        changeRecords.read(in);
+    }
+
     GroupRecords changeRecords() {
         return changeRecords;
     }

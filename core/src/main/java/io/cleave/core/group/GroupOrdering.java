@@ -113,7 +113,7 @@ final class GroupOrdering {
             }
         });
         // A deletion looks more recent after its topic's failover. That is no reason to doubt a connection afresh.
-        // Below format level 2 any move looks like one, and the group's own move leaves only the offsets to go by.
+        // Below format level 2 any failover looks like one, and the group's own leaves only the offsets to go by.
         if ((followsItsOwn || rule.mayFollow(tenure.unrecordedUntilNanos())) && !doubted.isEmpty()) {
             offsets.forEach((key, offset) -> {
                 if (storedInLifeOf(key, offset) != null) {

@@ -32,10 +32,21 @@ public sealed interface Handover extends Message {
      * @param through the last hash that was looked at
      * @param stamp every later change will carry this stamp or a higher one
      * @param starts empty, except in the last chunk of a sealed pass
+     * @param changes below format level 2, its items' records of changes, which the destination keeps only in memory
+     * @param recordedForNanos for how long the source's records of changes have been whole, or {@code Long.MAX_VALUE} for always
      */
-    record Chunk(long id, long through, long stamp, int count, byte[] topics, KnownStarts starts) implements Handover {
+    record Chunk(
+            long id,
+            long through,
+            long stamp,
+            int count,
+            byte[] topics,
+            KnownStarts starts,
+            byte[] changes,
+            long recordedForNanos)
+            implements Handover {
         public Chunk(long id, long through, long stamp, int count, byte[] topics) {
-            this(id, through, stamp, count, topics, KnownStarts.NONE);
+            this(id, through, stamp, count, topics, KnownStarts.NONE, new byte[0], 0);
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.core.ring;
 
+import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.ordering.ChangeRecord;
 import org.jspecify.annotations.Nullable;
@@ -37,4 +38,9 @@ public interface RingItem {
 
     /** Has each of them {@link ChangeRecord#advance}, and drops those that are then empty. */
     default void advanceChanges(long adoptedAtNanos, long nowNanos) {}
+
+    /** Those records by themselves, for a move at a format level whose items have no room for them. */
+    default void writeChanges(ByteWriter out) {}
+
+    default void readChanges(ByteReader in) {}
 }

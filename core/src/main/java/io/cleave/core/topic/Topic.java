@@ -1,6 +1,7 @@
 package io.cleave.core.topic;
 
 import io.cleave.core.Invariant;
+import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
@@ -10,6 +11,7 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.topic.settings.RecordAges;
 import io.cleave.core.topic.settings.TopicSettings;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +103,16 @@ public final class Topic implements RingItem {
     /** The topic must then be written whole. */
     public void keepChanges(ChangeRecord record) {
         changes = record;
+    }
+
+    @Override
+    public void writeChanges(ByteWriter out) {
+        Objects.requireNonNull(changes).writeTo(out);
+    }
+
+    @Override
+    public void readChanges(ByteReader in) {
+        changes = ChangeRecord.read(in);
     }
 
     @Override

@@ -273,7 +273,7 @@ class LateGroupChangesTest {
     }
 
     @Test
-    void atTheFirstLevelATopicsMoveHidesNoDeletionAndCostsARunningConsumerNothing() {
+    void atTheFirstLevelATopicsFailoverHidesNoDeletionAndCostsARunningConsumerNothing() {
         play(ClusterShape.plain().foundedAt(FormatLevel.FIRST), s -> {
             StockConnection consumer = s.gateway(1, ONE);
             Sender member = joined(s, consumer);
@@ -289,7 +289,7 @@ class LateGroupChangesTest {
     }
 
     @Test
-    void atTheFirstLevelAGroupsMoveHidesNoMembersRewind() {
+    void atTheFirstLevelNoChangeOfOwnerHidesAMembersRewindAndAMoveCostsNothing() {
         play(ClusterShape.plain().foundedAt(FormatLevel.FIRST), s -> {
             StockConnection held = s.gateway(1, ONE);
             Sender member = joined(s, held);
@@ -297,9 +297,13 @@ class LateGroupChangesTest {
             assertThat(List.of(s.commit(next, member, 100), s.commit(next, member, 20)))
                     .containsOnly(SERVED);
             s.move(GROUPS_HASH, (s.ownerOf(GROUPS_HASH) + 1) % 5);
+            assertThat(List.of(s.commit(held, member, 100), s.commit(next, member, 30)))
+                    .containsExactly(REFUSED, SERVED);
 
+            s.failOver(GROUPS_HASH);
+            s.move(GROUPS_HASH, (s.ownerOf(GROUPS_HASH) + 1) % 5);
             assertThat(s.commit(held, member, 100)).isEqualTo(REFUSED);
-            assertThat(s.commit(s.gateway(1, ONE), member, 30)).isEqualTo(SERVED);
+            assertThat(s.commit(s.gateway(1, ONE), member, 40)).isEqualTo(SERVED);
         });
     }
 

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.ordering.ClientConnection;
 import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Handover;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Outcome;
@@ -269,6 +270,29 @@ class LateTopicChangesTest {
             s.restartEverything();
 
             assertThat(s.trimAll(held)).isEqualTo(REFUSED);
+        });
+    }
+
+    @Test
+    void atTheFirstLevelAMoveCostsAHealthyClientNothingUnlessItsSourceKeptNoRecords() {
+        play(ClusterShape.plain().foundedAt(FormatLevel.FIRST), s -> {
+            StockConnection held = s.gateway(1, ONE);
+            StockConnection healthy = s.gateway(1, ONE);
+            s.edit(healthy, 2);
+            s.move(TOPICS_HASH, (s.ownerOf(TOPICS_HASH) + 1) % 5);
+            assertThat(List.of(s.edit(held, 1), s.edit(healthy, 3))).containsExactly(REFUSED, SERVED);
+
+            s.scenario.wire.drop(packet -> {
+                if (packet.message() instanceof Handover.Chunk chunk && chunk.recordedForNanos() != 0) {
+                    var asOfOld = new Handover.Chunk(
+                            chunk.id(), chunk.through(), chunk.stamp(), chunk.count(), chunk.topics());
+                    s.scenario.wire.send(new SimulatedNetwork.Packet(packet.from(), packet.to(), asOfOld));
+                    return true;
+                }
+                return false;
+            });
+            s.move(TOPICS_HASH, (s.ownerOf(TOPICS_HASH) + 1) % 5);
+            assertThat(s.edit(held, 1)).isEqualTo(REFUSED);
         });
     }
 }

@@ -31,7 +31,7 @@ class StockSimulationTest {
         runAll(300, false);
     }
 
-    /** No record is stored then, so a new owner refuses every older connection. */
+    /** No record is stored then, so an heir refuses every older connection. */
     @Test
     void norDoesItAtTheFirstFormatLevel() throws IOException {
         runAll(100, true);

@@ -11,6 +11,7 @@ import io.cleave.core.protocol.Handover;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Child;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
@@ -93,16 +94,28 @@ public final class HandoverSource {
 
     private Handover.Chunk gather(Handover.Pull pull, LocalPartition local) {
         ByteWriter out = new ByteWriter(16 << 10);
+        ByteWriter changes = new ByteWriter(0);
         int[] count = {0};
         long nowNanos = environment.clock().nanos();
         long through = state.topics.scanWhole(pull.range(), pull.since(), (topic, stamp) -> {
             state.tenures.advanceChanges(topic, stamp, nowNanos);
             ItemCodec.write(topic, stamp, state.log.formatLevel(), out);
-            return ++count[0] < pull.limit() && out.size() < CHUNK_BYTES;
+            if (state.log.formatLevel() < FormatLevel.SECOND && topic.hasChanges()) {
+                topic.writeChanges(changes.int64(topic.hash()));
+            }
+            return ++count[0] < pull.limit() && out.size() + changes.size() < CHUNK_BYTES;
         });
         boolean isLast = pull.seal() && through == local.partition().range().last();
         KnownStarts starts = isLast ? environment.logs().knownStarts() : KnownStarts.NONE;
-        return new Handover.Chunk(pull.id(), through, state.log.stamp(), count[0], out.toBytes(), starts);
+        return new Handover.Chunk(
+                pull.id(),
+                through,
+                state.log.stamp(),
+                count[0],
+                out.toBytes(),
+                starts,
+                changes.toBytes(),
+                state.tenures.recordedForNanos(pull.range(), nowNanos));
     }
 
     private void answer(Address to, Handover.Pull pull, Handover.Chunk chunk) {

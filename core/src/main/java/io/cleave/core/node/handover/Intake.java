@@ -205,7 +205,8 @@ final class Intake {
     private void restage(ItemMap topics, Replay from) {
         state.log.stampAfter(from.lastStamp());
         Stage stage = new Stage(partition, range, topics, state.log);
-        stage.mayLackChanges = from.hasMetFirstLevel();
+        stage.unrecordedUntilNanos = state.tenures.unloggedUntilNanos(
+                from.hasMetFirstLevel(), environment.clock().nanos());
         state.stages.put(partition, stage);
         unwritten = range;
         copy = null;

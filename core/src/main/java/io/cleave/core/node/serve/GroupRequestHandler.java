@@ -178,6 +178,9 @@ public final class GroupRequestHandler {
         } else if (!logged.isEmpty()) {
             int bytes = runtime.change(coordinator, RecordKind.GROUP, out -> logged.forEach(each -> each.writeTo(out)));
             written.logged(bytes, !edits.isEmpty());
+        } else if (!changes.isEmpty()) {
+            // So that a copy which is under way takes the notes along.
+            state.topics.put(group, state.log.stamp());
         }
         runtime.settle(coordinator);
     }

@@ -2,10 +2,12 @@ package io.cleave.core.node.state;
 
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.item.ItemCodec;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
+import io.cleave.core.ordering.Tenure;
 import io.cleave.core.ring.HashRange;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +17,8 @@ public final class Stage {
     public final HashRange range;
     public final ItemMap topics;
 
-    /** Whether its items' records of changes may be incomplete, because of the format level of the log that they came from. */
-    public boolean mayLackChanges;
+    /** Changes up to then may be missing from its items' records. */
+    public long unrecordedUntilNanos = Tenure.NEVER;
 
     private final OwnLog log;
 
@@ -44,6 +46,25 @@ public final class Stage {
         log.raiseFormatLevel(topics.formatLevel());
         log.begin(RecordKind.STAGED).varint(partition).raw(encodedTopics, 0, encodedTopics.length);
         log.end();
+    }
+
+    /** After {@link #add}, with the same chunk's {@code changes} and {@code recordedForNanos}. Nothing of it is logged. */
+    public void addChanges(byte[] changes, long recordedForNanos, long nowNanos) {
+        if (recordedForNanos != Long.MAX_VALUE) {
+            unrecordedUntilNanos = Math.max(unrecordedUntilNanos, nowNanos - recordedForNanos);
+        }
+        ByteReader in = new ByteReader(changes);
+        while (in.remaining() > 0) {
+            long hash = in.int64();
+            if (topics.item(hash) == null) {
+                throw new MalformedException("a record of changes has come without its item");
+            }
+            topics.scan(new HashRange(hash, hash), 0, (item, stamp) -> {
+                item.readChanges(in);
+                topics.put(item, stamp);
+                return false;
+            });
+        }
     }
 
     /** Writes about {@code bytes} of topics from {@code from} on, and returns the last hash covered. */

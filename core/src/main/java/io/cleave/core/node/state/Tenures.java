@@ -14,7 +14,7 @@ import java.util.TreeMap;
 /** When and how an incarnation came by each of its hashes, which dates the records of changes that came with them. */
 public final class Tenures {
     /** @param former what this node had had before */
-    private record Arrival(long namedAtNanos, long adoptedAtNanos, HashRanges former, boolean mayLackChanges) {}
+    private record Arrival(long namedAtNanos, long adoptedAtNanos, HashRanges former, long unrecordedUntilNanos) {}
 
     public final DroppedRecords dropped = new DroppedRecords();
 
@@ -22,7 +22,7 @@ public final class Tenures {
 
     /** By the first hash that each is about. */
     private final TreeMap<Long, Arrival> arrivals = new TreeMap<>(
-            Map.of(Long.MIN_VALUE, new Arrival(Tenure.NEVER, Tenure.NEVER, new HashRanges(List.of()), false)));
+            Map.of(Long.MIN_VALUE, new Arrival(Tenure.NEVER, Tenure.NEVER, new HashRanges(List.of()), Tenure.NEVER)));
 
     /** Until then the format level kept owners from storing their records. */
     private long unstoredUntilNanos = Tenure.NEVER;
@@ -49,7 +49,7 @@ public final class Tenures {
         arrivals.subMap(range.first(), true, range.last(), true).clear();
         arrivals.put(
                 range.first(),
-                new Arrival(local.epochBeganAtNanos(), nowNanos, new HashRanges(former), stage.mayLackChanges));
+                new Arrival(local.epochBeganAtNanos(), nowNanos, new HashRanges(former), stage.unrecordedUntilNanos));
     }
 
     /** For a hash that is served here. */
@@ -66,8 +66,21 @@ public final class Tenures {
 
     /** Up to when the format level may have kept changes and deletions out of the hash's record, or {@link Tenure#NEVER}. */
     public long unstoredUntilNanos(long hash) {
-        Arrival arrival = arrivalOf(hash);
-        return arrival.mayLackChanges ? arrival.adoptedAtNanos : Math.min(arrival.adoptedAtNanos, unstoredUntilNanos);
+        return arrivalOf(hash).unrecordedUntilNanos;
+    }
+
+    /** The same, for items that are read from a log now. */
+    public long unloggedUntilNanos(boolean hasFirstLevelEntries, long nowNanos) {
+        return hasFirstLevelEntries ? nowNanos : Math.min(nowNanos, unstoredUntilNanos);
+    }
+
+    /** For how long every record in the range has been whole, or {@code Long.MAX_VALUE} for always. */
+    public long recordedForNanos(HashRange range, long nowNanos) {
+        long until = arrivals.subMap(arrivals.floorKey(range.first()), true, range.last(), true).values().stream()
+                .mapToLong(Arrival::unrecordedUntilNanos)
+                .max()
+                .orElseThrow();
+        return until == Tenure.NEVER ? Long.MAX_VALUE : nowNanos - until;
     }
 
     public long adoptedAtNanos(long hash) {
