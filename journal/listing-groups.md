@@ -33,6 +33,7 @@ A node gives no groups only if the lister has just promised to give them, after 
 
 - **The client may not know the lister**, if it heard of the nodes while that was down. So a node that has been the lowest in the last 15 minutes, or has restarted, needs word that this client did ask the lister, and waits
   a second for it. Clients are told apart by host, token and id. One with an outdated list of nodes can therefore be excused by its twin. Kafka's list lacks the unknown broker's groups then too.
+  Independent testing found the case that this missed: a node that had heard of neither the lister's eviction nor its return. The question therefore names the incarnation that it means.
 - **The client may have had the lister's answer already**, as a failure or, before that node took over, as an empty list. The lister then promises nothing.
 
 A node that can't answer tries for 10 s and hangs up, whoever the client is. Descriptions are passed on to the groups' owners, 16 KiB at a time and larger ones singly.

@@ -47,7 +47,10 @@ final class DirectoryMapper {
                     .setDestination(detour.destination())
                     .setMessage(ByteString.copyFrom(detour.message()));
         } else if (directory instanceof Directory.WillYouList question) {
-            proto.getWillYouListBuilder().setId(question.id()).setClient(question.client());
+            proto.getWillYouListBuilder()
+                    .setId(question.id())
+                    .setClient(question.client())
+                    .setListerJoinedAt(question.listerJoinedAt());
         } else if (directory instanceof Directory.ListPromised promised) {
             proto.setListPromised(GroupQuestionMapper.toProto(promised));
         } else if (directory instanceof Directory.PassedDescribe passed) {
@@ -117,7 +120,9 @@ final class DirectoryMapper {
                         proto.getDetour().getMessage().toByteArray());
             case WILL_YOU_LIST ->
                 new Directory.WillYouList(
-                        proto.getWillYouList().getId(), proto.getWillYouList().getClient());
+                        proto.getWillYouList().getId(),
+                        proto.getWillYouList().getClient(),
+                        proto.getWillYouList().getListerJoinedAt());
             case LIST_PROMISED -> GroupQuestionMapper.fromProto(proto.getListPromised());
             case PASSED_DESCRIBE ->
                 new Directory.PassedDescribe(

@@ -2,6 +2,7 @@ package io.cleave.core.listing;
 
 import io.cleave.core.Clock;
 import io.cleave.core.protocol.Directory.ListPromised.Promise;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import java.time.Duration;
@@ -76,14 +77,20 @@ public final class GroupListDuty {
         }
     }
 
-    /** A client that has just had nothing here won't ask again, and librdkafka forgets a failure if another answer comes later. */
-    public synchronized Promise promiseTo(long client, Table table) {
+    /**
+     * A client that has just had nothing here won't ask again, and librdkafka forgets a failure if another answer comes later.
+     *
+     * @param joinedAt of the incarnation that the asker takes for the lister. If it is an earlier one, the asker has missed a time
+     *     in which clients weren't told of this node.
+     */
+    public synchronized Promise promiseTo(long client, long joinedAt, Table table) {
         Visit last = visits.get(client);
         boolean isRecent = last != null && isWithin(ONE_CALL, last.atNanos());
         if (!isLister(table) || (last != null && isRecent && last.gotNothing())) {
             return Promise.NONE;
         }
-        return isRecent ? Promise.WAS_ASKED : Promise.IF_ASKED;
+        Promise unasked = table.isLive(new Incarnation(self, joinedAt)) ? Promise.IF_ASKED : Promise.NONE;
+        return isRecent ? Promise.WAS_ASKED : unasked;
     }
 
     private boolean isWithin(Duration time, long thenNanos) {

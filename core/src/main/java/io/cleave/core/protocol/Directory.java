@@ -104,7 +104,7 @@ public sealed interface Directory extends Message {
     record Detour(int origin, int destination, byte[] message) implements Directory {}
 
     /** Asks the lister whether it will give a client all groups. A node of commit 5ad369d doesn't answer. */
-    record WillYouList(long id, long client) implements Directory {}
+    record WillYouList(long id, long client, long listerJoinedAt) implements Directory {}
 
     record ListPromised(long id, Promise promise) implements Directory {
         /** What the lister says of a client. */

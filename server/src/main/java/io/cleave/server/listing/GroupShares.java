@@ -90,7 +90,9 @@ public final class GroupShares {
                     from,
                     new Directory.ListPromised(
                             question.id(),
-                            own.isEmpty() ? Promise.NONE : duty.promiseTo(question.client(), table())))));
+                            own.isEmpty()
+                                    ? Promise.NONE
+                                    : duty.promiseTo(question.client(), question.listerJoinedAt(), table())))));
         } else if (message instanceof Directory.ListPromised promised) {
             promises.answered(promised.id(), promised.promise());
         }
@@ -192,7 +194,8 @@ public final class GroupShares {
                 return;
             }
             Member lister = GroupListDuty.listerIn(table).orElse(null);
-            ask(promises, lister, id -> new Directory.WillYouList(id, client), PROMISE_TIMEOUT, heard -> {
+            long joinedAt = lister == null ? 0 : lister.incarnation().joinedAt();
+            ask(promises, lister, id -> new Directory.WillYouList(id, client, joinedAt), PROMISE_TIMEOUT, heard -> {
                 Promise promise = heard.orElse(Promise.NONE);
                 if (duty.isExcusedBy(promise)) {
                     end(Optional.of(List.of()), false);

@@ -144,6 +144,20 @@ class GroupSharesTest implements Clock {
         assertWhole(share(1), share(2));
     }
 
+    /** The client heard of the nodes while node 0 was evicted. Node 1 has heard neither of that nor of its return. */
+    @Test
+    void aNextListerThatHasMissedTheListersAbsenceGivesEveryGroup() {
+        lagging.put(1, table);
+        evict(0, 2);
+        bringBack(0);
+
+        var first = ask(1);
+        var second = ask(2);
+        lagging.clear();
+
+        assertWhole(await(first), await(second));
+    }
+
     @Test
     void aSilentOwnerFailsTheListAndNotTheNext() {
         silent.add(2);
