@@ -17,7 +17,10 @@ A whole fix needs priorities among all of a node's traffic.
 two timeouts and not one, and the detector for hot nodes leaves it alone. An heir that shows no strain, or whose process has gone, is evicted as soon as before. The cost is that an heir whose log really
 has failed keeps its partitions until its replay is over, and for five timeouts more. Four timeouts of silence were written first, and cut to the two that the guarantees already allow.
 
-**Test.** `MachineHealthTest.anHeirWhoseLogIsHeldUp…` failed before, and three further tests hold the bounds. They show the decision, not the link. **It hasn't been run on a slow link again.**
+**Test.** `MachineHealthTest.anHeirWhoseLogIsHeldUp…` failed before, and three further tests hold the bounds. They show the decision, not the link.
+
+**The fix hasn't been shown on a real link.** One run capped five nodes at 25 Mbit/s and killed the owner of 51,000 topics. Its heir had adopted them after 9 s, and nobody else was evicted. But the heir
+had only 4 KB of the log left to replay, the run was cut off before its check, and the old code wasn't run beside it.
 
 Known issue: on links of about 50 Mbit/s or less, a failover of tens of thousands of topics fills the heir's link. The heir is left to finish while it gets on, but is evicted if it is silent for two
 `node.timeout`s, and the next may fare no better. Appends to those topics wait meanwhile, and nothing is lost. Use faster links, or a longer timeout; at 200 Mbit/s the same failover took 4 s.
