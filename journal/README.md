@@ -8,7 +8,7 @@ the rejected designs that they held are gone.
 
 | about | files |
 | --- | --- |
-| the split | [the hand-over](hand-over.md), [the same under overload](overloaded-hand-over.md), [relays](relays.md), [choosing the cut](choosing-the-cut.md), [the hash of a name](name-hash.md), [fencing and intent records](fencing-and-intent-records.md), [spreading the table](gossip.md), [memory for peers](peer-memory.md), [real networks](real-networks.md), [splitting unasked](automatic-splits.md) |
+| the split | [the hand-over](hand-over.md), [the same under overload](overloaded-hand-over.md), [relays](relays.md), [choosing the cut](choosing-the-cut.md), [the hash of a name](name-hash.md), [fencing and intent records](fencing-and-intent-records.md), [spreading the table](gossip.md), [memory for peers](peer-memory.md), [an idle node](idle-node.md), [real networks](real-networks.md), [splitting unasked](automatic-splits.md) |
 | the log | [its engine](engine.md), [stock BookKeeper as a second one](stock-bookkeeper.md), [a bookie's files](bookie-files.md), [the page cache](page-cache.md), [write amplification](write-amplification.md), [one log a node](one-log-a-node.md), [its layout](log-layout.md), [batching](batching.md) |
 | failures | [noticing them](failure-detection.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [a full restart](full-restart.md), [a control plane for 1,000 nodes](control-plane-at-scale.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
 | bad disks | [bookies](distrusting-bookies.md), [store members](store-disks.md), [a store that goes back](store-rollback.md), [refusing a stock ZooKeeper](own-members-only.md), [witnesses of a loss](witnesses-of-a-loss.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [overload and new ledgers](roll-storms.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |
@@ -30,7 +30,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | --- | --- |
 | [After a failover had ended, an idle librdkafka admin client's next call failed](bugs/admin-refused-after-failover.md) | partly fixed |
 | [On BookKeeper, records couldn't be read while the metadata store was away](bugs/bookkeeper-reads-need-the-store.md) | a limit of the fault model |
-| [A commit for a deleted topic made its group skip a new topic's records](bugs/commit-reaches-new-topic.md) | partly fixed |
+| [A commit for a deleted topic made its group skip a new topic's records](bugs/commit-reaches-new-topic.md) | settled |
 | [Clients of one token can keep each other's large requests waiting](bugs/clients-of-one-token-share-memory.md) | settled |
 | [Nodes that are cut off together go on acknowledging after an accepted loss](bugs/cut-off-nodes-outlive-their-epoch.md) | fixed |
 | [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | settled |
@@ -77,7 +77,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A new epoch took its retention from whichever node answered first, and deleted records](bugs/fork-forgets-retention.md) | fixed |
 | [A fork took the original's store while that was barred](bugs/fork-takes-barred-store.md) | fixed |
 | [A late change acted once its partition had come back to the node](bugs/late-change-meets-returning-partition.md) | fixed |
-| [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | partly fixed |
+| [A stock client's late change can act if nothing shows that it was given up](bugs/late-request-without-a-trace.md) | settled |
 | [A restore gives up a moved ledger whose holders aren't running](bugs/moved-ledger-of-absent-node.md) | a limit of the fault model |
 | [While one topic has no owner, a Java producer with its own client id may not get at its healthy topics](bugs/named-producer-held-up.md) | partly fixed |
 | [An older store is believed while all who know better are away](bugs/older-store-unnoticed.md) | a limit of the fault model |
@@ -88,7 +88,6 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [One token's flood of stamps could have other tenants' deletions refused](bugs/stamp-flood-refuses-others.md) | fixed |
 | [A held edit acted although its client had repeated it over an older connection to a gateway](bugs/repeat-over-older-connection.md) | fixed |
 | [A Java consumer's held heartbeats vouched for its late commit](bugs/held-heartbeats-vouch-for-commit.md) | fixed |
-| [After a group's move, librdkafka's admin client crashed when it listed the offsets, and can't change them](bugs/rdkafka-admin-crashes-after-move.md) | partly fixed |
 | [After a move, Sarama's admin client can't describe or list groups](bugs/sarama-admin-fails-after-move.md) | fixed |
 | [A reader couldn't tell that its topic had been deleted and had grown past its offset](bugs/reader-misses-new-topic.md) | fixed |
 | [A gateway repeats a request that no node can answer for 20 s](bugs/gateway-repeats-unanswerable.md) | fixed |
@@ -218,6 +217,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [One cut link stopped changes to topics that neither end owned](bugs/cut-link-stops-topic-changes.md) | fixed |
 | [After the controller had moved, kafka-python's admin client could never delete a topic again](bugs/python-admin-never-deletes-again.md) | fixed |
 | [Sarama loses its connection when its group returns to a node that it is fetching from](bugs/sarama-eof-when-group-returns.md) | fixed |
+| [After a group's move, librdkafka's admin client crashed when it listed the offsets, and couldn't change them](bugs/rdkafka-admin-crashes-after-move.md) | fixed |
 | [A late CreateTopics brought back a topic that another client had deleted](bugs/late-creation-revives-topic.md) | fixed |
 | [A late DeleteGroups erased a later commit](bugs/late-delete-groups.md) | fixed |
 | [A late DeleteRecords removed records that had been acknowledged since](bugs/late-delete-records.md) | fixed |

@@ -132,6 +132,7 @@ public final class BuiltinEngine implements LogEngine {
             peers.on(Records.class, logs.startBulkReads(bookie, peers));
             tables.onChange(logs::prepareForReaders);
             logs.startFollowingChains();
+            tables.onChange(table -> logs.tableChanged());
             logs.startRepair();
             logs.startScrub(bookie);
             logs.startRetention(bookie, new LossFolder(config.dataDir()));
