@@ -50,7 +50,8 @@ That spares healthy clients, and lets the source serve until it is sealed.
 
 **A member's commits are noted with the member,** and go when it does. One that changes nothing, over the same connection as its last, writes nothing.
 
-**Tombstones stay for a day,** up to 65,536 a node, and fewer with little memory. Beyond that a checkpoint drops the oldest, and their clients' older connections are refused once.
+**Tombstones stay for a day,** up to 65,536 a node, and fewer with little memory. Beyond that a checkpoint drops the oldest, those of names that were only asked about first, and their clients' older connections are refused once.
+The log and each copy say how recent the latest such loss is, and the next owner doubts every connection that is older.
 
 ## What it costs
 
@@ -71,11 +72,11 @@ and the exception for a client's own connection. It passed without a group's log
 ## What is left
 
 - A change that [nobody repeated](bugs/late-request-without-a-trace.md).
+- One sign was given up on purpose. A gateway's edit or deletion of records used to be refused if all nodes had been down since its connection began, because they had forgotten its repeats.
+  That also stopped one that nobody had repeated, and cost every healthy client an error.
 - A healthy client that empties a partition while it is being moved, and again afterwards over a connection that it already had, is refused once. Those are the same bytes as a repeat at a source with an old table.
-- What a node knows of the tombstones that it dropped early doesn't move with its ranges. A held request could pass after both a flood of that size and a move.
 - A group with more than 128 connections that commit without being members keeps only that the others have committed. A late commit among those can then raise an offset, but not lower one.
 - While some nodes run 5ad369d, they neither say who asks nor hear any news, so a repeat may go unnoticed. They are still answered (`FirstLevelNews`), or they would change no topic.
-  A node's doubt about what it inherited at level 1 isn't stored, so a held request could pass after a failover, the raise, a checkpoint and another failover to a node that has restarted, all within its ten minutes.
   [That, and the refusals below level 2,](bugs/late-changes-during-upgrade.md) are a known issue.
 
 ## Wrong guesses
@@ -86,5 +87,6 @@ and the exception for a client's own connection. It passed without a group's log
 - Its 334 held changes for each kind of disturbance, of which 5ad369d let about 140 through, then found one more: a static member's join, repeated over an older connection, still brought back a member that had left.
 - Below level 2 a member could at first raise its offsets after a move, to spare gateways' consumers a refusal at every step of an upgrade. Testing showed that a held commit then undid a rewind, so it is refused now.
   That would have had every split at level 1 noticed through a gateway, so a planned move also carries the records, in memory only.
+- What a node knew of its dropped tombstones didn't move at first. After 400,000 missing names and a move, 19 of 158 repeated changes acted.
 - Tombstones were limited only by the next checkpoint, which on a large node is far off. So a flood of missing names could have filled the heap.
 - The simulation failed in 10 of its first 129 seeds. Its client had opened two connections to one node in the same nanosecond, which made them one.

@@ -29,7 +29,9 @@ public enum RecordKind {
     /** Changes to a consumer group, which is written whole among {@link #TOPICS}. */
     GROUP(8, FormatLevel.FIRST),
     /** Ranges that the writer has given away or adopted, and where its log last had what they held before. */
-    TRANSFERS(9, FormatLevel.FIRST);
+    TRANSFERS(9, FormatLevel.FIRST),
+    /** How many nanoseconds ago the latest change was that may be missing from its item's record of changes. */
+    UNRECORDED(10, FormatLevel.SECOND);
 
     private static final @Nullable RecordKind[] BY_CODE = new RecordKind[256];
 

@@ -23,8 +23,23 @@ public final class DroppedRecords {
 
     private final Map<Long, Latest> byFamily = new HashMap<>();
 
+    private long untilNanos = Tenure.NEVER;
+    private long endedUntilNanos = Tenure.NEVER;
+
+    /** The latest date of anything dropped, or {@link Tenure#NEVER}. */
+    public long untilNanos() {
+        return untilNanos;
+    }
+
+    /** The same, of a deletion. */
+    public long endedUntilNanos() {
+        return endedUntilNanos;
+    }
+
     public void add(ChangeRecord dropped) {
+        endedUntilNanos = Math.max(endedUntilNanos, dropped.lastDateOf(Change.Kind.ENDED));
         for (Entry entry : dropped.entries()) {
+            untilNanos = Math.max(untilNanos, dropped.nanosOf(entry.at()));
             if (entry.kind().hasClient()) {
                 Latest latest = new Latest(entry.connection(), dropped.nanosOf(entry.at()), Tenure.NEVER);
                 byFamily.merge(entry.connection().family(), latest, Latest::and);

@@ -199,6 +199,11 @@ class LogExamplesTest {
         new Stage(9, HashRange.ALL, new ItemMap(), log).reached(CURSOR);
         log.replayMayStartAt(1);
         log.flushEntry();
+
+        log.raiseFormatLevel(FormatLevel.SECOND);
+        log.begin(RecordKind.UNRECORDED).varint(12);
+        log.end();
+        log.flushEntry();
     }
 
     private static void writeGroup(OwnLog log) {

@@ -22,7 +22,10 @@ import io.cleave.core.topic.TopicMemory;
 import io.cleave.core.topic.settings.TopicSetting;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which of a stock client's changes to a topic its owner refuses as late, and which it must serve. */
 class LateTopicChangesTest {
@@ -293,6 +296,36 @@ class LateTopicChangesTest {
             });
             s.move(TOPICS_HASH, (s.ownerOf(TOPICS_HASH) + 1) % 5);
             assertThat(s.edit(held, 1)).isEqualTo(REFUSED);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"move", "failover", "both, after checkpoints"})
+    void aRepeatThatAFloodLeftNoRoomForStillCountsAtTheNextOwner(String change) {
+        ClusterShape plain = ClusterShape.plain();
+        play(plain.withLimits(plain.limits().withMemory(new TopicMemory(2 << 20))), s -> {
+            StockConnection held = s.gateway(1, ONE);
+            StockConnection flooder = s.gateway(1, ClientConnection.clientKey(1, 1));
+            String name = s.scenario.spareTopicIn(s.scenario.partitionOf(TOPIC).range());
+            for (int i = 0; i < 5000; i++) {
+                flooder.trim(PartitionRef.named("missing/" + i), 1, answer -> {});
+            }
+            StockConnection repeats = s.gateway(1, ONE);
+            Consumer<Consumer<StockConnection.Answer>> repeat =
+                    answer -> repeats.edit(name, TopicSetting.RETENTION_MS, 1000, answer);
+            assertThat(s.scenario.awaitAnswer(repeat)).isEqualTo(MISSING);
+            if (!change.equals("failover")) {
+                s.move(TOPICS_HASH, (s.ownerOf(TOPICS_HASH) + 1) % 5);
+            }
+            s.scenario.world.runFor(change.startsWith("both") ? 3 * ClusterShape.CHECKPOINT_AGE.toNanos() : 0);
+            if (!change.equals("move")) {
+                s.failOver(TOPICS_HASH);
+            }
+            s.scenario.manage(s.scenario.ownerOf(name), TopicAction.CREATE, name);
+
+            Consumer<Consumer<StockConnection.Answer>> late =
+                    answer -> held.edit(name, TopicSetting.RETENTION_MS, 1000, answer);
+            assertThat(s.scenario.awaitAnswer(late)).isEqualTo(REFUSED);
         });
     }
 }

@@ -205,8 +205,7 @@ final class Intake {
     private void restage(ItemMap topics, Replay from) {
         state.log.stampAfter(from.lastStamp());
         Stage stage = new Stage(partition, range, topics, state.log);
-        stage.unrecordedUntilNanos = state.tenures.unloggedUntilNanos(
-                from.hasMetFirstLevel(), environment.clock().nanos());
+        stage.recordedFor(from.recordedForNanos(), environment.clock().nanos());
         state.stages.put(partition, stage);
         unwritten = range;
         copy = null;

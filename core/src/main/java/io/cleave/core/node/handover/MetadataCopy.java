@@ -179,10 +179,8 @@ final class MetadataCopy {
     private void take(Handover.Chunk chunk) {
         try {
             stage.add(chunk.topics());
-            stage.addChanges(
-                    chunk.changes(),
-                    chunk.recordedForNanos(),
-                    environment.clock().nanos());
+            stage.addChanges(chunk.changes());
+            stage.recordedFor(chunk.recordedForNanos(), environment.clock().nanos());
         } catch (MalformedException e) {
             environment.events().accept("ignored a chunk of partition " + stage.partition + ": " + e.getMessage());
             // The pass is taken up again from the cursor.

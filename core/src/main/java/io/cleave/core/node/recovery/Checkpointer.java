@@ -187,6 +187,7 @@ public final class Checkpointer {
             }
         }
         state.transfers.repeat();
+        state.tenures.logWhatIsUnrecorded(now);
         sweeps.add(new Sweep(null, HashRange.ALL));
         state.stages.values().forEach(stage -> sweeps.add(new Sweep(stage, stage.range)));
     }

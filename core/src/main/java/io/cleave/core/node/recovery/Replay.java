@@ -47,6 +47,7 @@ public final class Replay {
     private boolean hasAllTransfers;
     private long lastStamp;
     private boolean hasMetFirstLevel;
+    private long recordedForNanos = Long.MAX_VALUE;
     private long next;
 
     /** Written by one thread at a time. The node's thread reads it meanwhile, to report progress. */
@@ -139,6 +140,7 @@ public final class Replay {
                 adoptions.add(adoption);
             }
             case ADOPTED_EARLIER -> adoptions.add(new Adoption(record.varint(), record.varint()));
+            case UNRECORDED -> recordedForNanos = record.varint();
             case TRANSFERS -> {
                 while (record.remaining() > 0) {
                     apply(Transfer.read(record));
@@ -164,9 +166,9 @@ public final class Replay {
         return topics.count(HashRange.ALL);
     }
 
-    /** If so, its writer may have known of changes that it had yet to store with their items. */
-    public boolean hasMetFirstLevel() {
-        return hasMetFirstLevel;
+    /** For how long its items' records of changes had been whole, or {@code Long.MAX_VALUE} for always. Level 1 stores none. */
+    public long recordedForNanos() {
+        return hasMetFirstLevel ? 0 : recordedForNanos;
     }
 
     public long lastStamp() {

@@ -1,7 +1,9 @@
 package io.cleave.core.node.recovery;
 
 import io.cleave.core.node.state.OwnerState;
+import io.cleave.core.ordering.Change;
 import io.cleave.core.ordering.ChangeRecord;
+import io.cleave.core.ordering.Tenure;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.topic.TopicMemory;
 import java.util.ArrayList;
@@ -33,11 +35,17 @@ final class TombstoneSweep {
         if (changes == null) {
             return true;
         }
-        if (shareKept >= 1 || !isAmongTheOldest(changes.quietNanos())) {
+        if (shareKept >= 1 || !isAmongTheOldest(ageOf(changes))) {
             return false;
         }
-        state.tenures.dropped.add(changes);
+        state.tenures.dropLogged(changes);
         return true;
+    }
+
+    /** A name that was only asked about goes before any that was deleted, since anybody can ask about millions. */
+    private static long ageOf(ChangeRecord changes) {
+        boolean wasDeleted = changes.lastDateOf(Change.Kind.ENDED) != Tenure.NEVER;
+        return changes.quietNanos() + (wasDeleted ? 0 : ChangeRecord.MEMORY.toNanos());
     }
 
     private boolean isAmongTheOldest(long ageNanos) {

@@ -191,7 +191,9 @@ public final class GroupRequestHandler {
         if (state.topics.item(tombstone.hash()) != null || memory.hasRoomForTombstone(state.topics.tombstones())) {
             written.logged(runtime.delete(coordinator, tombstone), false);
         } else {
-            state.tenures.dropped.add(Objects.requireNonNull(tombstone.changes()));
+            state.tenures.dropUnlogged(
+                    Objects.requireNonNull(tombstone.changes()),
+                    environment.clock().nanos());
         }
     }
 

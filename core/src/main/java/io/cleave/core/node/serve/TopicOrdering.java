@@ -113,7 +113,7 @@ final class TopicOrdering {
     /** A commit's node asks that, since the commit may have been meant for the earlier topic. */
     TopicResult withLastDeletion(Topic topic, TopicResult result) {
         long endedAt = topic.hasChanges() ? store.recordAt(topic.hash()).lastDateOf(Kind.ENDED) : Tenure.NEVER;
-        long endedBy = Math.max(endedAt, state.tenures.unstoredUntilNanos(topic.hash()));
+        long endedBy = Math.max(endedAt, state.tenures.unrecordedDeletionsUntilNanos(topic.hash()));
         return endedBy == Tenure.NEVER ? result : result.with(new OwnerClock(0, 0, endedBy));
     }
 
@@ -171,7 +171,7 @@ final class TopicOrdering {
         }
         if (isNewTombstone && !store.hasRoomForTombstone()) {
             state.topics.remove(partition.hash());
-            state.tenures.dropped.add(record);
+            state.tenures.dropUnlogged(record, clock.nanos());
         } else {
             store.storeChanges(holder);
         }

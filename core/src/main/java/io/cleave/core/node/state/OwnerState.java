@@ -75,7 +75,6 @@ public final class OwnerState {
 
     public void follow(Table newer, long nowNanos) {
         log.raiseFormatLevel(newer.formatLevel());
-        tenures.levelIs(newer.formatLevel(), nowNanos);
         firstSettingsVersion = Losses.firstSettingsVersion(newer);
         if (newer.partitions() == table.partitions()) {
             table = newer;

@@ -18,7 +18,7 @@ public final class Stage {
     public final ItemMap topics;
 
     /** Changes up to then may be missing from its items' records. */
-    public long unrecordedUntilNanos = Tenure.NEVER;
+    long unrecordedUntilNanos = Tenure.NEVER;
 
     private final OwnLog log;
 
@@ -48,11 +48,15 @@ public final class Stage {
         log.end();
     }
 
-    /** After {@link #add}, with the same chunk's {@code changes} and {@code recordedForNanos}. Nothing of it is logged. */
-    public void addChanges(byte[] changes, long recordedForNanos, long nowNanos) {
-        if (recordedForNanos != Long.MAX_VALUE) {
-            unrecordedUntilNanos = Math.max(unrecordedUntilNanos, nowNanos - recordedForNanos);
+    /** Some of its items have come from where their records of changes had been whole for only so long. */
+    public void recordedFor(long nanos, long nowNanos) {
+        if (nanos != Long.MAX_VALUE) {
+            unrecordedUntilNanos = Math.max(unrecordedUntilNanos, nowNanos - nanos);
         }
+    }
+
+    /** After {@link #add}, with the same chunk's records of changes. Nothing of them is logged. */
+    public void addChanges(byte[] changes) {
         ByteReader in = new ByteReader(changes);
         while (in.remaining() > 0) {
             long hash = in.int64();

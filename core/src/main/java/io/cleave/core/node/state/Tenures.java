@@ -1,6 +1,8 @@
 package io.cleave.core.node.state;
 
+import io.cleave.core.log.RecordKind;
 import io.cleave.core.ordering.Attempt;
+import io.cleave.core.ordering.ChangeRecord;
 import io.cleave.core.ordering.DroppedRecords;
 import io.cleave.core.ordering.Tenure;
 import io.cleave.core.ring.HashRange;
@@ -16,27 +18,17 @@ public final class Tenures {
     /** @param former what this node had had before */
     private record Arrival(long namedAtNanos, long adoptedAtNanos, HashRanges former, long unrecordedUntilNanos) {}
 
-    public final DroppedRecords dropped = new DroppedRecords();
-
+    private final DroppedRecords dropped = new DroppedRecords();
     private final OwnerState state;
 
     /** By the first hash that each is about. */
     private final TreeMap<Long, Arrival> arrivals = new TreeMap<>(
             Map.of(Long.MIN_VALUE, new Arrival(Tenure.NEVER, Tenure.NEVER, new HashRanges(List.of()), Tenure.NEVER)));
 
-    /** Until then the format level kept owners from storing their records. */
-    private long unstoredUntilNanos = Tenure.NEVER;
+    private long stampOfLastDrop = -1;
 
     Tenures(OwnerState state) {
         this.state = state;
-    }
-
-    void levelIs(int formatLevel, long nowNanos) {
-        if (formatLevel < FormatLevel.SECOND) {
-            unstoredUntilNanos = Long.MAX_VALUE;
-        } else {
-            unstoredUntilNanos = Math.min(unstoredUntilNanos, nowNanos);
-        }
     }
 
     public void adopted(LocalPartition local, Stage stage, long nowNanos) {
@@ -50,6 +42,9 @@ public final class Tenures {
         arrivals.put(
                 range.first(),
                 new Arrival(local.epochBeganAtNanos(), nowNanos, new HashRanges(former), stage.unrecordedUntilNanos));
+        if (stage.unrecordedUntilNanos != Tenure.NEVER) {
+            logWhatIsUnrecorded(nowNanos);
+        }
     }
 
     /** For a hash that is served here. */
@@ -61,26 +56,48 @@ public final class Tenures {
                 arrival.adoptedAtNanos,
                 arrival.former.contains(hash),
                 state.mayBeCopying(hash),
-                Math.max(unstoredUntilNanos(hash), dropped.untilNanosFor(attempt.connection())));
+                Math.max(arrival.unrecordedUntilNanos, dropped.untilNanosFor(attempt.connection())));
     }
 
-    /** Up to when the format level may have kept changes and deletions out of the hash's record, or {@link Tenure#NEVER}. */
-    public long unstoredUntilNanos(long hash) {
-        return arrivalOf(hash).unrecordedUntilNanos;
+    /** Up to when a deletion may be missing from the hash's record, or {@link Tenure#NEVER}. */
+    public long unrecordedDeletionsUntilNanos(long hash) {
+        return Math.max(arrivalOf(hash).unrecordedUntilNanos, dropped.endedUntilNanos());
     }
 
-    /** The same, for items that are read from a log now. */
-    public long unloggedUntilNanos(boolean hasFirstLevelEntries, long nowNanos) {
-        return hasFirstLevelEntries ? nowNanos : Math.min(nowNanos, unstoredUntilNanos);
-    }
-
-    /** For how long every record in the range has been whole, or {@code Long.MAX_VALUE} for always. */
+    /**
+     * For how long every record in the range has been whole, or {@code Long.MAX_VALUE} for always. A next owner isn't told
+     * whose changes are missing, so it doubts every client's older connections.
+     */
     public long recordedForNanos(HashRange range, long nowNanos) {
         long until = arrivals.subMap(arrivals.floorKey(range.first()), true, range.last(), true).values().stream()
                 .mapToLong(Arrival::unrecordedUntilNanos)
-                .max()
-                .orElseThrow();
-        return until == Tenure.NEVER ? Long.MAX_VALUE : nowNanos - until;
+                .reduce(dropped.untilNanos(), Math::max);
+        return until == Tenure.NEVER || nowNanos - until > ChangeRecord.MEMORY.toNanos()
+                ? Long.MAX_VALUE
+                : Math.max(0, nowNanos - until);
+    }
+
+    /** For a record that the log still has. The next checkpoint tells of its loss. */
+    public void dropLogged(ChangeRecord record) {
+        dropped.add(record);
+    }
+
+    /** For one that there is no room to store. */
+    public void dropUnlogged(ChangeRecord record, long nowNanos) {
+        dropped.add(record);
+        if (stampOfLastDrop != state.log.stamp() && !state.log.isOutOfSpace()) {
+            stampOfLastDrop = state.log.stamp();
+            logWhatIsUnrecorded(nowNanos);
+        }
+    }
+
+    /** Every checkpoint begins with it. */
+    public void logWhatIsUnrecorded(long nowNanos) {
+        long recordedFor = recordedForNanos(HashRange.ALL, nowNanos);
+        if (recordedFor != Long.MAX_VALUE && state.log.formatLevel() >= FormatLevel.SECOND) {
+            state.log.begin(RecordKind.UNRECORDED).varint(recordedFor);
+            state.log.end();
+        }
     }
 
     public long adoptedAtNanos(long hash) {
