@@ -11,6 +11,7 @@ import static io.cleave.core.sim.StockScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ordering.ClientConnection;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
@@ -326,6 +327,20 @@ class LateTopicChangesTest {
             Consumer<Consumer<StockConnection.Answer>> late =
                     answer -> held.edit(name, TopicSetting.RETENTION_MS, 1000, answer);
             assertThat(s.scenario.awaitAnswer(late)).isEqualTo(REFUSED);
+        });
+    }
+
+    @Test
+    void aRestartOfAllNodesStopsAGatewaysChangeThatNobodyRepeated() {
+        play(s -> {
+            StockConnection held = s.gateway(1, ONE);
+            s.append(0);
+            s.restartEverything();
+            StockConnection.Answer answer = s.trimAll(held);
+
+            KnownBug.stillShows(
+                    "unrepeated-change-outlasts-restart",
+                    () -> assertThat(answer).isEqualTo(REFUSED));
         });
     }
 }

@@ -7,6 +7,7 @@ import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ordering.Attempt;
 import io.cleave.core.ordering.ClientConnection;
 import io.cleave.core.ordering.ClientConnection.Route;
+import io.cleave.server.audit.AuditLog;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ChangeClaim;
 import io.cleave.server.kafka.wire.KafkaRequest;
@@ -69,7 +70,9 @@ public final class Sender {
 
     /** The same for each connection of one client, to any node or gateway: clients on one host that have the same id count as one. */
     public long clientKey(KafkaRequest request) {
-        return namedKey.isPresent() ? namedKey.getAsLong() : hash("", "", request.clientHost(), request.clientId());
+        return namedKey.isPresent()
+                ? namedKey.getAsLong()
+                : hash(AuditLog.ANONYMOUS, "", request.clientHost(), request.clientId());
     }
 
     /** For a gateway, whose principals have no names. */
