@@ -99,7 +99,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
 | [A wiped store is seeded again if every process that is asked is empty too](bugs/second-ring-beside-unlisted-nodes.md) | a limit of the fault model |
 | [A slow failover made librdkafka's group rebalance and skip records](bugs/slow-failover-skips-rdkafka.md) | fixed |
-| [On links of 50 Mbit/s or less, heirs are evicted as they take over](bugs/slow-link-evicts-heirs.md) | partly fixed |
+| [On links of 50 Mbit/s or less, heirs are evicted as they take over](bugs/slow-link-evicts-heirs.md) | open |
 | [Two store members that are rolled back together can outvote the one that is right](bugs/two-members-rolled-back.md) | a limit of the fault model |
 | [A store member kept a write that was never committed, and acknowledged records were lost](bugs/uncommitted-write-returns.md) | fixed |
 | [Groups that commit faster than the write rate lose their members](bugs/write-rate-expels-members.md) | open |

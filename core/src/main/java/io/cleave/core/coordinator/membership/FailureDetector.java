@@ -43,8 +43,6 @@ public final class FailureDetector {
         long restartedAt = NEVER;
         long vanishedAt = NEVER;
         long cutFromStoreAt = NEVER;
-        long inheritanceAdvancedAt = NEVER;
-        long struggledAt = NEVER;
         boolean leaving;
 
         @Nullable
@@ -68,12 +66,6 @@ public final class FailureDetector {
 
     /** A node repeats its symptoms every second, and the one message that says they have gone may be lost. */
     private static final long SYMPTOMS_LAST_MS = 3000;
-
-    /** An heir that was getting on this recently is still busy with its inheritance, if only with writing the last of it. */
-    private static final int INHERITANCE_LASTS_IN_TIMEOUTS = 5;
-
-    /** How long an heir may be silent whose link has shown itself to be full. Its own heir would meet the same. */
-    private static final int STRUGGLING_HEIR_SILENT_TIMEOUTS = 2;
 
     private final TermClock time;
     private final long timeoutMs;
@@ -153,9 +145,6 @@ public final class FailureDetector {
         if (watch.last != null && silence(watch) > timeoutMs / 2) {
             machineHealth.heardLate(watch.machine);
         }
-        if (isInheriting(watch) && Math.max(silence(watch), heartbeat.logStalledMs()) > timeoutMs / 2) {
-            watch.struggledAt = time.now();
-        }
         watch.heardAt = time.now();
         watch.vanishedAt = NEVER;
         watch.last = heartbeat;
@@ -177,14 +166,6 @@ public final class FailureDetector {
     public boolean lacksStore(Incarnation incarnation) {
         Watch watch = watchOf(incarnation);
         return watch != null && time.since(watch.cutFromStoreAt) < SYMPTOMS_LAST_MS;
-    }
-
-    /** It has read or written more of a dead node's topics, which shares its link with its log and its heartbeats. */
-    public void inheritanceAdvanced(Incarnation heir) {
-        Watch watch = watchOf(heir);
-        if (watch != null) {
-            watch.inheritanceAdvancedAt = time.now();
-        }
     }
 
     public void evictedAsStuck(Incarnation incarnation) {
@@ -270,8 +251,7 @@ public final class FailureDetector {
     }
 
     private boolean isExcused(Watch watch, boolean mayBeShared) {
-        return (isStruggling(watch) && silence(watch) < STRUGGLING_HEIR_SILENT_TIMEOUTS * timeoutMs)
-                || (silence(watch) < 3 * timeoutMs / 2 && (mayBeShared || mayBeSlow(watch)))
+        return (silence(watch) < 3 * timeoutMs / 2 && (mayBeShared || mayBeSlow(watch)))
                 || (silence(watch) < 2 * timeoutMs && mayBeWarmingUp(watch));
     }
 
@@ -289,7 +269,6 @@ public final class FailureDetector {
         Watch silent = watchOf(incarnation);
         return silent != null
                 && !silent.leaving
-                && !isStruggling(silent)
                 && !grace.isOn()
                 && anyFitBesides(incarnation)
                 && !onSeveralMachines(watch -> watch == silent || isQuiet(watch));
@@ -398,17 +377,6 @@ public final class FailureDetector {
     /** A log that has never worked doesn't count: its node owns nothing, and would only join again. */
     private boolean isStalled(Watch watch) {
         return watch.last != null && watch.writableAt != NEVER && watch.last.logStalledMs() > timeoutMs / 2;
-    }
-
-    private boolean isInheriting(Watch watch) {
-        return time.since(watch.inheritanceAdvancedAt) < INHERITANCE_LASTS_IN_TIMEOUTS * timeoutMs;
-    }
-
-    /** It gets on with an inheritance, and its heartbeats or its log have been held up meanwhile. */
-    private boolean isStruggling(Watch watch) {
-        return watch.vanishedAt == NEVER
-                && isInheriting(watch)
-                && time.since(watch.struggledAt) < 2 * INHERITANCE_LASTS_IN_TIMEOUTS * timeoutMs;
     }
 
     private boolean isFit(Watch watch) {

@@ -129,10 +129,6 @@ public final class AdoptionTracker {
         for (CopyProgress copy : heartbeat.copies()) {
             Wait wait = waits.get(copy.partition());
             if (wait != null && wait.partition.owner().equals(heartbeat.from()) && isMoving(wait, copy)) {
-                if (copy.steps() > Math.max(0, wait.steps)
-                        && !index.table().isLive(wait.partition.lineage().get(0).holder())) {
-                    failureDetector.inheritanceAdvanced(heartbeat.from());
-                }
                 // An heir that gets on has found the log, and needs no store to read it.
                 wait.withoutStoreMs = copy.steps() == wait.steps ? wait.withoutStoreMs : 0;
                 wait.steps = copy.steps();
