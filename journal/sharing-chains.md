@@ -23,6 +23,9 @@ only readers see it, so no peer's word can delete, repair or write off anything.
 **A peer can settle an heir's doubt.** An heir may give a log's start only from a chain that was read after the failed owner was fenced. Followers read their share again whenever a node comes or goes, and say up to which version of the table their reading is current.
 The heir believes one that is current for its own table, if that table has no log left to bury. The followers wait for a random time first, of up to 10 ms for each node, so that the store serves the failover before them. Repair's rescans keep the same distance.
 
+Independent testing found that too strict: while the store was away and any dead node awaited its burial, an earlier heir gave no start at all, so new consumers couldn't begin. A node now also remembers the
+first table with nothing to bury since it last took anything over, and believes a reading that is current for that one.
+
 **The sweep asks about old files, and about 32 other logs in turn** (`Rotation`). Only an old file can be deleted, so no room is freed later than before. Every deletion still needs the store's word about that ledger, as before.
 
 **The scrub remembers when each log's next copy falls due** (`ScrubAgenda`). It reads those chains, 32 others in turn, and after a start a sixteenth of those that it doesn't know yet. So after a start a copy can be up to about eight hours late.

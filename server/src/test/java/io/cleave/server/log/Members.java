@@ -131,6 +131,10 @@ public final class Members {
         return with(List.of(writer), table.partitions().get(0), List.of());
     }
 
+    public void evictWithoutBurying(int node) {
+        table = evict(node).notYetBurying(member(node).incarnation());
+    }
+
     public Table resumingCopyFrom(Incarnation stagedIn) {
         Child child = new Child(1, HashRange.ALL, Incarnation.NONE, stagedIn, 0, 0, 0);
         return with(

@@ -98,6 +98,36 @@ class SharedChainsTest {
         assertThatThrownBy(() -> heir.firstKept(log.id).join()).isInstanceOf(CompletionException.class);
     }
 
+    /** The heir inherits nothing from that node. */
+    @Test
+    void anEarlierHeirGivesAStartWhileAnotherNodeAwaitsItsBurial() throws Exception {
+        BookieLogs heir = outsider();
+        failOver(heir);
+        eventually().until(() -> followers.values().stream().allMatch(ChainFollower::hasCaughtUp));
+        cluster.storeNextTableVersion();
+        cluster.members.evictWithoutBurying(1);
+        followers.values().forEach(ChainFollower::tableChanged);
+        eventually().until(() -> followers.values().stream().allMatch(ChainFollower::hasCaughtUp));
+        cluster.storeGate.hold();
+
+        assertThat(heir.firstKept(log.id).join()).isZero();
+    }
+
+    @Test
+    void anEarlierHeirThatInheritsAgainGivesNoStartThatAPeerReadBeforeThat() throws Exception {
+        BookieLogs heir = outsider();
+        failOver(heir);
+        eventually().until(() -> followers.values().stream().allMatch(ChainFollower::hasCaughtUp));
+        followers.values().forEach(ChainFollower::stop);
+        cluster.chains.update(log.id, chain -> chain.dropBelow(7, false)).join();
+        heir.close(cluster.members.member(1).incarnation().logId()).join();
+        cluster.storeNextTableVersion();
+        cluster.members.evictWithoutBurying(1);
+        cluster.storeGate.hold();
+
+        assertThatThrownBy(() -> heir.firstKept(log.id).join()).isInstanceOf(CompletionException.class);
+    }
+
     private void failOver(BookieLogs heir) throws Exception {
         heir.close(cluster.members.member(1).incarnation().logId()).join();
         cluster.storeNextTableVersion();

@@ -34,11 +34,25 @@ public final class BorrowedChains {
 
     private record Peers(Network network, Supplier<Table> tables) {}
 
+    /** A table with no log left to bury, and the doubts that this node had raised by then. */
+    private record Calm(int self, Table table, long doubtsRaised) {
+        /** Whether the node has taken nothing over since. */
+        boolean covers(Table now, long raised) {
+            return raised == doubtsRaised
+                    && now.partitions().stream()
+                            .filter(partition -> partition.owner().node() == self)
+                            .allMatch(partition -> table.partition(partition.id())
+                                    .filter(then -> then.epoch() == partition.epoch())
+                                    .isPresent());
+        }
+    }
+
     private final ChainStore chains;
     private final Scheduler scheduler;
     private final Map<Long, Loan> loans = new ConcurrentHashMap<>();
     private final Map<Long, CompletableFuture<Void>> questions = new ConcurrentHashMap<>();
     private volatile @Nullable Peers peers;
+    private volatile @Nullable Calm calm;
 
     BorrowedChains(ChainStore chains, Scheduler scheduler) {
         this.chains = chains;
@@ -126,9 +140,18 @@ public final class BorrowedChains {
         return question;
     }
 
+    /** @param doubtsRaised as it was before the table was looked up */
+    void notice(int self, Table table, long doubtsRaised) {
+        Calm last = calm;
+        if (table.evicted().isEmpty() && (last == null || !last.covers(table, doubtsRaised))) {
+            calm = new Calm(self, table, doubtsRaised);
+        }
+    }
+
     /**
      * Whether a peer has lent the chain as it was after every failed owner of this node's topics had been fenced. A log
-     * that the table hasn't buried yet may have been closed later than the peer read.
+     * that the table hasn't buried yet may have been closed later than the peer read, which doesn't matter to a node
+     * that has got nothing since the last burial.
      */
     boolean isCurrent(long logId) {
         Peers known = peers;
@@ -137,7 +160,11 @@ public final class BorrowedChains {
             return false;
         }
         Table table = known.tables().get();
-        return table.evicted().isEmpty() && loan.currentAt() >= table.version();
+        Calm last = calm;
+        return (table.evicted().isEmpty() && loan.currentAt() >= table.version())
+                || (last != null
+                        && loan.currentAt() >= last.table().version()
+                        && last.covers(table, chains.doubts().raised()));
     }
 
     private boolean isNews(long logId, Loan loan) {

@@ -134,10 +134,14 @@ public final class ChainFollower {
     }
 
     private Duration round() throws InterruptedException {
+        long doubts = chains.doubts().raised();
         Table table = tables.get();
         Member member = table.member(self);
         if (member == null) {
             return CHECK_INTERVAL;
+        }
+        if (table != seen || doubts != doubtsAtPass) {
+            chains.borrowed().notice(self, table, doubts);
         }
         try {
             if (table != seen) {
