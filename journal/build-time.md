@@ -67,3 +67,14 @@ Most of the newer test classes were run ten times each, five or six runs at once
 Ten runs are too few for a test that demands a silent log from four busy processes: each of the last five causes showed only once. On a machine that is starved enough,
 the store's timeouts will still fire, and say so.
 Every class that starts processes and was added since `504c91a` has passed ten runs of ten. Of the older ones, only `FirstStepsIT` and `LabRunIT` were repeated.
+
+## Checking everything that isn't in the seven modules
+
+Nothing compiled `comparison/`, nothing linted the scripts, and two planted bugs had stopped applying. `.ci/lint` now does all three. It found two unquoted variables that were meant to be split, and the
+comparison needed its late fields declared to NullAway. The two refreshed patches are found by the log's simulation at seeds 22 and 9.
+
+The formatter's and Error Prone's settings moved to a parent of their own, `checks/pom.xml`. Letting `comparison/` and `interop/` inherit the root instead would have forced Cleave's versions of Netty and
+ZooKeeper on programs that must run with the libraries that they were released with. `FutureReturnValueIgnored` is still off.
+
+All of `.ci/run` took 18 min 20 s and 18 min 44 s on 32 cores, beside other work. In the first, the lab took 11.9 minutes for 3,981 s of classes, `server` 3.6 and `core` 1.7. So about a minute is left for new tests.
+The cheapest gain in sight is `InterruptedProceduresTest`, which alone takes 114 s of `server`'s time and could be divided.

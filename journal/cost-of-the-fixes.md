@@ -36,3 +36,33 @@ Both workloads were run three times more at 4496afb5, alternately with b7274e2.
 | quick-failover, worst wait, ms | 600 | **4,063**, 594, **700** | **758**, 569, 510 |
 
 During quick-failover the machine's host was busy, and its CPUs waited for 113 to 1,800 s a run in all, against 2 to 10 s during hot-split. Both commits missed the limit, so those runs say little about the fixes.
+
+## After the redesigns of late requests, restarts and chains
+
+hot-split was run four times at e330a189, alternately with 5ad369d, on an otherwise idle machine of 32 cores. The new build founds its cluster at format level 2. No difference is larger than the old build's own range.
+
+| figure | 5ad369d | e330a189 |
+| --- | --- | --- |
+| worst one-second p99, ms | 15.1, 10.8, 10.4, 10.6 | 10.9, 10.6, 9.9, 11.1 |
+| median, ms | 4.6, 4.3, 4.3, 4.4 | 4.6, 4.4, 4.3, 4.5 |
+| the cutover's pause, ms | 7.5, 9.3, 8.7, 11.6 | 8.9, 7.5, 8.1, 5.8 |
+| servers' cores | 6.2, 6.1, 6.1, 6.4 | 6.4, 6.2, 6.1, 6.2 |
+
+It uses Cleave's own client, so it doesn't show what the record of changes or a gateway's wait for quiet partitions' ends cost stock clients. Those weren't timed.
+
+## Beside version 0.1.0
+
+An early build of 0.2.0, called "this release" below, met every limit of hot-split, but **was slower than 0.1.0**: its median latency is about 1 ms higher, and its servers take about 30% more CPU.
+The two were timed alternately, twice each, in runs cut to 13 s.
+
+| | limit | this release | 0.1.0 |
+| --- | ---: | --- | --- |
+| worst second's p99, ms | 25 | 13.4, 9.7 | 8.6, 7.2 |
+| median latency, ms | | 5.6, 5.2 | 3.6, 3.4 |
+| duration of the split, s | 2 | 0.49, 0.37 | 0.49, 0.49 |
+| server cores | | 7.0, 6.3 | 5.3, 4.9 |
+| client cores, after the split | | 1.9, 1.6 | 2.5, 2.4 |
+
+In those runs the I/O threads [polled their sockets](lone-appends.md), which they now do only when they have many. In three alternated pairs of runs of 9 s, that change
+took the median from 5.3 to 5.4 ms down to 4.2 to 4.8, and the clients from 1.8 cores up to 2.1 to 2.3. The worst seconds after it were 9.9, 12.7 and 10.9 ms. About half of the servers' extra CPU
+is the JIT compiler's, which was still busy in these short runs. On a busy host, an earlier build once had a worst second of **26.9 ms**.
