@@ -83,3 +83,8 @@ That last row is why filling now yields to busy machines. Its gain wasn't measur
 
 - That a longer gap between commits costs nothing. It held back the last batch of a restart for a second with nobody left to wait for, which `FailoverTest` noticed.
 - That choosing by load first was enough. With 98 partitions the later moves by number brought a second busy one to the same node.
+
+## A question for many machines
+
+One machine is saturated by 400 nodes, so it can't say whether 1,000 real nodes serve all partitions within 10 s of the last one's joining, with no process dying and the lease staying.
+`thousand-light.yaml` needs 25 machines of 8 cores for the nodes, three of 4 for the store and the coordinators, and three of 8 for the load, as at 5ad369d.
