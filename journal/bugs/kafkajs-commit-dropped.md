@@ -22,4 +22,4 @@ A later attempt, by reading only, found no other sign of a commit's age that kaf
 
 **Tests.** `LateGroupChangesTest.aNewGenerationShowsThatACommitIsYoungerThanTheReturnAndTheDeletion` shows the fix. The last assertion of the test after it is expected to fail.
 
-Known issue: If a topic is deleted and created again so quickly that a running kafkajs consumer's group doesn't rebalance, its first commit for the new topic is refused, and kafkajs only logs that. Its next batch's commit succeeds. If it stops before then, the group has no offset there, and the next member starts where its settings say. Wait a few seconds before you create a deleted topic again.
+Known issue: If a topic is deleted and created again so quickly that a running kafkajs consumer's group doesn't rebalance, its first commit for the new topic is refused, and kafkajs only logs that. Its next batch's commit succeeds. If it stops before then, the group has no offset there, and the next member starts where its settings say. librdkafka's consumer loses its connection in the same way, and can't rewind for the next 5 s. Wait a few seconds before you create a deleted topic again.
