@@ -68,7 +68,7 @@ code since then is to blame isn't known. In calm traffic 24 cores were in use, o
 | 150 to 180 | The cut-off nodes joined. The split was done at 178 s. |
 | 195 on | 63 moves filled those nodes while the backlog drained. The longest wait was 219 s. |
 
-That last row is why filling now yields to busy machines. Its gain wasn't measured. **1,000 real nodes weren't run again**, so the target of 10 s after the last join is shown only with scripted nodes.
+That last row is why filling now yields to busy machines. Its gain wasn't measured. [A run with 1,000 real nodes](#a-question-for-many-machines) followed.
 
 ## Designs that lost
 
@@ -88,3 +88,21 @@ That last row is why filling now yields to busy machines. Its gain wasn't measur
 
 One machine is saturated by 400 nodes, so it can't say whether 1,000 real nodes serve all partitions within 10 s of the last one's joining, with no process dying and the lease staying.
 `thousand-light.yaml` needs 25 machines of 8 cores for the nodes, three of 4 for the store and the coordinators, and three of 8 for the load, as at 5ad369d.
+
+It ran once, unchanged, at 233a9b62 with `--watchers 1`. **Every promise was kept, and all 20,400,000 appends were read back, but `recovery_s` was missed with 94.6 s against 60.** The column for 5ad369d is an earlier run on other machines of the same sizes.
+
+| after the kill | 5ad369d | 233a9b62 |
+| --- | --- | --- |
+| the last node joined | about 75 s | 97 s; those on 24 of the 25 machines within 50 s |
+| the last partitions were adopted | about 240 s | 98 s, which is under a second after that join |
+| the split's cutover | 264 s | 73 s |
+| lease holders that gave up | 2 | 0 |
+| processes that ran out of memory | 3 | 0 |
+
+The answer is yes, but that figure flatters, since the last join was itself late. What is in the way now:
+
+- **One machine was far slower than the rest.** Its 40 nodes came back one by one over more than a minute. Eleven were evicted when the grace reached its 60 s, and two more after they had joined, as silent for 12 s. The longest wait was 99 s.
+  A probe beside the run saw no stall of over 0.2 s on that machine, so it was probably short of CPU. That wasn't measured.
+- **A trickle of returns still costs commits:** about 275 in the first 100 s, for admissions, inheritances, adoptions and the split's progress. The scripted restart needs 23, because its nodes return within 10 s.
+- **Light traffic isn't cheap.** The servers used 112 of their cores for 40,000 appends a second, and the p99 was 55 ms before any fault. So a restart finds few cores free for its JVMs.
+- The 1,000 nodes logged about 4,700 moves to new ledgers in the whole run, with two starts each. The watchers got an answer to 3,919 of 4,082 calls.

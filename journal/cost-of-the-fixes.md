@@ -48,7 +48,9 @@ hot-split was run four times at e330a189, alternately with 5ad369d, on an otherw
 | the cutover's pause, ms | 7.5, 9.3, 8.7, 11.6 | 8.9, 7.5, 8.1, 5.8 |
 | servers' cores | 6.2, 6.1, 6.1, 6.4 | 6.4, 6.2, 6.1, 6.2 |
 
-It uses Cleave's own client, so it doesn't show what the record of changes or a gateway's wait for quiet partitions' ends cost stock clients. Those weren't timed.
+quick-failover was run three times at 233a9b62 in the same way, on a busier host. Its worst waits were 457, 469 and 410 ms, against 447, 533 and 426 ms for 5ad369d, with no false eviction.
+
+Both use Cleave's own client, so they don't show what the record of changes or a gateway's wait for quiet partitions' ends cost stock clients. Those weren't timed.
 
 ## Beside version 0.1.0
 

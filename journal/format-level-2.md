@@ -57,3 +57,6 @@ The first version rested for 1.5 s after each restart. But the audit's clients r
 until each client has completed a round that began after the restart.
 
 One gateway stays at the old version to the end. The raise doesn't know of gateways, so users will do that too.
+
+That version first reported dozens of lost commits, all of newcomers that read their own commit back. Java's consumer reuses an OffsetFetch that its `poll` has left pending, so the answer could be older than the commit.
+A second run asked both ways: the member itself saw no offset over 70 times, and another consumer saw the commit every time. The test now asks the other consumer.
