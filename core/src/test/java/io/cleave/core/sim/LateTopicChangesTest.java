@@ -11,8 +11,10 @@ import static io.cleave.core.sim.StockScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ordering.ClientConnection;
 import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Handover;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Outcome;
@@ -21,7 +23,10 @@ import io.cleave.core.topic.TopicMemory;
 import io.cleave.core.topic.settings.TopicSetting;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which of a stock client's changes to a topic its owner refuses as late, and which it must serve. */
 class LateTopicChangesTest {
@@ -269,6 +274,73 @@ class LateTopicChangesTest {
             s.restartEverything();
 
             assertThat(s.trimAll(held)).isEqualTo(REFUSED);
+        });
+    }
+
+    @Test
+    void atTheFirstLevelAMoveCostsAHealthyClientNothingUnlessItsSourceKeptNoRecords() {
+        play(ClusterShape.plain().foundedAt(FormatLevel.FIRST), s -> {
+            StockConnection held = s.gateway(1, ONE);
+            StockConnection healthy = s.gateway(1, ONE);
+            s.edit(healthy, 2);
+            s.move(TOPICS_HASH, (s.ownerOf(TOPICS_HASH) + 1) % 5);
+            assertThat(List.of(s.edit(held, 1), s.edit(healthy, 3))).containsExactly(REFUSED, SERVED);
+
+            s.scenario.wire.drop(packet -> {
+                if (packet.message() instanceof Handover.Chunk chunk && chunk.recordedForNanos() != 0) {
+                    var asOfOld = new Handover.Chunk(
+                            chunk.id(), chunk.through(), chunk.stamp(), chunk.count(), chunk.topics());
+                    s.scenario.wire.send(new SimulatedNetwork.Packet(packet.from(), packet.to(), asOfOld));
+                    return true;
+                }
+                return false;
+            });
+            s.move(TOPICS_HASH, (s.ownerOf(TOPICS_HASH) + 1) % 5);
+            assertThat(s.edit(held, 1)).isEqualTo(REFUSED);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"move", "failover", "both, after checkpoints"})
+    void aRepeatThatAFloodLeftNoRoomForStillCountsAtTheNextOwner(String change) {
+        ClusterShape plain = ClusterShape.plain();
+        play(plain.withLimits(plain.limits().withMemory(new TopicMemory(2 << 20))), s -> {
+            StockConnection held = s.gateway(1, ONE);
+            StockConnection flooder = s.gateway(1, ClientConnection.clientKey(1, 1));
+            String name = s.scenario.spareTopicIn(s.scenario.partitionOf(TOPIC).range());
+            for (int i = 0; i < 5000; i++) {
+                flooder.trim(PartitionRef.named("missing/" + i), 1, answer -> {});
+            }
+            StockConnection repeats = s.gateway(1, ONE);
+            Consumer<Consumer<StockConnection.Answer>> repeat =
+                    answer -> repeats.edit(name, TopicSetting.RETENTION_MS, 1000, answer);
+            assertThat(s.scenario.awaitAnswer(repeat)).isEqualTo(MISSING);
+            if (!change.equals("failover")) {
+                s.move(TOPICS_HASH, (s.ownerOf(TOPICS_HASH) + 1) % 5);
+            }
+            s.scenario.world.runFor(change.startsWith("both") ? 3 * ClusterShape.CHECKPOINT_AGE.toNanos() : 0);
+            if (!change.equals("move")) {
+                s.failOver(TOPICS_HASH);
+            }
+            s.scenario.manage(s.scenario.ownerOf(name), TopicAction.CREATE, name);
+
+            Consumer<Consumer<StockConnection.Answer>> late =
+                    answer -> held.edit(name, TopicSetting.RETENTION_MS, 1000, answer);
+            assertThat(s.scenario.awaitAnswer(late)).isEqualTo(REFUSED);
+        });
+    }
+
+    @Test
+    void aRestartOfAllNodesStopsAGatewaysChangeThatNobodyRepeated() {
+        play(s -> {
+            StockConnection held = s.gateway(1, ONE);
+            s.append(0);
+            s.restartEverything();
+            StockConnection.Answer answer = s.trimAll(held);
+
+            KnownBug.stillShows(
+                    "unrepeated-change-outlasts-restart",
+                    () -> assertThat(answer).isEqualTo(REFUSED));
         });
     }
 }
