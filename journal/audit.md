@@ -602,3 +602,51 @@ The checker noticed all of the 15 spoilt records that were tried. It left out re
 A third tester recorded two histories at 4496afb5, which has the round's last fix. The first failed one check: one of 770 statuses went back, at a replaced lease holder. That is allowed if the status says that its table
 may be old, but the record lacked that flag, so it wasn't proved. In 38 further cuts, all 22 statuses that went back had it. The second history, of 648,126 events, recorded the flag and excused such statuses, and passed.
 Nobody else has checked that change to the checker.
+
+## The check after shared chains and format level 2
+
+An independent tester, who wrote none of the code, compared the documents and the changed tests with those of 5ad369d, read the riskiest changes, and then recorded clients under faults.
+
+### Found by reading
+
+| what was wrong | how it was shown | now |
+| --- | --- | --- |
+| A list of groups was empty, with no error. The client knew the nodes from a time when the lister was evicted, and the next node had missed both the eviction and the return. | `GroupSharesTest.aNextListerThatHasMissed…` | Fixed: the question names the lister's incarnation. |
+| With over five nodes, the store away and one dead node not yet buried, healthy nodes gave no start. | On nine real nodes at 20ce51ab, 14 of 55 topics gave none for 10 s. At 5ad369d all did. | [Fixed](sharing-chains.md) in 233a9b62, where all 55 did. |
+| The shorter guarantees had dropped three conditions of their times, and so promised more than the code does. | By comparing the pages. | They are back. |
+
+Nothing was found in the deletion of ledgers, in the witnesses of a loss, or in `PassAll` and `SettleAll`.
+
+### Runs
+
+Each was made once, on a 32-core machine whose load was between 60 and 165, so the times mean little. No run broke a promise, and no server reported that records may be lost.
+
+| code | run | what was checked | result |
+| --- | --- | --- | --- |
+| 233a9b62 | `lab/audit.sh 180 3101` | 382,404 records read back, 141 changes of the ring done and 15 aborted | passed |
+| 233a9b62 | raw requests and stock clients, 7 nodes, gossip delayed by 2 s | 252,616 events and 129 ring versions, under kills, pauses, cuts, an old and an empty disk, and a full restart | passed |
+| 233a9b62 | 8 nodes with a retention of 24 s | 12,811 appends and 23,480 records read, under 11 faults, of which six damaged files | passed |
+| 233a9b62 | `full-restart.yaml` | 1,250,000 appends | passed; one healthy node was evicted before the clock started |
+| 233a9b62 | `stalled-coordinator.yaml` | 2,500,000 appends, and two stale writes rejected | passed |
+| 233a9b62 | `slow-gossip.yaml` | 1,255,500 appends | **Two limits were missed,** and nobody has found out why. The worst wait was 524 ms against 300, and three ring versions were in use at once instead of four. |
+| 25c2b439 | `lab/audit.sh 120 3105` | 280,256 records read back, 103 changes done and 11 aborted | passed |
+| 25c2b439 | raw requests and stock clients, 6 nodes | 295,944 events and 146 ring versions, under kills, pauses, cuts, two empty disks and a full restart | passed |
+
+The checker of the raw requests noticed all 11 spoilt copies of the first record that there was time to try.
+
+### Tests that changed after 5ad369d
+
+| change | verdict |
+| --- | --- |
+| Those of a ZooKeeper of your own now show that it is refused, and can be left. | As strict, for a narrower product. |
+| The lists of groups, ownerless topics, the frozen folders and the comparison with Kafka | As strict, or stricter. |
+| Many marks of known bugs became assertions of what Cleave does, such as for two bad disks, two rolled-back store members and an owner that clients can't reach. | **Those bugs were declared limits, and not fixed.** The losses among them are now reported. |
+| `ForkBesideOriginalTest` calls `Takeover` itself. | A little weaker, since it no longer shows that a running coordinator makes that check. A fork also no longer remembers a refusal across an election. |
+| `DisksIT.fullDisks…` waits until the node has joined before it fills the disk. | As strict for a running node. It no longer meets, by chance, a first start on a full disk. |
+| `KafkaFaultsIT` pauses its clients until the new Kafka has the topic; `GroupClients` reads a commit back with another consumer. | As strict. |
+
+### What was left unchecked
+
+- A node that gives no groups on the lister's mere promise. It does so only from 15 minutes after its start, which no run on real processes lasts.
+- The audit has five nodes, which all follow every chain. Only the other runs can have borrowed one, and none had enough logs for `Rotation` or `RecentLedgers` to leave any out for certain.
+- Wrong clocks, since libfaketime wasn't installed. Also BookKeeper, format level 1, upgrades, backup and restore, power losses, and the times in the guarantees.
