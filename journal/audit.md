@@ -640,7 +640,7 @@ The checker of the raw requests noticed all 11 spoilt copies of the first record
 | --- | --- |
 | Those of a ZooKeeper of your own now show that it is refused, and can be left. | As strict, for a narrower product. |
 | The lists of groups, ownerless topics, the frozen folders and the comparison with Kafka | As strict, or stricter. |
-| Many marks of known bugs became assertions of what Cleave does, such as for two bad disks, two rolled-back store members and an owner that clients can't reach. | **Those bugs were declared limits, and not fixed.** The losses among them are now reported. |
+| Many marks of known bugs became assertions of what Cleave does, such as for two bad disks, two rolled-back store members and an owner that clients can't reach. | **Those bugs were declared limits, and not fixed.** Where disks lose records, a witness now reports it. |
 | `ForkBesideOriginalTest` calls `Takeover` itself. | A little weaker, since it no longer shows that a running coordinator makes that check. A fork also no longer remembers a refusal across an election. |
 | `DisksIT.fullDisks…` waits until the node has joined before it fills the disk. | As strict for a running node. It no longer meets, by chance, a first start on a full disk. |
 | `KafkaFaultsIT` pauses its clients until the new Kafka has the topic; `GroupClients` reads a commit back with another consumer. | As strict. |
@@ -648,5 +648,5 @@ The checker of the raw requests noticed all 11 spoilt copies of the first record
 ### What was left unchecked
 
 - A node that gives no groups on the lister's mere promise. It does so only from 15 minutes after its start, which no run on real processes lasts.
-- The audit has five nodes, which all follow every chain. Only the other runs can have borrowed one, and none had enough logs for `Rotation` or `RecentLedgers` to leave any out for certain.
+- The audit has five nodes, which all follow every chain. Only the other runs can have borrowed one. None had the 33 writers from which `RecentLedgers` leaves any out, and none aimed at `Rotation`.
 - Wrong clocks, since libfaketime wasn't installed. Also BookKeeper, format level 1, upgrades, backup and restore, power losses, and the times in the guarantees.
