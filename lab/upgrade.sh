@@ -13,5 +13,5 @@ echo "logs are in $run"
 mkdir "$run/build"
 cp -r lab/target/test-classes lab/target/lib lab/target/cleave-lab-*.jar "$run/build"
 trap 'rm -r "$run/build"' EXIT
-java -Xmx3g -cp "$run/build/test-classes:$run/build/*:$run/build/lib/*" io.cleave.lab.audit.UpgradeAudit \
+java -Xmx10g -cp "$run/build/test-classes:$run/build/*:$run/build/lib/*" io.cleave.lab.audit.UpgradeAudit \
   "$run/cluster" "$old" "${2:-1}" 2>"$run/clients.log" | tee "$run/output.txt"
