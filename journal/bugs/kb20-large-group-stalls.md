@@ -1,6 +1,6 @@
 # A very large group that is connected directly stalls after a split
 
-Status: fixed.
+Status: partly fixed.
 
 The authors saw it [once](../consumer-groups.md#on-an-idle-machine): 100 members on 40,000 topics got some records 50 s late. Every record came, and the group didn't rebalance.
 
@@ -17,4 +17,7 @@ Java's consumer may create topics, so its lookups ask for tickets. Those are sha
 **Tests.** `TopicDirectoryTest.manyClientsThatAsk…` failed before the fix. In `WideQuestionsTest`, 100 members ask about 10,000 topics each, in orders of their own, and the owner is asked about
 fewer than 100,000 instead of a million. Two more cases show that no answer is older than its request, and that no ticket is shared.
 
-`large-group.yaml` has not been run since the fix, so these tests show that the cause is gone, and not how long the group now waits.
+**What is left.** `large-group.yaml` then ran once at 25c2b439, on a crowded machine. It kept every promise and nobody rebalanced, but readers still waited 17 s after the split and 16 s after the kill. After the kill the load's
+own process was 6 s late too, so some of that may be the hundred consumers' own work. The cause wasn't looked for, and no test in the build shows it.
+
+Known issue: a directly connected group with around a hundred members and tens of thousands of topics can stall for about 17 s after a split or a failover.
