@@ -50,7 +50,11 @@ hot-split was run four times at e330a189, alternately with 5ad369d, on an otherw
 
 quick-failover was run three times at 233a9b62 in the same way, on a busier host. Its worst waits were 457, 469 and 410 ms, against 447, 533 and 426 ms for 5ad369d, with no false eviction.
 
-Both use Cleave's own client, so they don't show what the record of changes or a gateway's wait for quiet partitions' ends cost stock clients. Those weren't timed.
+slow-gossip was run three times at 9d392df4, because [the audit](audit.md) had seen it miss two limits on a crowded machine. Its worst waits were 85, **7,176** and 85 ms, against 76, 94 and 105 ms for 5ad369d and a limit of 300.
+The bad run kept every promise, but had only three ring versions in use at once instead of four. Its load generator was itself 3.9 s late, and its p99 was 328 ms before any split, so the machine may have stalled. **That is two misses
+in four runs of the new code, and the cause is unknown.**
+
+All three use Cleave's own client, so they don't show what the record of changes or a gateway's wait for quiet partitions' ends cost stock clients. Those weren't timed.
 
 ## Beside version 0.1.0
 

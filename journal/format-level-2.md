@@ -61,3 +61,4 @@ One gateway stays at the old version to the end. The raise doesn't know of gatew
 That version first reported dozens of lost commits, all of newcomers that read their own commit back. Java's consumer reuses an OffsetFetch that its `poll` has left pending, so the answer could be older than the commit.
 A second run asked both ways: the member itself saw no offset over 70 times, and another consumer saw the commit every time. The test now asks the other consumer.
 That second run took 13 minutes on a crowded machine. It reported nothing wrong through every step, but its own heap of 3 GiB filled during the last read-back, so it reached no verdict. The command now has 10 GiB.
+It then passed with seed 2 at 9d392df4, with 616,498 records read back.

@@ -14,6 +14,8 @@
         <exclude>com.github.luben:*</exclude>
         <!-- TLS is the JDK's. -->
         <exclude>io.netty:netty-tcnative-boringssl-static</exclude>
+        <!-- Annotations that only a compiler reads. -->
+        <exclude>org.checkerframework:checker-qual</exclude>
       </excludes>
     </dependencySet>
     <!-- These jars have native code for a dozen platforms, which would double the archive. -->
