@@ -14,10 +14,13 @@ public final class FormatLevel {
     /** Log entries name their level, and items of the ring may have the long header, with more kinds and flags. */
     public static final int SECOND = 2;
 
+    /** Records that outlive the cluster's retention, and the other features that {@code formats.md} marks with 3. */
+    public static final int THIRD = 3;
+
     private FormatLevel() {}
 
     /** The highest level that this version can read. */
     public static int newest() {
-        return SECOND;
+        return THIRD;
     }
 }
