@@ -31,7 +31,11 @@ public enum RecordKind {
     /** Ranges that the writer has given away or adopted, and where its log last had what they held before. */
     TRANSFERS(9, FormatLevel.FIRST),
     /** How many nanoseconds ago the latest change was that may be missing from its item's record of changes. */
-    UNRECORDED(10, FormatLevel.SECOND);
+    UNRECORDED(10, FormatLevel.SECOND),
+    /** Batches of one topic that have been rewritten. Only its archive leads to them. */
+    BLOCK(16, FormatLevel.THIRD),
+    /** A segment's directory of blocks, or a part of an archive's catalogue of segments. */
+    EXTENTS(17, FormatLevel.THIRD);
 
     private static final @Nullable RecordKind[] BY_CODE = new RecordKind[256];
 

@@ -1,5 +1,6 @@
 package io.cleave.core.topic;
 
+import java.util.function.LongFunction;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.log.Expired;
@@ -37,10 +38,15 @@ record IndexedView(
         if (deletedBefore == end) {
             return CompletableFuture.completedFuture(end);
         }
-        return new StartFinder(logs, pointer -> childrenOf(logs, pointer))
-                .find(Pointer.readAll(new ByteReader(edge)), end)
-                .thenApply(kept -> Math.max(kept, deletedBefore));
-    }
+        return startUnder(logs, logs::firstKept, deletedBefore);
+}
+
+/** Where it would start, at {@code from} or later, if each log began at the given entry. */
+CompletableFuture<Long> startUnder(LogReader logs, LongFunction<CompletableFuture<Long>> firstKept, long from) {
+return new StartFinder(firstKept, from, pointer -> childrenOf(logs, pointer))
+.find(Pointer.readAll(new ByteReader(edge)), end)
+.thenApply(kept -> Math.max(kept, from));
+}
 
     @Override
     public CompletableFuture<List<StoredBatch>> read(LogReader logs, long offset, int maxBytes) {
@@ -66,7 +72,7 @@ record IndexedView(
                         : search(logs, timestamp, start, end - 1).thenApply(Optional::of));
     }
 
-    private CompletableFuture<StoredBatch> search(LogReader logs, long timestamp, long low, long high) {
+    CompletableFuture<StoredBatch> search(LogReader logs, long timestamp, long low, long high) {
         expect(low <= high);
         long middle = (low + high) >>> 1;
         return descend(logs, Pointer.readAll(new ByteReader(edge)), middle, 1)
@@ -125,7 +131,7 @@ record IndexedView(
                 });
     }
 
-    private CompletableFuture<List<Pointer>> childrenOf(LogReader logs, Pointer pointer) {
+    CompletableFuture<List<Pointer>> childrenOf(LogReader logs, Pointer pointer) {
         if (pointer.level() == 0) {
             return CompletableFuture.completedFuture(List.of(pointer));
         }

@@ -1,5 +1,6 @@
 package io.cleave.core.topic;
 
+import java.util.function.LongFunction;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.RecordPosition;
@@ -17,22 +18,28 @@ import java.util.function.Function;
 final class StartFinder {
     private static final CompletableFuture<Long> NONE_EXPIRED = CompletableFuture.completedFuture(0L);
 
-    private final LogReader logs;
+    private final LongFunction<CompletableFuture<Long>> firstKeptOf;
+private final long from;
     private final Function<Pointer, CompletableFuture<List<Pointer>>> childrenOf;
 
-    StartFinder(LogReader logs, Function<Pointer, CompletableFuture<List<Pointer>>> childrenOf) {
-        this.logs = logs;
+    /**
+ * @param firstKeptOf by log id
+ * @param from batches that end at or before this offset don't matter
+ */
+StartFinder(LongFunction<CompletableFuture<Long>> firstKeptOf, long from, Function<Pointer, CompletableFuture<List<Pointer>>> childrenOf) {
+        this.firstKeptOf = firstKeptOf;
+this.from = from;
         this.childrenOf = childrenOf;
     }
 
     /** Among the batches that the pointers lead to, which stop at {@code end}. Gives 0 if none has expired. */
     CompletableFuture<Long> find(List<Pointer> pointers, long end) {
-        if (pointers.isEmpty()) {
+        if (pointers.isEmpty() || end <= from) {
             return NONE_EXPIRED;
         }
         Pointer last = pointers.get(pointers.size() - 1);
         List<Pointer> before = pointers.subList(0, pointers.size() - 1);
-        return logs.firstKept(last.position().logId())
+        return firstKeptOf.apply(last.position().logId())
                 .thenCompose(firstKept -> under(last, before, firstKept, end))
                 .thenCompose(
                         start -> start > 0 ? CompletableFuture.completedFuture(start) : find(before, last.offset()));

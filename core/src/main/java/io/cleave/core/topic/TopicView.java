@@ -28,7 +28,7 @@ public interface TopicView {
     CompletableFuture<Long> start(LogReader logs);
 
     /**
-     * Batches in order, starting with the one that holds {@code offset}: about {@code maxBytes} of them at most, at
+     * Batches in order, starting with the one that holds {@code offset} or the next record that compaction has left: about {@code maxBytes} of them at most, at
      * least one unless {@code offset} is the end, and perhaps fewer than there are. Fails with {@link
      * io.cleave.core.log.Expired} only if {@code offset} is before the start, and always if it is before {@link
      * #deletedBefore}.

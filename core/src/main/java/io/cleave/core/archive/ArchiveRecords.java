@@ -1,0 +1,95 @@
+package io.cleave.core.archive;
+
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.bytes.MalformedException;
+import io.cleave.core.log.RecordKind;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+/**
+ * The bodies of one partition's blocks, directories and catalogue. Each names the partition and ends in a checksum, so that
+ * it could also be kept outside a log.
+ */
+public record ArchiveRecords(long hash, long life) {
+    private static final int HEADER_BYTES = 2 * Long.BYTES;
+
+    /** Makes a caller's object of a block's batch. */
+    public interface BatchFactory<B> {
+        B make(long offset, int offsets, byte[] batch);
+    }
+
+    /** The start of any body. */
+    public ByteWriter begin() {
+        return new ByteWriter(HEADER_BYTES).int64(hash).int64(life);
+    }
+
+    /** @param offsets how many it spans, from {@code offset} to its last record */
+    public static void addBatch(ByteWriter block, long offset, int offsets, byte[] batch) {
+        block.varint(offset).varint(offsets).sized(batch);
+    }
+
+    public static byte[] finish(ByteWriter body) {
+        return body.int32(checksumOf(body.view())).toBytes();
+    }
+
+    public byte[] listOf(List<Extent> parts) {
+        ByteWriter body = begin();
+        parts.forEach(part -> part.writeTo(body));
+        return finish(body);
+    }
+
+    /** Those that hold {@code from} or come after it. */
+    <B> List<B> batchesIn(byte[] record, Extent block, long from, BatchFactory<B> factory) {
+        List<B> batches = new ArrayList<>();
+        long end = 0;
+        for (ByteReader in = open(record, RecordKind.BLOCK); in.remaining() > 0; ) {
+            long offset = in.varint();
+            int offsets = (int) in.varint();
+            ByteReader batch = in.slice(in.count());
+            expect(offset >= end && offsets > 0);
+            end = offset + offsets;
+            if (end > from) {
+                batches.add(factory.make(offset, offsets, batch.raw(batch.remaining())));
+            }
+        }
+        expect(end == block.end());
+        return batches;
+    }
+
+    List<Extent> partsIn(byte[] record, Extent list) {
+        List<Extent> parts = new ArrayList<>();
+        long end = 0;
+        for (ByteReader in = open(record, RecordKind.EXTENTS); in.remaining() > 0; ) {
+            Extent part = Extent.read(in);
+            expect(part.level() < list.level() && part.end() > end);
+            end = part.end();
+            parts.add(part);
+        }
+        expect(end == list.end());
+        return parts;
+    }
+
+    /** @param record its kind's code, and then its body */
+    private ByteReader open(byte[] record, RecordKind kind) {
+        ByteReader in = new ByteReader(record);
+        expect(RecordKind.read(in) == kind && in.remaining() >= HEADER_BYTES + Integer.BYTES);
+        ByteReader body = in.slice(in.remaining() - Integer.BYTES);
+        expect(in.int32() == checksumOf(ByteBuffer.wrap(record, body.position(), body.remaining())));
+        expect(body.int64() == hash && body.int64() == life);
+        return body;
+    }
+
+    private static int checksumOf(ByteBuffer bytes) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+
+    private static void expect(boolean holds) {
+        if (!holds) {
+            throw new MalformedException("a topic's archive points at a record that isn't the one it names");
+        }
+    }
+}

@@ -1,0 +1,173 @@
+package io.cleave.core.rewrite;
+
+import io.cleave.core.Futures;
+import io.cleave.core.archive.Archive;
+import io.cleave.core.archive.Cleaned;
+import io.cleave.core.archive.Extent;
+import io.cleave.core.topic.KeptView;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+/**
+ * Carries out one {@link RewritePlan}. It goes through a partition's segments and then its tail, copies those that must
+ * move or be compacted, and publishes an archive that lists the copies in their place. Only publishing changes anything,
+ * so a rewrite that fails or is dropped at any point has merely written some bytes that nothing leads to.
+ */
+public final class Rewrite {
+    /** A long rewrite publishes as it goes, so that the next owner needn't move everything again. */
+    private static final int SEGMENTS_PER_PUBLICATION = 4;
+
+    private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+
+    private final RewritePlan plan;
+    private final RewriteSite site;
+    private final KeptView view;
+    private final BatchSource source;
+    private final ArchiveWriter writer;
+    private final @Nullable Compaction compaction;
+
+    /** The cut in each log that the archive uses. */
+    private final Map<Long, Long> cuts = new ConcurrentHashMap<>();
+
+    /** The segments that it hasn't come to yet. */
+    private final Deque<Extent> ahead = new ArrayDeque<>();
+
+    private long start;
+    private long tailMovesTo;
+    private long archivedTo;
+    private long bytesFromTail;
+    private long bytesPublished;
+
+    public Rewrite(RewritePlan plan, RewriteSite site) {
+        this.plan = plan;
+        this.site = site;
+        view = plan.view();
+        source = new BatchSource(plan, site);
+        writer = new ArchiveWriter(view.archiveIn(site.logs()).records(), site);
+        compaction = plan.pass() == null ? null : new Compaction(view, plan.pass(), source, site);
+        start = view.deletedBefore();
+        archivedTo = view.archive().archivedTo();
+    }
+
+    /** Call it once, when all that the plan's view leads to is durable. */
+    public CompletableFuture<Void> run() {
+        Executor worker = site.worker();
+        return DONE.thenComposeAsync(ready -> findWhatMustMove(), worker)
+                .thenComposeAsync(found -> compaction == null ? DONE : compaction.survey(List.copyOf(ahead)), worker)
+                .thenCompose(surveyed -> Futures.repeatWhile(() -> !ahead.isEmpty(), this::takeSegment, worker))
+                .thenCompose(taken -> source.readTail(tailStart(), this::wantsTailAt, this::takeFromTail))
+                .thenCompose(taken -> standInForLostEnd())
+                .thenCompose(whole -> publish(true));
+    }
+
+    private CompletableFuture<Void> findWhatMustMove() {
+        return CompletableFuture.allOf(
+                plan.standing() == RewritePlan.Standing.NEW
+                        ? view.tailStartUnder(site.logs(), site::firstKept).thenAccept(found -> start = found)
+                        : DONE,
+                view.tailStartUnder(site.logs(), this::cutOf).thenAccept(found -> tailMovesTo = found),
+                Futures.all(view.archive().needs(), need -> cutOf(need.logId()).thenAccept(cut -> cuts.put(need.logId(), cut))),
+                source.segments().thenAccept(ahead::addAll));
+    }
+
+    /** A secured partition has nothing in entries that have gone, so the store needn't be asked. */
+    private CompletableFuture<Long> cutOf(long logId) {
+        long cut = plan.cut().applyAsLong(logId);
+        return plan.standing() == RewritePlan.Standing.SECURED
+                ? CompletableFuture.completedFuture(cut)
+                : site.firstKept(logId).thenApply(first -> Math.max(first, cut));
+    }
+
+    private long tailStart() {
+        return Math.max(start, view.tailStart());
+    }
+
+    private CompletableFuture<Void> takeSegment() {
+        Extent segment = ahead.remove();
+        if (!isToBeCopied(segment)) {
+            return writer.keep(segment);
+        }
+        return source.readSegment(segment, Math.max(start, writer.end()), next -> true, this::copy).thenCompose(copied -> publishIfDue());
+    }
+
+    private boolean isToBeCopied(Extent segment) {
+        boolean hasCopiedNeighbour = writer.wantsMore() || (ahead.isEmpty() && tailMovesTo > tailStart());
+        return segment.reachesBelow(logId -> Objects.requireNonNull(cuts.get(logId)))
+                || (compaction != null && writer.end() < compaction.end())
+                || (hasCopiedNeighbour && segment.bytes() < site.limits().smallSegmentBytes());
+    }
+
+    private boolean wantsTailAt(long offset) {
+        return offset < tailMovesTo || (compaction != null && offset < compaction.end()) || writer.wantsMore();
+    }
+
+    private CompletableFuture<Void> takeFromTail(BatchSource.Chunk chunk) {
+        long before = writer.bytesAdded();
+        return copy(chunk).thenCompose(copied -> {
+            archivedTo = chunk.end();
+            bytesFromTail += writer.bytesAdded() - before;
+            return archivedTo == view.end() ? DONE : publishIfDue();
+        });
+    }
+
+    private CompletableFuture<Void> copy(BatchSource.Chunk chunk) {
+        Compaction pass = compaction;
+        return writer.add(pass == null ? chunk.batches() : chunk.batches().stream().flatMap(batch -> pass.filter(batch).stream()).toList());
+    }
+
+    /** Readers would otherwise wait for ever for a last record that has been written off. */
+    private CompletableFuture<Void> standInForLostEnd() {
+        return source.hasWrittenOff() && archivedTo == view.end() && writer.end() < archivedTo
+                ? writer.add(List.of(site.format().empty(archivedTo - 1)))
+                : DONE;
+    }
+
+    /** An archive says that its partition is secured, which one that is being secured is only at the end. */
+    private CompletableFuture<Void> publishIfDue() {
+        boolean due = writer.bytesAdded() - bytesPublished >= (long) SEGMENTS_PER_PUBLICATION * site.limits().segmentBytes();
+        return due && plan.standing() == RewritePlan.Standing.SECURED && !source.hasWrittenOff() ? publish(false) : DONE;
+    }
+
+    private CompletableFuture<Void> publish(boolean isFinished) {
+        bytesPublished = writer.bytesAdded();
+        return writer.closeSegment().thenCompose(closed -> {
+            List<Extent> all = Stream.concat(writer.segments().stream(), ahead.stream()).toList();
+            List<Extent> segments = isFinished && plan.pass() != null ? trimmedTo(plan.pass().maxBytes(), all) : all;
+            return segments.isEmpty()
+                    ? site.publish(archiveOf(null, segments, isFinished), start)
+                    : writer.rootOver(segments).thenCompose(root -> site.publish(archiveOf(root, segments, isFinished), start));
+        });
+    }
+
+    /** Moves the start past the oldest segments, for as long as the others have that many bytes without them. */
+    private List<Extent> trimmedTo(long maxBytes, List<Extent> segments) {
+        int first = 0;
+        for (long bytes = Extent.bytesOf(segments); first < segments.size() && bytes - segments.get(first).bytes() >= maxBytes; first++) {
+            bytes -= segments.get(first).bytes();
+            start = segments.get(first).end();
+        }
+        return segments.subList(first, segments.size());
+    }
+
+    private Archive archiveOf(@Nullable Extent root, List<Extent> segments, boolean isFinished) {
+        if (archivedTo == 0) {
+            return Archive.empty(plan.tableEpoch());
+        }
+        long bytes = Extent.bytesOf(segments);
+        Cleaned before = view.archive().cleaned();
+        return new Archive(
+                plan.tableEpoch(),
+                archivedTo,
+                view.bytesAppended() - view.tailBytesFrom(archivedTo),
+                isFinished && compaction != null ? compaction.result(bytes) : before.withDirtyBytes(Math.min(bytes, before.dirtyBytes() + bytesFromTail)),
+                root,
+                Archive.needsOf(root, segments));
+    }
+}
