@@ -2,6 +2,7 @@ package io.cleave.core.coordinator;
 
 import io.cleave.core.Clock;
 import io.cleave.core.coordinator.state.CoordinatorSettings;
+import io.cleave.core.load.Heaviest;
 import io.cleave.core.log.LogEnds;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Commit;
@@ -59,6 +60,7 @@ public final class FailoverWarmup implements Clock, LogEnds {
                 true,
                 0,
                 List.of(),
+                Heaviest.NOBODY,
                 List.of(),
                 List.of(),
                 List.of(),

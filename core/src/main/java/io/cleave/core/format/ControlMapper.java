@@ -22,7 +22,7 @@ final class ControlMapper {
         if (control instanceof Control.Heartbeat heartbeat) {
             proto.setHeartbeat(toProto(heartbeat));
         } else if (control instanceof Control.Surveyed surveyed) {
-            proto.setSurveyed(toProto(surveyed));
+            proto.setSurveyed(LoadMapper.toProto(surveyed));
         } else if (control instanceof Control.Leaving leaving) {
             proto.setLeaving(toProto(leaving));
         } else if (control instanceof Control.Join join) {
@@ -58,7 +58,7 @@ final class ControlMapper {
     static Control fromProto(ControlProto.Control proto) {
         return switch (proto.getKindCase()) {
             case HEARTBEAT -> fromProto(proto.getHeartbeat());
-            case SURVEYED -> fromProto(proto.getSurveyed());
+            case SURVEYED -> LoadMapper.fromProto(proto.getSurveyed());
             case LEAVING -> fromProto(proto.getLeaving());
             case JOIN -> fromProto(proto.getJoin());
             case JOIN_DEFERRED ->
@@ -114,7 +114,8 @@ final class ControlMapper {
                 .setLogStalledMs(heartbeat.logStalledMs())
                 .setMachineBusyPercent(heartbeat.machineBusyPercent())
                 .setTopicCapacityBytes(heartbeat.memory().capacityBytes())
-                .addAllLoads(map(heartbeat.loads(), ControlMapper::toProto))
+                .addAllLoads(map(heartbeat.loads(), LoadMapper::toProto))
+                .setHeaviest(LoadMapper.toProto(heartbeat.heaviest()))
                 .addAllLatencies(map(heartbeat.latencies(), ControlMapper::toProto))
                 .addAllAdoptions(map(heartbeat.adoptions(), ControlMapper::toProto))
                 .addAllCopies(map(heartbeat.copies(), ControlMapper::toProto))
@@ -128,7 +129,8 @@ final class ControlMapper {
                 proto.getRingVersion(),
                 proto.getWritable(),
                 proto.getLogStalledMs(),
-                map(proto.getLoadsList(), ControlMapper::fromProto),
+                map(proto.getLoadsList(), LoadMapper::fromProto),
+                LoadMapper.fromProto(proto.getHeaviest()),
                 map(proto.getLatenciesList(), ControlMapper::fromProto),
                 map(proto.getAdoptionsList(), ControlMapper::fromProto),
                 map(proto.getCopiesList(), ControlMapper::fromProto),
@@ -166,27 +168,6 @@ final class ControlMapper {
                 List.copyOf(proto.getLaggingNodesList()));
     }
 
-    private static ControlProto.PartitionLoad toProto(Control.PartitionLoad load) {
-        return ControlProto.PartitionLoad.newBuilder()
-                .setPartition(load.partition())
-                .setTopics(load.topics())
-                .setHeapBytes(load.heapBytes())
-                .setAppendsPerSecond(load.appendsPerSecond())
-                .setBytesPerSecond(load.bytesPerSecond())
-                .setBusiest(toProto(load.busiest()))
-                .build();
-    }
-
-    private static Control.PartitionLoad fromProto(ControlProto.PartitionLoad proto) {
-        return new Control.PartitionLoad(
-                proto.getPartition(),
-                proto.getTopics(),
-                proto.getHeapBytes(),
-                proto.getAppendsPerSecond(),
-                proto.getBytesPerSecond(),
-                fromProto(proto.getBusiest()));
-    }
-
     private static ControlProto.PartitionLatency toProto(PartitionLatency latency) {
         return ControlProto.PartitionLatency.newBuilder()
                 .setPartition(latency.partition())
@@ -201,17 +182,6 @@ final class ControlMapper {
                 proto.getPartition(),
                 proto.getTableVersion(),
                 new LatencyHistogram(proto.getFirstBucket(), proto.getCountsList()));
-    }
-
-    private static ControlProto.TopicLoad toProto(Control.TopicLoad topicLoad) {
-        return ControlProto.TopicLoad.newBuilder()
-                .setTopic(topicLoad.topic())
-                .setAppendsPerSecond(topicLoad.appendsPerSecond())
-                .build();
-    }
-
-    private static Control.TopicLoad fromProto(ControlProto.TopicLoad proto) {
-        return new Control.TopicLoad(proto.getTopic(), proto.getAppendsPerSecond());
     }
 
     private static ControlProto.Adoption toProto(Control.Adoption adoption) {
@@ -239,34 +209,6 @@ final class ControlMapper {
     private static Control.CopyProgress fromProto(ControlProto.CopyProgress proto) {
         return new Control.CopyProgress(
                 proto.getPartition(), proto.getCopied(), proto.getSteps(), proto.getCaughtUp(), proto.getFailedReads());
-    }
-
-    private static ControlProto.Surveyed toProto(Control.Surveyed surveyed) {
-        return ControlProto.Surveyed.newBuilder()
-                .setId(surveyed.id())
-                .addAllSlices(map(surveyed.slices(), ControlMapper::toProto))
-                .addAllBusiest(map(surveyed.busiest(), ControlMapper::toProto))
-                .build();
-    }
-
-    private static Control.Surveyed fromProto(ControlProto.Surveyed proto) {
-        return new Control.Surveyed(
-                proto.getId(),
-                map(proto.getSlicesList(), ControlMapper::fromProto),
-                map(proto.getBusiestList(), ControlMapper::fromProto));
-    }
-
-    private static ControlProto.Slice toProto(Control.Slice slice) {
-        return ControlProto.Slice.newBuilder()
-                .setRange(RingMapper.toProto(slice.range()))
-                .setTopics(slice.topics())
-                .setAppendsPerSecond(slice.appendsPerSecond())
-                .build();
-    }
-
-    private static Control.Slice fromProto(ControlProto.Slice proto) {
-        return new Control.Slice(
-                RingMapper.fromProto(proto.getRange()), proto.getTopics(), proto.getAppendsPerSecond());
     }
 
     private static ControlProto.Leaving toProto(Control.Leaving leaving) {

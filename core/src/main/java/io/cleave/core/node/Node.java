@@ -5,6 +5,7 @@ import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
+import io.cleave.core.load.Delivery;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.metrics.NodeStatus;
@@ -292,6 +293,14 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
             answer.accept(Collections.nCopies(partitions.size(), RequestHandler.REFUSED_LOOK));
         } else {
             handler.readState(ringVersion, askedAtNanos, partitions, answer);
+        }
+    }
+
+    @Override
+    public void delivered(List<Delivery> deliveries) {
+        Owner current = owner();
+        if (current != null) {
+            current.loads.delivered(deliveries);
         }
     }
 

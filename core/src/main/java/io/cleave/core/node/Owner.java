@@ -11,6 +11,7 @@ import io.cleave.core.node.recovery.ReplayCache;
 import io.cleave.core.node.serve.AppendLatencies;
 import io.cleave.core.node.serve.GroupRequestHandler;
 import io.cleave.core.node.serve.HeldRequests;
+import io.cleave.core.node.serve.LoadReporter;
 import io.cleave.core.node.serve.LoadSurveyor;
 import io.cleave.core.node.serve.NameScanner;
 import io.cleave.core.node.serve.RequestHandler;
@@ -29,17 +30,13 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
-import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 
 /** One incarnation at work: it serves, gives and takes partitions through one log, until it is deposed. */
 public final class Owner implements Logs.Listener {
-    private static final long LOAD_REPORT_NANOS = Duration.ofMillis(950).toNanos();
-    private static final long BRISK_LOAD_REPORT_NANOS = Duration.ofMillis(150).toNanos();
 
     final OwnerState state;
     public final RequestHandler handler;
@@ -49,6 +46,7 @@ public final class Owner implements Logs.Listener {
     final NameScanner names;
     final LogFollower follower;
     final TopicQuotas quotas;
+    final LoadReporter loads;
     private final NodeEnvironment environment;
     private final NodeSettings settings;
     private final Checkpointer checkpointer;
@@ -57,9 +55,7 @@ public final class Owner implements Logs.Listener {
     private final ReplayCache replayCache;
     private final HandoverDestination destination;
     private final Queue<LoadSurveyor> surveyors = new ArrayDeque<>();
-    private long loadReportedAtNanos;
     private int milestonesReported;
-    private boolean loadsWanted;
     private boolean deposed;
 
     public Owner(Incarnation self, NodeEnvironment environment, NodeSettings settings, NodeLatencies totals) {
@@ -88,12 +84,14 @@ public final class Owner implements Logs.Listener {
         follower = new LogFollower(state, environment, replayCache);
         destination = new HandoverDestination(
                 state, environment, checkpointer, replayCache, settings.chunkTopics(), totals.handOvers());
-        loadReportedAtNanos = environment.clock().nanos();
+        loads = new LoadReporter(state, environment.clock().nanos());
     }
 
     public void tableChanged(Table table) {
         // A new lease holder may have heirs to choose at once, and knows nobody's load.
-        loadsWanted |= !table.leader().equals(state.table().leader());
+        if (!table.leader().equals(state.table().leader())) {
+            loads.reportAtOnce();
+        }
         state.follow(table, environment.clock().nanos());
         latencies.tableChanged();
         paceCheckpoints();
@@ -126,8 +124,8 @@ public final class Owner implements Logs.Listener {
             surveyors.add(new LoadSurveyor(
                     from,
                     survey,
-                    state.topics,
-                    local.meter.appendsPerSecond(),
+                    state,
+                    local.meter.lastReported(),
                     environment.clock().nanos()));
         }
     }
@@ -135,7 +133,8 @@ public final class Owner implements Logs.Listener {
     /** Does what is due, and returns when to be called again. */
     public long step() {
         long now = environment.clock().nanos();
-        long wakeAt = Math.min(destination.step(handler::reconsiderHeld), handler.serveHeld());
+        state.sample.tick(now);
+long wakeAt = Math.min(destination.step(handler::reconsiderHeld), handler.serveHeld());
         if (!surveyors.isEmpty() && surveyors.element().step(4 * settings.chunkTopics(), environment.network())) {
             surveyors.remove();
         }
@@ -167,15 +166,16 @@ public final class Owner implements Logs.Listener {
         milestonesReported = milestones();
         Table table = state.table();
         long now = environment.clock().nanos();
-        boolean loadsDue = loadsWanted
-                || now - loadReportedAtNanos >= (isNearSplitLimit(now) ? BRISK_LOAD_REPORT_NANOS : LOAD_REPORT_NANOS);
+        boolean loadsDue = loads.isDue(now);
+        LoadReporter.Report report = loadsDue ? loads.report(now) : LoadReporter.Report.NONE;
         return new Control.Heartbeat(
                 state.self,
                 table.version(),
                 table.ringVersion(),
                 state.log.hasTakenAWrite(),
                 state.log.stalledNanos() / 1_000_000,
-                loadsDue ? loads(now) : List.of(),
+                report.partitions(),
+                report.heaviest(),
                 loadsDue ? latencies.report() : List.of(),
                 destination.adoptions(),
                 destination.copies(),
@@ -255,23 +255,5 @@ public final class Owner implements Logs.Listener {
 
     private int milestones() {
         return destination.milestones() + (state.log.hasTakenAWrite() ? 1 : 0);
-    }
-
-    /** The policy must hear of a sharp rise while there is still time to split ahead of it. */
-    private boolean isNearSplitLimit(long now) {
-        int limit = state.table().policy().splitAbove();
-        return limit > 0 && state.partitions().stream().anyMatch(local -> local.meter.isSurelyAbove(limit / 2.0, now));
-    }
-
-    private List<Control.PartitionLoad> loads(long now) {
-        loadsWanted = false;
-        loadReportedAtNanos = now;
-        List<Control.PartitionLoad> loads = new ArrayList<>();
-        for (LocalPartition local : state.partitions()) {
-            if (local.isServing()) {
-                loads.add(local.meter.report(local.partition(), state.topics, now));
-            }
-        }
-        return loads;
     }
 }

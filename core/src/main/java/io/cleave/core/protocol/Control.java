@@ -1,6 +1,9 @@
 package io.cleave.core.protocol;
 
 import io.cleave.core.access.Token;
+import io.cleave.core.load.Heaviest;
+import io.cleave.core.load.Load;
+import io.cleave.core.load.NamedLoad;
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.metrics.PartitionLatency;
 import io.cleave.core.ring.HashRange;
@@ -28,6 +31,7 @@ public sealed interface Control extends Message {
      * @param writable whether its log has taken a write yet, which makes it fit to be given partitions
      * @param logStalledMs for how long its log has had writes waiting and made none durable
      * @param loads the partitions that it serves; sent about once a second, and otherwise empty
+     * @param heaviest sent with the loads
      * @param latencies sent with the loads, for the partitions that had appends
      * @param adoptions durable, and not yet recorded in the table that the node has
      * @param following whose log it has been told to {@link Follow}, or {@code NONE}
@@ -40,6 +44,7 @@ public sealed interface Control extends Message {
             boolean writable,
             long logStalledMs,
             List<PartitionLoad> loads,
+            Heaviest heaviest,
             List<PartitionLatency> latencies,
             List<Adoption> adoptions,
             List<CopyProgress> copies,
@@ -60,17 +65,9 @@ public sealed interface Control extends Message {
 
     /**
      * @param heapBytes about how much memory its topics take
-     * @param busiest its busiest topic in the last second, with an empty name if it was idle
+     * @param busiest its busiest topic or group in the last second, with an empty name if it was idle
      */
-    record PartitionLoad(
-            long partition,
-            long topics,
-            long heapBytes,
-            double appendsPerSecond,
-            double bytesPerSecond,
-            TopicLoad busiest) {}
-
-    record TopicLoad(String topic, double appendsPerSecond) {}
+    record PartitionLoad(long partition, long topics, long heapBytes, Load load, NamedLoad busiest) {}
 
     record Adoption(long partition, long epoch, long pauseMicros) {}
 
@@ -162,9 +159,9 @@ public sealed interface Control extends Message {
     /**
      * @param slices in order, covering the range: about a thousand, and each very busy topic has one to itself. Empty
      *     if the node doesn't serve the range.
-     * @param busiest the ten busiest topics
+     * @param busiest the ten busiest topics and groups
      */
-    record Surveyed(long id, List<Slice> slices, List<TopicLoad> busiest) implements Control {}
+    record Surveyed(long id, List<Slice> slices, List<NamedLoad> busiest) implements Control {}
 
-    record Slice(HashRange range, long topics, double appendsPerSecond) {}
+    record Slice(HashRange range, long topics, Load load) {}
 }

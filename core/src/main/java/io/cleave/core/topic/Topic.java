@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Topic implements RingItem {
 
-    private static final double LOAD_MEMORY_SECONDS = 5;
-
     /** Its objects' headers and fields and its slot in a page, with the 8-byte references that ZGC uses. */
     private static final int BASE_HEAP_BYTES = 328;
 
@@ -64,10 +62,6 @@ public final class Topic implements RingItem {
     /** It passes from one life of the name to the next. */
     @Nullable
     ChangeRecord changes;
-
-    // Measured afresh by each owner, so never written anywhere.
-    private double recentRecords;
-    private long recentAsOfNanos;
 
     Topic(PartitionRef ref, boolean deleted, IndexEdge index) {
         name = ref.topic();
@@ -291,21 +285,6 @@ public final class Topic implements RingItem {
     /** Says whether it forgot any. The topic must then be written whole, so that a replay forgets the same ones. */
     public boolean forgetIdleProducers(long wallMillis, long nowNanos) {
         return TopicProducers.forgetIdle(this, wallMillis, nowNanos);
-    }
-
-    public void countLoad(int records, long nowNanos) {
-        recentRecords = appendsPerSecond(nowNanos) * LOAD_MEMORY_SECONDS + records;
-        recentAsOfNanos = nowNanos;
-    }
-
-    /** An average that fades exponentially, so that idle topics need no upkeep. */
-    public double appendsPerSecond(long nowNanos) {
-        if (recentRecords == 0) {
-            return 0;
-        }
-        return recentRecords
-                * Math.exp((recentAsOfNanos - nowNanos) / (LOAD_MEMORY_SECONDS * 1e9))
-                / LOAD_MEMORY_SECONDS;
     }
 
     /** For {@code ItemPage.prefetch}. The result means nothing. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.Cut;
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.load.Heaviest;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
@@ -283,6 +284,7 @@ class FailoverTest {
                 true,
                 0,
                 List.of(),
+                Heaviest.NOBODY,
                 List.of(),
                 List.of(new Control.Adoption(0, epoch, 0)),
                 List.of(),

@@ -10,6 +10,9 @@ import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.coordinator.state.Decision;
 import io.cleave.core.coordinator.state.Overview;
+import io.cleave.core.load.Heaviest;
+import io.cleave.core.load.Load;
+import io.cleave.core.load.NamedLoad;
 import io.cleave.core.log.LogEnds;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Control.Adoption;
@@ -21,7 +24,6 @@ import io.cleave.core.protocol.Control.PartitionLoad;
 import io.cleave.core.protocol.Control.Slice;
 import io.cleave.core.protocol.Control.Survey;
 import io.cleave.core.protocol.Control.Surveyed;
-import io.cleave.core.protocol.Control.TopicLoad;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
@@ -363,10 +365,10 @@ final class ScriptedCluster implements Clock {
                                 partition.id(),
                                 TOPICS * growth.getOrDefault(partition.id(), 1L),
                                 PARTITION_BYTES * growth.getOrDefault(partition.id(), 1L),
-                                heat.getOrDefault(partition.id(), 0.0),
-                                0,
-                                new TopicLoad("", 0)))
+                                Load.ofAppends(heat.getOrDefault(partition.id(), 0.0)),
+                                NamedLoad.NONE))
                         .toList(),
+                Heaviest.NOBODY,
                 List.of(),
                 owned.stream()
                         .filter(partition -> node.adopts && !partition.isSettled())
@@ -419,7 +421,7 @@ final class ScriptedCluster implements Clock {
             List<Slice> slices = IntStream.range(0, 100)
                     .mapToObj(i -> new HashRange(
                             range.first() + i * step, i == 99 ? range.last() : range.first() + (i + 1) * step - 1))
-                    .map(slice -> new Slice(slice, TOPICS / 100, load / 100))
+                    .map(slice -> new Slice(slice, TOPICS / 100, Load.ofAppends(load / 100)))
                     .toList();
             inbox.add(() -> coordinator.receive(to, new Surveyed(survey.id(), slices, List.of())));
         }

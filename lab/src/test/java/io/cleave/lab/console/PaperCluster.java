@@ -7,6 +7,9 @@ import io.cleave.core.group.GroupLag;
 import io.cleave.core.group.GroupState;
 import io.cleave.core.listing.ListPage;
 import io.cleave.core.listing.ListQuery;
+import io.cleave.core.load.Heaviest;
+import io.cleave.core.load.Load;
+import io.cleave.core.load.NamedLoad;
 import io.cleave.core.log.LogEnds;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Control.PartitionLoad;
@@ -79,9 +82,8 @@ final class PaperCluster implements Candidate, Clock, LogEnds {
                             id,
                             id == HOT ? 50_000 : 476,
                             600L * (id == HOT ? 50_000 : 476),
-                            rate,
-                            200 * rate,
-                            new Control.TopicLoad("topic-" + id, rate / 11));
+                            new Load(rate, rate, 200 * rate, 0, 0, 0),
+                            new NamedLoad("topic-" + id, Load.ofAppends(rate / 11)));
                 })
                 .toList();
         return new Control.Heartbeat(
@@ -91,6 +93,7 @@ final class PaperCluster implements Candidate, Clock, LogEnds {
                 true,
                 0,
                 loads,
+                Heaviest.NOBODY,
                 List.of(),
                 List.of(),
                 List.of(),

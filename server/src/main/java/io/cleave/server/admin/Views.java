@@ -2,6 +2,8 @@ package io.cleave.server.admin;
 
 import com.google.common.base.Suppliers;
 import io.cleave.core.coordinator.state.Overview;
+import io.cleave.core.load.Load;
+import io.cleave.core.load.NamedLoad;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Control.PartitionLoad;
 import io.cleave.core.ring.HashRange;
@@ -34,7 +36,7 @@ import java.util.stream.Stream;
 
 /** Turns the lease holder's overview into the API's records, on the callers' threads. The costly ones are made once. */
 final class Views {
-    private static final PartitionLoad UNMEASURED = new PartitionLoad(0, 0, 0, 0, 0, new Control.TopicLoad("", 0));
+    private static final PartitionLoad UNMEASURED = new PartitionLoad(0, 0, 0, Load.NONE, NamedLoad.NONE);
     private static final Overview.NodeReport UNHEARD =
             new Overview.NodeReport(-1, false, 0, 0, 0, new TopicMemory(0), Control.Storage.UNKNOWN);
 
@@ -101,8 +103,8 @@ final class Views {
         Stream<Partition> within = table.partitions().stream()
                 .filter(each ->
                         each.range().first() <= last && first <= each.range().last());
-        Comparator<Partition> byLoad = Comparator.comparingDouble(
-                each -> overview.loads().getOrDefault(each.id(), UNMEASURED).appendsPerSecond());
+        Comparator<Partition> byLoad = Comparator.comparingDouble(each ->
+                overview.loads().getOrDefault(each.id(), UNMEASURED).load().total());
         return call.parameter("busiest")
                 .map(count -> within.sorted(byLoad.reversed()).limit(HttpCall.number(count, "'busiest'")))
                 .orElse(within)
@@ -238,10 +240,10 @@ final class Views {
                 partition.epoch(),
                 state(partition),
                 load.topics(),
-                load.appendsPerSecond(),
-                load.bytesPerSecond(),
-                load.busiest().topic(),
-                load.busiest().appendsPerSecond());
+                load.load().appends(),
+                load.load().bytesIn(),
+                load.busiest().name(),
+                load.busiest().load().appends());
     }
 
     /** After a full restart the table still calls the old incarnations live, so an owner must also have been heard. */

@@ -4,6 +4,7 @@ import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
+import io.cleave.core.load.Delivery;
 import io.cleave.core.log.WriteSchedule;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
@@ -150,6 +151,12 @@ final class NodeThread implements Broker, GroupBroker, Relaying, AutoCloseable {
             List<PartitionRef> partitions,
             Consumer<List<TopicStateResult>> answer) {
         postForClient(node -> node.readState(ringVersion, askedAtNanos, partitions, answer), 0);
+    }
+
+    /** It wakes nobody, and doesn't pass for a client that has been kept waiting. */
+    @Override
+    public void delivered(List<Delivery> deliveries) {
+        controlTasks.add(node -> node.delivered(deliveries));
     }
 
     @Override

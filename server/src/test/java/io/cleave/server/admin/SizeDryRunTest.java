@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.common.SystemClock;
 import io.cleave.core.coordinator.Coordinator;
 import io.cleave.core.coordinator.state.CoordinatorSettings;
+import io.cleave.core.load.Heaviest;
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Incarnation;
@@ -203,6 +204,7 @@ class SizeDryRunTest {
                 true,
                 0,
                 List.of(),
+                Heaviest.NOBODY,
                 List.of(),
                 List.of(),
                 List.of(),

@@ -247,6 +247,7 @@ public final class PendingRequests {
             inTheWay.forEach(move -> draft.put(SplitEdits.ended(
                     move, Phase.ABORTED, draft.wallMillis(), "it gave way to " + SplitEdits.name(split))));
             draft.put(split);
+            draft.onLanding(() -> loads.planned(split, plan.loads()));
             draft.because("intent of %s, of partition %d".formatted(SplitEdits.name(split), parent.id()));
         }
         return plan;

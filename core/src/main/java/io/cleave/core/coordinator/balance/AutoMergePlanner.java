@@ -58,8 +58,7 @@ final class AutoMergePlanner {
             Partition upper = table.partitions().get(i);
             if (seededRange(lower.range().first(), table)
                     == seededRange(upper.range().last(), table)) {
-                boolean cold = loads.rateOf(lower) + loads.rateOf(upper)
-                        < table.policy().mergeBelow();
+                boolean cold = heatOf(lower, upper) < table.policy().mergeBelow();
                 // A merge is never urgent, so any warmth starts the wait again.
                 streaks.add(lower, cold ? passedMs : -streaks.of(lower), timeoutMs(lower, table));
                 if (cold && !taken.contains(lower.id()) && index.isFree(lower) && index.isFree(upper)) {
@@ -89,7 +88,7 @@ final class AutoMergePlanner {
 
     private PolicyVerdict judge(Partition lower, Partition upper, Table table) {
         String pair = "partitions %d and %d have %s together"
-                .formatted(lower.id(), upper.id(), PolicyVerdict.rate(loads.rateOf(lower) + loads.rateOf(upper)));
+                .formatted(lower.id(), upper.id(), PolicyVerdict.rate(heatOf(lower, upper)));
         long timeoutMs = timeoutMs(lower, table);
         if (streaks.of(lower) < timeoutMs) {
             return PolicyVerdict.nothing("%s, but have been cold for only %d s of %d"
@@ -101,6 +100,10 @@ final class AutoMergePlanner {
         return new PolicyVerdict(
                 "%s and have been cold for %d s, so they are merged".formatted(pair, timeoutMs / 1000),
                 new OperatorRequest.Move((lowerMoves ? lower : upper).id(), List.of(), terms, false));
+    }
+
+    private double heatOf(Partition lower, Partition upper) {
+        return Policy.heatOf(loads.of(lower).load().plus(loads.of(upper).load()));
     }
 
     private long timeoutMs(Partition partition, Table table) {

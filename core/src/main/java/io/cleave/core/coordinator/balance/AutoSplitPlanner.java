@@ -49,13 +49,13 @@ final class AutoSplitPlanner {
         Policy policy = table.policy();
         streaks.follow(index);
         trends.keySet().removeIf(id -> index.partition(id) == null);
-        table.partitions().forEach(each -> trendOf(each).add(loads.rateOf(each), passedMs));
+        table.partitions().forEach(each -> trendOf(each).add(heatOf(each), passedMs));
         // One low reading doesn't excuse a partition, but one that is hot only half the time gets nowhere.
         table.partitions()
                 .forEach(each -> streaks.add(each, isHot(each, policy) ? passedMs : -2 * passedMs, policy.windowMs()));
         List<Partition> hot = table.partitions().stream()
                 .filter(each -> isHot(each, policy))
-                .sorted(Comparator.comparingDouble(loads::rateOf).reversed())
+                .sorted(Comparator.comparingDouble(this::heatOf).reversed())
                 .toList();
         if (hot.isEmpty()) {
             Partition busiest = loads.busiest(table);
@@ -65,7 +65,7 @@ final class AutoSplitPlanner {
                             : "nothing to split: the busiest partition, %d, has %s, and the limit is %s"
                                     .formatted(
                                             busiest.id(),
-                                            PolicyVerdict.rate(loads.rateOf(busiest)),
+                                            PolicyVerdict.rate(heatOf(busiest)),
                                             PolicyVerdict.rate(policy.splitAbove()))));
         }
         Placement placement = new Placement(index, failureDetector, loads);
@@ -78,7 +78,7 @@ final class AutoSplitPlanner {
     private PolicyVerdict judge(Partition partition, TableIndex index, Placement placement, List<Member> destinations) {
         Policy policy = index.table().policy();
         PartitionLoad load = loads.of(partition);
-        String heat = "partition %d has %s".formatted(partition.id(), PolicyVerdict.rate(load.appendsPerSecond()));
+        String heat = "partition %d has %s".formatted(partition.id(), PolicyVerdict.rate(heatOf(partition)));
         Split open = index.busyWith(partition.id());
         if (open != null) {
             return PolicyVerdict.nothing("%s, and is part of %s already".formatted(heat, SplitEdits.name(open)));
@@ -96,13 +96,14 @@ final class AutoSplitPlanner {
                     .formatted(heat, streaks.of(partition) / 1000, policy.windowMs() / 1000));
         }
 
-        double ofOneTopic = load.busiest().appendsPerSecond();
-        if (load.topics() <= 1 || ofOneTopic > (1 - WORTH_FREEING) * load.appendsPerSecond()) {
+        double ofOneTopic =
+                heatOf(partition) * load.busiest().total() / load.load().total();
+        if (load.topics() <= 1 || ofOneTopic > (1 - WORTH_FREEING) * heatOf(partition)) {
             return PolicyVerdict.nothing("%s, but nearly all from topic %s, and no cut can divide a topic"
-                    .formatted(heat, load.busiest().topic()));
+                    .formatted(heat, load.busiest().name()));
         }
         int wanted = (int) Math.min(MAX_WAYS, Math.ceil(trend.forecast() / (HEADROOM * policy.splitAbove())));
-        double share = Math.max(ofOneTopic, load.appendsPerSecond() / wanted);
+        double share = Math.max(ofOneTopic, heatOf(partition) / wanted);
         double ownersWeight = placement.weightOf(index.memberOf(partition.owner()));
         long withRoom = destinations.stream()
                 .filter(destination -> placement.weightOf(destination) + share < ownersWeight)
@@ -115,12 +116,16 @@ final class AutoSplitPlanner {
         String lasting = lasted
                 ? "%s and has been hot for %d s".formatted(heat, policy.windowMs() / 1000)
                 : heat + " after a sharp rise";
-        if (ofOneTopic > load.appendsPerSecond() / 2) {
-            String topic = load.busiest().topic();
+        if (ofOneTopic > heatOf(partition) / 2 && !load.busiest().isGroup()) {
+            String topic = load.busiest().name();
             return divide(partition, new Cut.Isolating(topic), lasting + ", so topic " + topic + " is isolated");
         }
         int ways = (int) Math.min(wanted, withRoom + 1);
         return divide(partition, new Cut.ByLoad(ways), "%s, so it is split %d ways".formatted(lasting, ways));
+    }
+
+    private double heatOf(Partition partition) {
+        return Policy.heatOf(loads.of(partition).load());
     }
 
     private LoadTrend trendOf(Partition partition) {
@@ -132,6 +137,6 @@ final class AutoSplitPlanner {
     }
 
     private boolean isHot(Partition partition, Policy policy) {
-        return policy.splitAbove() > 0 && loads.rateOf(partition) > policy.splitAbove();
+        return policy.splitAbove() > 0 && heatOf(partition) > policy.splitAbove();
     }
 }

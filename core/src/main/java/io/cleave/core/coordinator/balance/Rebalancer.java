@@ -209,7 +209,7 @@ public final class Rebalancer {
                 Incarnation.NONE,
                 load.topics(),
                 0,
-                load.appendsPerSecond());
+                load.load().appends());
         Split move = SplitEdits.intent(table.nextId(), partition, List.of(child), TERMS, draft.wallMillis());
         draft.put(move);
         draft.because("%s moves partition %d from node %d to %d, %s"

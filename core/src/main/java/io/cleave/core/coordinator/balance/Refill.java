@@ -59,8 +59,8 @@ final class Refill {
         double least = Math.max(1, LEAST_RELIEF * rateOf(from));
         double gap = rateOf(from) - rateOf(to);
         return fitting(from)
-                .filter(partition -> loads.rateOf(partition) >= least && gap - loads.rateOf(partition) >= least)
-                .map(partition -> new Relief(partition, loads.rateOf(partition) * (gap - loads.rateOf(partition))));
+                .filter(partition -> loads.totalOf(partition) >= least && gap - loads.totalOf(partition) >= least)
+                .map(partition -> new Relief(partition, loads.totalOf(partition) * (gap - loads.totalOf(partition))));
     }
 
     private Optional<Partition> byNumber() {
@@ -76,7 +76,7 @@ final class Refill {
         double room = (placement.weightOf(from) - placement.weightOf(to)) / 2;
         double roomForAppends = Math.max(0, rateOf(from) - rateOf(to)) / 2;
         return fitting(from)
-                .filter(partition -> loads.weightOf(partition) <= room && loads.rateOf(partition) <= roomForAppends)
+                .filter(partition -> loads.weightOf(partition) <= room && loads.totalOf(partition) <= roomForAppends)
                 .max(Comparator.comparing(this::wasItsOwn).thenComparingDouble(loads::weightOf))
                 .or(() -> fitting(from)
                         .min(Comparator.comparingDouble(loads::weightOf)
@@ -98,7 +98,7 @@ final class Refill {
 
     private double rateOf(Member member) {
         return index.ownedBy(member.incarnation()).stream()
-                .mapToDouble(loads::rateOf)
+                .mapToDouble(loads::totalOf)
                 .sum();
     }
 }

@@ -58,7 +58,7 @@ public final class Placement {
                 for (Child child : split.moving()) {
                     add(
                             child.destination(),
-                            PartitionLoads.weight(child.load(), child.topics()),
+                            PartitionLoads.weight(loads.plannedFor(split, child).total(), child.topics()),
                             loads.heapBytesOfCopy(split, child));
                 }
             }

@@ -4,7 +4,7 @@ import java.util.List;
 
 /** Where to divide a partition. */
 public sealed interface Cut {
-    /** Equal shares of the measured appends, or of the topics if the partition is idle. */
+    /** Equal shares of the measured load, or of the topics if the partition is idle. */
     record ByLoad(int ways) implements Cut {}
 
     record ByTopics(int ways) implements Cut {}

@@ -1,6 +1,8 @@
 package io.cleave.core.coordinator.request;
 
 import io.cleave.core.access.Token;
+import io.cleave.core.load.Load;
+import io.cleave.core.load.NamedLoad;
 import io.cleave.core.table.Family;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Policy;
@@ -14,8 +16,15 @@ public sealed interface OperatorAnswer {
      * The split as it now stands, or as a dry run would open it.
      *
      * @param notes what the operator should know about the plan
+     * @param loads of the children, in their order; empty unless it has just been planned
+     * @param heaviest the parent's heaviest topics and groups, likewise
      */
-    record OfSplit(Split split, List<String> notes) implements OperatorAnswer {}
+    record OfSplit(Split split, List<String> notes, List<Load> loads, List<NamedLoad> heaviest)
+            implements OperatorAnswer {
+        public OfSplit(Split split, List<String> notes) {
+            this(split, notes, List.of(), List.of());
+        }
+    }
 
     record OfMember(Member member) implements OperatorAnswer {}
 

@@ -2,6 +2,7 @@ package io.cleave.core.coordinator.split;
 
 import io.cleave.core.coordinator.request.Cut;
 import io.cleave.core.coordinator.request.RefusedException;
+import io.cleave.core.load.Load;
 import io.cleave.core.protocol.Control.Slice;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
@@ -18,7 +19,7 @@ import java.util.stream.IntStream;
 final class CutPlanner {
     static final int MAX_WAYS = 64;
 
-    /** Below this many appends a second, the measured load is noise. */
+    /** A load below this is noise. */
     private static final double IDLE = 1;
 
     /** Loads within this share of an even piece count as equal. */
@@ -41,7 +42,7 @@ final class CutPlanner {
     List<Slice> pieces(Cut cut) {
         SortedSet<Long> starts = new TreeSet<>();
         if (cut instanceof Cut.ByLoad byLoad) {
-            starts.addAll(share(byLoad.ways(), whole.appendsPerSecond() < IDLE ? Slice::topics : this::mostlyLoad));
+            starts.addAll(share(byLoad.ways(), whole.load().total() < IDLE ? Slice::topics : this::mostlyLoad));
         } else if (cut instanceof Cut.ByTopics byTopics) {
             starts.addAll(share(byTopics.ways(), Slice::topics));
         } else if (cut instanceof Cut.At at) {
@@ -62,18 +63,28 @@ final class CutPlanner {
     /** The lightest, which relieves the source most. Of those that nearly tie, the one that would cost most to copy. */
     Slice staying(List<Slice> pieces) {
         double lightest =
-                pieces.stream().mapToDouble(Slice::appendsPerSecond).min().orElseThrow();
-        double slack = Math.max(IDLE, NEAR_TIE * whole.appendsPerSecond() / pieces.size());
+                pieces.stream().mapToDouble(piece -> piece.load().total()).min().orElseThrow();
+        double slack = Math.max(IDLE, NEAR_TIE * whole.load().total() / pieces.size());
         return pieces.stream()
-                .filter(piece -> piece.appendsPerSecond() <= lightest + slack)
+                .filter(piece -> piece.load().total() <= lightest + slack)
                 .max(Comparator.comparingLong(Slice::topics))
                 .orElseThrow();
     }
 
-    /** Topics count for a hundredth, so that where the load leaves a choice, they are shared out too. */
+    /**
+     * Each part of the load counts by the square of its share of the whole. Where the parts lie in different places, the
+     * scarcest is then shared out about as evenly as the total. Topics count for a hundredth, so that where the load leaves a
+     * choice, they are shared out too.
+     */
     private double mostlyLoad(Slice slice) {
-        return slice.appendsPerSecond() / whole.appendsPerSecond()
-                + 0.01 * slice.topics() / Math.max(1, whole.topics());
+        double ofSlice = 0;
+        double ofWhole = 0;
+        for (Load.Part part : Load.Part.values()) {
+            double scarcity = whole.load().cost(part);
+            ofSlice += scarcity * slice.load().cost(part);
+            ofWhole += scarcity * scarcity;
+        }
+        return ofSlice / ofWhole + 0.01 * slice.topics() / Math.max(1, whole.topics());
     }
 
     /** Each piece aims at an equal share of what is left, so one very busy topic doesn't skew those after it. */
@@ -152,7 +163,7 @@ final class CutPlanner {
     /** A slice that lies only partly in the piece counts in proportion. */
     private Slice measure(HashRange piece) {
         double topics = 0;
-        double load = 0;
+        Load load = Load.NONE;
         for (Slice slice : slices) {
             HashRange own = slice.range();
             if (own.overlaps(piece)) {
@@ -160,7 +171,7 @@ final class CutPlanner {
                                 .doubleValue()
                         / width(own.first(), own.last()).doubleValue();
                 topics += share * slice.topics();
-                load += share * slice.appendsPerSecond();
+                load = load.plus(slice.load().times(share));
             }
         }
         return new Slice(piece, Math.round(topics), load);

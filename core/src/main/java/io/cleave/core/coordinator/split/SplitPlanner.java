@@ -9,9 +9,9 @@ import io.cleave.core.coordinator.request.RefusedException;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.SplitEdits;
 import io.cleave.core.coordinator.state.TableIndex;
+import io.cleave.core.load.NamedLoad;
 import io.cleave.core.protocol.Control.Slice;
 import io.cleave.core.protocol.Control.Surveyed;
-import io.cleave.core.protocol.Control.TopicLoad;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Child;
 import io.cleave.core.table.Incarnation;
@@ -66,13 +66,14 @@ public final class SplitPlanner {
                     Incarnation.NONE,
                     piece.topics(),
                     0,
-                    piece.appendsPerSecond()));
+                    piece.load().appends()));
         }
         Split split = SplitEdits.intent(id, parent, children, request.terms(), wallMillis);
         List<String> notes = new ArrayList<>();
         oneTopicIsTheHeat(survey, cutter.whole(), pieces.size()).ifPresent(notes::add);
         expectedTime(split).ifPresent(notes::add);
-        return new OperatorAnswer.OfSplit(split, notes);
+        return new OperatorAnswer.OfSplit(
+                split, notes, pieces.stream().map(Slice::load).toList(), survey.busiest());
     }
 
     private List<Slice> moving(List<Slice> pieces, CutPlanner cutter) {
@@ -107,7 +108,8 @@ public final class SplitPlanner {
         }
         List<Member> chosen = new ArrayList<>();
         for (Slice piece : moving.stream()
-                .sorted(Comparator.comparingDouble(Slice::appendsPerSecond).reversed())
+                .sorted(Comparator.comparingDouble((Slice each) -> each.load().total())
+                        .reversed())
                 .toList()) {
             Member member = placement
                     .destination(index.memberOf(parent.owner()), chosen, weightOf(piece), heapBytesOf(piece))
@@ -127,7 +129,7 @@ public final class SplitPlanner {
     }
 
     private static double weightOf(Slice piece) {
-        return PartitionLoads.weight(piece.appendsPerSecond(), piece.topics());
+        return PartitionLoads.weight(piece.load().total(), piece.topics());
     }
 
     private long heapBytesOf(Slice piece) {
@@ -164,13 +166,13 @@ public final class SplitPlanner {
             return Optional.empty();
         }
         return survey.busiest().stream()
-                .max(Comparator.comparingDouble(TopicLoad::appendsPerSecond))
-                .filter(topic -> topic.appendsPerSecond() > Math.max(1, whole.appendsPerSecond() / ways))
+                .max(Comparator.comparingDouble(NamedLoad::total))
+                .filter(topic -> topic.total() > Math.max(1, whole.load().total() / ways) && !topic.isGroup())
                 .map(topic -> String.format(
                         Locale.ROOT,
                         "topic %s alone is %.0f%% of the load, and no cut can divide a topic; --isolate %1$s gives it a partition of its own",
-                        topic.topic(),
-                        100 * Math.min(1, topic.appendsPerSecond() / whole.appendsPerSecond())));
+                        topic.name(),
+                        100 * Math.min(1, topic.total() / whole.load().total())));
     }
 
     /**

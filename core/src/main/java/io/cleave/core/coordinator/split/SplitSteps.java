@@ -152,7 +152,7 @@ public final class SplitSteps {
                 .destination(
                         index.memberOf(split.source()),
                         List.of(),
-                        PartitionLoads.weight(child.load(), child.topics()),
+                        PartitionLoads.weight(loads.plannedFor(split, child).total(), child.topics()),
                         bytes)
                 .map(Member::incarnation)
                 .orElse(child.destination());

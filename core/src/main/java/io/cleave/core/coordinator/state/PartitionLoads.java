@@ -1,8 +1,9 @@
 package io.cleave.core.coordinator.state;
 
+import io.cleave.core.load.Load;
+import io.cleave.core.load.NamedLoad;
 import io.cleave.core.protocol.Control.Heartbeat;
 import io.cleave.core.protocol.Control.PartitionLoad;
-import io.cleave.core.protocol.Control.TopicLoad;
 import io.cleave.core.table.Child;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
@@ -19,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Each partition's last measured load. It outlives the owner that measured it, which is when it matters most. */
 public final class PartitionLoads {
-    private static final TopicLoad NO_TOPIC = new TopicLoad("", 0);
 
     /** Fewer topics say little about how densely they lie on the ring. */
     private static final int TOPICS_FOR_A_DENSITY = 1000;
@@ -28,6 +28,8 @@ public final class PartitionLoads {
 
     /** Partitions whose next report covers only the moments around a hand-over, and is passed over. */
     private final Set<Long> justChanged = new HashSet<>();
+
+    private final Map<Long, Load> planned = new HashMap<>();
 
     /** Sums over {@link #byPartition}. */
     private long measuredHeapBytes;
@@ -72,6 +74,7 @@ public final class PartitionLoads {
             }
         }
         fresh.forEach(this::put);
+        planned.keySet().removeIf(child -> before.busyWith(child) == null);
     }
 
     private void put(Partition partition, PartitionLoad load) {
@@ -85,7 +88,7 @@ public final class PartitionLoads {
             measuredTopics += sign * load.topics();
             measuredShare += sign * partition.range().share();
             measuredWeight += sign * weight(load);
-            measuredRate += sign * load.appendsPerSecond();
+            measuredRate += sign * load.load().appends();
         }
     }
 
@@ -101,9 +104,8 @@ public final class PartitionLoads {
                                         .partitionOf(fresh.range().first())
                                         .id(),
                                 child.topics()),
-                        child.load(),
-                        0,
-                        NO_TOPIC);
+                        plannedFor(split, child),
+                        NamedLoad.NONE);
             }
         }
         PartitionLoad lower = of(before.table().partitionOf(fresh.range().first()));
@@ -112,18 +114,40 @@ public final class PartitionLoads {
                 fresh.id(),
                 lower.topics() + upper.topics(),
                 lower.heapBytes() + upper.heapBytes(),
-                lower.appendsPerSecond() + upper.appendsPerSecond(),
-                0,
-                NO_TOPIC);
+                lower.load().plus(upper.load()),
+                NamedLoad.NONE);
     }
 
     public PartitionLoad of(Partition partition) {
         PartitionLoad load = byPartition.get(partition.id());
-        return load != null ? load : new PartitionLoad(partition.id(), 0, 0, 0, 0, NO_TOPIC);
+        return load != null ? load : new PartitionLoad(partition.id(), 0, 0, Load.NONE, NamedLoad.NONE);
     }
 
+    /** In appends a second, which is what waits during a failover and must be replayed. */
     public double rateOf(Partition partition) {
-        return of(partition).appendsPerSecond();
+        return of(partition).load().appends();
+    }
+
+    public double totalOf(Partition partition) {
+        return of(partition).load().total();
+    }
+
+    /** The table keeps only the children's appends, so the rest is remembered here until their cutover. */
+    public void planned(Split split, List<Load> ofChildren) {
+        for (int i = 0; i < ofChildren.size(); i++) {
+            planned.put(split.children().get(i).partition(), ofChildren.get(i));
+        }
+    }
+
+    /** Before its cutover. Of a split that an earlier lease holder planned, it has as large a share as of the appends. */
+    public Load plannedFor(Split split, Child child) {
+        PartitionLoad parent = byPartition.get(split.parent());
+        double appends = split.children().stream().mapToDouble(Child::load).sum();
+        double share =
+                appends > 0 ? child.load() / appends : 1.0 / split.children().size();
+        return planned.getOrDefault(
+                child.partition(),
+                parent == null ? Load.ofAppends(child.load()) : parent.load().times(share));
     }
 
     /** One that hasn't been measured counts as average. If it counted as idle, the lightest node would inherit them all. */
@@ -133,12 +157,12 @@ public final class PartitionLoads {
     }
 
     private static double weight(PartitionLoad load) {
-        return weight(load.appendsPerSecond(), load.topics());
+        return weight(load.load().total(), load.topics());
     }
 
-    /** In appends a second. Topics and the partition itself count a little, so that idle ones are spread too. */
-    public static double weight(double appendsPerSecond, long topics) {
-        return appendsPerSecond + topics / 100.0 + 1;
+    /** Beside the load's total, topics and the partition itself count a little, so that idle ones are spread too. */
+    public static double weight(double load, long topics) {
+        return load + topics / 100.0 + 1;
     }
 
     /** The memory that so many of a partition's topics take, going by their average. */
@@ -188,7 +212,7 @@ public final class PartitionLoads {
     public Partition busiest(Table table) {
         return Collections.max(
                 table.partitions(),
-                Comparator.comparingDouble(this::rateOf)
+                Comparator.comparingDouble(this::totalOf)
                         .thenComparingLong(partition -> of(partition).topics()));
     }
 

@@ -1,5 +1,7 @@
 package io.cleave.core.node.serve;
 
+import io.cleave.core.access.Scope;
+import io.cleave.core.access.TenantPrefixes;
 import io.cleave.core.access.Token;
 import io.cleave.core.topic.TopicMemory;
 import java.util.HashMap;
@@ -7,8 +9,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Shares out a node's memory for groups. A group belongs to the tenant whose token has the shortest prefix that matches its
- * id, or else to nobody. A tenant's groups must leave as much free as they hold, so others always find room.
+ * Shares out a node's memory for groups. A group belongs to a tenant, as {@link TenantPrefixes} says, or to nobody.
+ * A tenant's groups must leave as much free as they hold, so others always find room.
  */
 final class GroupMemory {
     /** Subscriptions are kept outside the topics' memory, and may take this fraction of its size. */
@@ -26,25 +28,14 @@ final class GroupMemory {
     private final long subscriptionLimitBytes;
     private final Use nobodys = new Use();
     private final Use all = new Use();
-    private final Map<String, Use> tenantsByPrefix = new HashMap<>();
-    private final int[] prefixLengths;
+    private final Map<String, Use> byTenant = new HashMap<>();
+    private final TenantPrefixes prefixes;
 
     /** It begins with no groups. */
     GroupMemory(TopicMemory memory, List<Token> tokens) {
         groupLimitBytes = memory.limitBytes() / GROUP_SHARE;
         subscriptionLimitBytes = memory.capacityBytes() / SUBSCRIPTION_SHARE;
-        for (Token token : tokens) {
-            List<String> prefixes = token.scope().groups();
-            if (!prefixes.contains("")) {
-                Use tenant = new Use();
-                prefixes.forEach(prefix -> tenantsByPrefix.putIfAbsent(prefix, tenant));
-            }
-        }
-        prefixLengths = tenantsByPrefix.keySet().stream()
-                .mapToInt(String::length)
-                .distinct()
-                .sorted()
-                .toArray();
+        prefixes = new TenantPrefixes(tokens, Scope::groups);
     }
 
     void add(String groupId, long heapBytes, long subscriptionBytes) {
@@ -79,12 +70,7 @@ final class GroupMemory {
     }
 
     private Use useOf(String groupId) {
-        for (int length : prefixLengths) {
-            Use tenant = length <= groupId.length() ? tenantsByPrefix.get(groupId.substring(0, length)) : null;
-            if (tenant != null) {
-                return tenant;
-            }
-        }
-        return nobodys;
+        String tenant = prefixes.tenantOf(groupId);
+        return tenant == null ? nobodys : byTenant.computeIfAbsent(tenant, absent -> new Use());
     }
 }

@@ -104,6 +104,7 @@ final class ItemRuntime<I extends RingItem, M> {
 
                     @Override
                     Boolean serve(Long item, LocalPartition local) {
+                        local.meter.groupAsked(item);
                         decision.accept(answerInTurn);
                         releaseAnswers();
                         return true;

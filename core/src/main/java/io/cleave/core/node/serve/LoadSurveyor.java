@@ -1,6 +1,9 @@
 package io.cleave.core.node.serve;
 
 import io.cleave.core.item.ItemMap;
+import io.cleave.core.load.Load;
+import io.cleave.core.load.LoadSample;
+import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.Address;
@@ -8,9 +11,8 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.topic.Topic;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /** Measures how a range's topics and load are spread, a stretch at a time so that appends don't wait for it. */
 public final class LoadSurveyor {
@@ -20,26 +22,30 @@ public final class LoadSurveyor {
     private final Address asker;
     private final Control.Survey survey;
     private final ItemMap topics;
-    private final long nowNanos;
+    private final LoadSample sample;
+    private final double sampledSeconds;
     private final long topicsPerSlice;
     private final double busyPerSecond;
     private final List<Control.Slice> slices = new ArrayList<>();
-    private final PriorityQueue<Control.TopicLoad> busiest =
-            new PriorityQueue<>(Comparator.comparingDouble(Control.TopicLoad::appendsPerSecond));
+    private final HeaviestItems busiest = new HeaviestItems(BUSIEST_KEPT);
+    private LoadSample.@Nullable Tally nextTally;
 
     private long next;
     private long sliceFirst;
     private long sliceTopics;
-    private double sliceLoad;
+    private Load sliceLoad = Load.NONE;
     private int visitsLeft;
 
-    public LoadSurveyor(Address asker, Control.Survey survey, ItemMap topics, double appendsPerSecond, long nowNanos) {
+    public LoadSurveyor(Address asker, Control.Survey survey, OwnerState state, Load lately, long nowNanos) {
         this.asker = asker;
         this.survey = survey;
-        this.topics = topics;
-        this.nowNanos = nowNanos;
+        topics = state.topics;
+        sample = state.sample;
+        long sampledSinceNanos =
+                Math.max(state.tenures.adoptedAtNanos(survey.range().first()), nowNanos - LoadSample.WINDOW_NANOS);
+        sampledSeconds = Math.max(1, (nowNanos - sampledSinceNanos) / 1e9);
         topicsPerSlice = 1 + topics.count(survey.range()) / SLICES;
-        busyPerSecond = Math.max(1, 4 * appendsPerSecond / SLICES);
+        busyPerSecond = Math.max(1, 4 * lately.total() / SLICES);
         next = survey.range().first();
         sliceFirst = next;
     }
@@ -51,6 +57,7 @@ public final class LoadSurveyor {
     /** Returns whether it has finished and answered. */
     public boolean step(int visits, Network network) {
         visitsLeft = visits;
+        nextTally = sample.firstFrom(next);
         long last = survey.range().last();
         long through = topics.scan(new HashRange(next, last), 0, (topic, stamp) -> visit(topic));
         if (through < last) {
@@ -60,44 +67,42 @@ public final class LoadSurveyor {
         if (slices.isEmpty() || slices.get(slices.size() - 1).range().last() < last) {
             endSlice(last);
         }
-        List<Control.TopicLoad> ranked = new ArrayList<>();
-        while (!busiest.isEmpty()) {
-            ranked.add(0, busiest.remove());
-        }
-        network.send(asker, new Control.Surveyed(survey.id(), slices, ranked));
+
+        network.send(asker, new Control.Surveyed(survey.id(), slices, busiest.named(topics)));
         return true;
     }
 
     private boolean visit(RingItem item) {
-        if (item instanceof Topic topic && !topic.isDeleted()) {
-            double load = topic.appendsPerSecond(nowNanos);
-            boolean busy = load >= busyPerSecond;
-            if (busy && sliceTopics > 0) {
-                endSlice(topic.hash() - 1);
-            }
-            sliceTopics++;
-            sliceLoad += load;
-            if (busy || sliceTopics >= topicsPerSlice) {
-                endSlice(topic.hash());
-            }
-            rank(topic, load);
+        Load load = loadAt(item.hash());
+        boolean busy = load.total() >= busyPerSecond;
+        if (busy && (sliceTopics > 0 || sliceLoad.total() > 0)) {
+            endSlice(item.hash() - 1);
+        }
+        sliceTopics += item instanceof Topic && !item.isDeleted() ? 1 : 0;
+        if (load.total() > 0) {
+            sliceLoad = sliceLoad.plus(load);
+            busiest.offer(new LoadSample.Share(item.hash(), load));
+        }
+        if (busy || sliceTopics >= topicsPerSlice) {
+            endSlice(item.hash());
         }
         return --visitsLeft > 0;
     }
 
-    private void rank(Topic topic, double load) {
-        if (load > (busiest.size() < BUSIEST_KEPT ? 0 : busiest.element().appendsPerSecond())) {
-            busiest.add(new Control.TopicLoad(topic.ref().label(), load));
-            if (busiest.size() > BUSIEST_KEPT) {
-                busiest.remove();
-            }
+    /** For hashes in rising order. */
+    private Load loadAt(long hash) {
+        if (nextTally != null && nextTally.hash() < hash) {
+            nextTally = sample.firstFrom(hash);
         }
+        return nextTally != null && nextTally.hash() == hash
+                ? nextTally.inWindow().times(1 / sampledSeconds)
+                : Load.NONE;
     }
 
     private void endSlice(long last) {
         slices.add(new Control.Slice(new HashRange(sliceFirst, last), sliceTopics, sliceLoad));
         sliceFirst = last + 1;
         sliceTopics = 0;
-        sliceLoad = 0;
+        sliceLoad = Load.NONE;
     }
 }

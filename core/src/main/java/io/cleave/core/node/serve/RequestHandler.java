@@ -172,7 +172,7 @@ public final class RequestHandler {
             store.writeWhole(topic);
         }
         long offset = topic.store(append, state.log, nowMillis);
-        local.meter.count(append, topic, nowNanos);
+        local.meter.appended(append);
         store.changed(topic);
         return new Appended(Outcome.OK, offset);
     }

@@ -1,5 +1,6 @@
 package io.cleave.core.node.state;
 
+import io.cleave.core.load.Delivery;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
 import io.cleave.core.ring.HashRange;
@@ -37,6 +38,9 @@ public interface Broker {
             long askedAtNanos,
             List<PartitionRef> partitions,
             Consumer<List<TopicStateResult>> answer);
+
+    /** Counts an answer to a fetch towards its topics' load. */
+    default void delivered(List<Delivery> deliveries) {}
 
     /** For this node's own topics. The orders must be well formed. */
     void manage(List<TopicOrder> orders, Consumer<List<TopicResult>> answer);

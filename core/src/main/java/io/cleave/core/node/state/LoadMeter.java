@@ -1,74 +1,83 @@
 package io.cleave.core.node.state;
 
-import io.cleave.core.item.ItemMap;
-import io.cleave.core.protocol.Control;
-import io.cleave.core.ring.PartitionRef;
-import io.cleave.core.table.Partition;
+import io.cleave.core.load.Delivery;
+import io.cleave.core.load.Load;
+import io.cleave.core.load.LoadSample;
 import io.cleave.core.topic.Append;
-import io.cleave.core.topic.Topic;
 
-/** One partition's traffic since it was last reported. */
+/** Counts one partition's load exactly, and offers each request to the node's {@link LoadSample}. */
 public final class LoadMeter {
-    private static final int ENOUGH_RECORDS = 1000;
+    private static final int ENOUGH_LOAD = 1000;
+    private static final Load GROUP_REQUEST = new Load(0, 0, 0, 0, 0, 1);
 
+    private final LoadSample sample;
     private long sinceNanos;
     private long records;
-    private long bytes;
-    private String busiest = "";
-    private int busiestPartition;
-    private long busiestHash;
-    private double busiestPerSecond;
-    /** Since it took the lead. A topic's own rate is an average, which lags a sudden rise. */
-    private long recordsOfBusiest;
+    private long batches;
+    private long bytesIn;
+    private long bytesOut;
+    private double reads;
+    private long groupRequests;
+    private Load last = Load.NONE;
 
-    private double lastPerSecond;
-
-    LoadMeter(long nowNanos) {
+    LoadMeter(LoadSample sample, long nowNanos) {
+        this.sample = sample;
         sinceNanos = nowNanos;
     }
 
-    public void count(Append append, Topic topic, long nowNanos) {
+    public void appended(Append append) {
+        int bytes = append.batch().remaining();
         records += append.records();
-        bytes += append.batch().remaining();
-        topic.countLoad(append.records(), nowNanos);
-        double perSecond = topic.appendsPerSecond(nowNanos);
-        if (perSecond > busiestPerSecond) {
-            busiestPerSecond = perSecond;
-            recordsOfBusiest = topic.hash() == busiestHash ? recordsOfBusiest : 0;
-            busiest = topic.name();
-            busiestPartition = topic.partition();
-            busiestHash = topic.hash();
+        batches++;
+        bytesIn += bytes;
+        if (sample.draws(Load.costOfAppend(append.records(), bytes))) {
+            sample.add(append.hash(), new Load(append.records(), 1, bytes, 0, 0, 0));
         }
-        recordsOfBusiest += topic.hash() == busiestHash ? append.records() : 0;
     }
 
-    /** Whether the rate since the last report is above this one, on enough records for that to be no accident. */
-    public boolean isSurelyAbove(double appendsPerSecond, long nowNanos) {
-        return records >= ENOUGH_RECORDS && records > appendsPerSecond * (nowNanos - sinceNanos) / 1e9;
+    public void delivered(Delivery delivery) {
+        bytesOut += delivery.bytes();
+        reads += delivery.reads();
+        if (sample.draws(delivery.load().total())) {
+            sample.add(delivery.hash(), delivery.load());
+        }
     }
 
-    public double appendsPerSecond() {
-        return lastPerSecond;
+    public void groupAsked(long hash) {
+        groupRequests++;
+        if (sample.draws(GROUP_REQUEST.total())) {
+            sample.add(hash, GROUP_REQUEST);
+        }
     }
 
-    public Control.PartitionLoad report(Partition partition, ItemMap topics, long nowNanos) {
-        double seconds = Math.max(1e-3, (nowNanos - sinceNanos) / 1e9);
-        lastPerSecond = records / seconds;
-        busiestPerSecond = Math.max(busiestPerSecond, recordsOfBusiest / seconds);
-        recordsOfBusiest = 0;
-        Control.PartitionLoad load = new Control.PartitionLoad(
-                partition.id(),
-                topics.count(partition.range()) - topics.tombstones(partition.range()),
-                topics.heapBytes(partition.range()),
-                lastPerSecond,
-                bytes / seconds,
-                new Control.TopicLoad(PartitionRef.label(busiest, busiestPartition), busiestPerSecond));
+    /** The load a second since the last report, or none while there has been too little for that to be no accident. */
+    public Load soFar(long nowNanos) {
+        Load counted = counted();
+        return Math.max(counted.total(), records) >= ENOUGH_LOAD ? counted.times(1 / seconds(nowNanos)) : Load.NONE;
+    }
+
+    public Load lastReported() {
+        return last;
+    }
+
+    public Load report(long nowNanos) {
+        last = counted().times(1 / seconds(nowNanos));
         sinceNanos = nowNanos;
         records = 0;
-        bytes = 0;
-        busiest = "";
-        busiestPartition = 0;
-        busiestPerSecond = 0;
-        return load;
+        batches = 0;
+        bytesIn = 0;
+        bytesOut = 0;
+        reads = 0;
+        groupRequests = 0;
+        return last;
+    }
+
+    private Load counted() {
+        return new Load(
+                (double) records, (double) batches, (double) bytesIn, (double) bytesOut, reads, (double) groupRequests);
+    }
+
+    private double seconds(long nowNanos) {
+        return Math.max(1e-3, (nowNanos - sinceNanos) / 1e9);
     }
 }

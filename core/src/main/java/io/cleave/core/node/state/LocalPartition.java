@@ -1,5 +1,6 @@
 package io.cleave.core.node.state;
 
+import io.cleave.core.load.LoadSample;
 import io.cleave.core.metrics.LatencyRecorder;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
@@ -21,10 +22,10 @@ public final class LocalPartition {
     private long adoptedAtEpoch = -1;
     private long epochBeganAtNanos;
 
-    LocalPartition(Incarnation self, Partition partition, long nowNanos) {
+    LocalPartition(Incarnation self, Partition partition, LoadSample sample, long nowNanos) {
         this.self = self;
         this.partition = partition;
-        meter = new LoadMeter(nowNanos);
+        meter = new LoadMeter(sample, nowNanos);
         epochBeganAtNanos = nowNanos;
     }
 

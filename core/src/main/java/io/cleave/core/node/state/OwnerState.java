@@ -1,7 +1,9 @@
 package io.cleave.core.node.state;
 
+import io.cleave.core.Clock;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.lifecycle.Losses;
+import io.cleave.core.load.LoadSample;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
@@ -18,6 +20,7 @@ public final class OwnerState {
     public final Incarnation self;
     public final OwnLog log;
     public final ItemMap topics = new ItemMap();
+    public final LoadSample sample = new LoadSample();
     public final TransferLog transfers;
     public final Tenures tenures = new Tenures(this);
 
@@ -32,6 +35,7 @@ public final class OwnerState {
     public OwnerState(Incarnation self, OwnLog log) {
         this.self = self;
         this.log = log;
+        
         transfers = new TransferLog(log);
     }
 
@@ -85,7 +89,8 @@ public final class OwnerState {
             if (partition.owner().equals(self) || partition.isGivenBy(self)) {
                 LocalPartition known = partitionOf(partition.range().first());
                 boolean same = known != null && known.partition().id() == partition.id();
-                LocalPartition local = known != null && same ? known : new LocalPartition(self, partition, nowNanos);
+                LocalPartition local =
+                        known != null && same ? known : new LocalPartition(self, partition, sample, nowNanos);
                 local.update(partition, nowNanos);
                 next.add(local);
             }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.core.coordinator.request.Cut;
+import io.cleave.core.load.Load;
 import io.cleave.core.protocol.Control.Slice;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.TopicNames;
@@ -18,7 +19,7 @@ class CutPlannerTest {
     void theCutSharesOutLoadRatherThanHashes() {
         CutPlanner planner = planner(40, 10, 20, 10, 10, 10);
         List<Slice> pieces = planner.pieces(new Cut.ByLoad(2));
-        assertThat(pieces).map(Slice::appendsPerSecond).containsExactly(50.0, 50.0);
+        assertThat(pieces).map(piece -> piece.load().total()).containsExactly(50.0, 50.0);
         assertThat(planner.staying(pieces).topics())
                 .as("a tie keeps the most topics in place")
                 .isEqualTo(400);
@@ -28,8 +29,8 @@ class CutPlannerTest {
     void oneVeryBusySliceDoesNotSkewTheRest() {
         CutPlanner planner = planner(10, 600, 10, 10, 10, 10);
         List<Slice> pieces = planner.pieces(new Cut.ByLoad(4));
-        assertThat(pieces).map(Slice::appendsPerSecond).containsExactly(10.0, 600.0, 20.0, 20.0);
-        assertThat(planner.staying(pieces).appendsPerSecond()).isEqualTo(20);
+        assertThat(pieces).map(piece -> piece.load().total()).containsExactly(10.0, 600.0, 20.0, 20.0);
+        assertThat(planner.staying(pieces).load().total()).isEqualTo(20);
     }
 
     @Test
@@ -42,7 +43,7 @@ class CutPlannerTest {
     @Test
     void anEmptyPartitionIsCutByWidthEvenIfItIsTheWholeRing() {
         List<Slice> pieces =
-                new CutPlanner(HashRange.ALL, List.of(new Slice(HashRange.ALL, 0, 0))).pieces(new Cut.ByLoad(2));
+                new CutPlanner(HashRange.ALL, List.of(new Slice(HashRange.ALL, 0, Load.NONE))).pieces(new Cut.ByLoad(2));
         assertThat(pieces)
                 .map(Slice::range)
                 .containsExactly(new HashRange(Long.MIN_VALUE, -1), new HashRange(0, Long.MAX_VALUE));
@@ -61,7 +62,7 @@ class CutPlannerTest {
     @Test
     void anIsolatedTopicGetsARangeOfItsOwn() {
         long hash = TopicNames.hash("orders");
-        CutPlanner planner = new CutPlanner(HashRange.ALL, List.of(new Slice(HashRange.ALL, 500, 100)));
+        CutPlanner planner = new CutPlanner(HashRange.ALL, List.of(new Slice(HashRange.ALL, 500, Load.ofAppends(100))));
         assertThat(planner.pieces(new Cut.Isolating("orders")))
                 .map(Slice::range)
                 .hasSize(3)
@@ -71,7 +72,7 @@ class CutPlannerTest {
     @Test
     void aRangeOfOneHashCannotBeSplit() {
         HashRange one = new HashRange(7, 7);
-        assertThatThrownBy(() -> new CutPlanner(one, List.of(new Slice(one, 1, 9000))).pieces(new Cut.ByLoad(2)))
+        assertThatThrownBy(() -> new CutPlanner(one, List.of(new Slice(one, 1, Load.ofAppends(9000)))).pieces(new Cut.ByLoad(2)))
                 .hasMessageContaining("move it instead");
     }
 
@@ -79,7 +80,7 @@ class CutPlannerTest {
         return new CutPlanner(
                 RANGE,
                 IntStream.range(0, loads.length)
-                        .mapToObj(i -> new Slice(new HashRange(10L * i, 10L * i + 9), 100, loads[i]))
+                        .mapToObj(i -> new Slice(new HashRange(10L * i, 10L * i + 9), 100, Load.ofAppends(loads[i])))
                         .toList());
     }
 }

@@ -2,9 +2,11 @@ package io.cleave.server.kafka.fetch;
 
 import io.cleave.common.CheckTags;
 import io.cleave.common.Tags;
+import io.cleave.core.load.Delivery;
 import io.cleave.core.topic.TopicView;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RequestMetrics;
+import java.util.ArrayList;
 import java.util.Collection;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -24,7 +26,9 @@ record PollReport(FetchApi api, KafkaRequest request, Session session, FetchMode
     void send(Collection<PollResult> findings, boolean whole) {
         boolean redirected = findings.stream().anyMatch(PollResult::isElsewhere)
                 && api.ringUpdates().attach(request, response);
+        List<Delivery> deliveries = new ArrayList<>(findings.size());
         for (PollResult finding : findings) {
+            deliveries.add(finding.delivery());
             finding.cursor().reported(finding);
             if (mode != FetchMode.LIVE) {
                 finding.findStart(api.lowWatermarks());
@@ -44,6 +48,9 @@ record PollReport(FetchApi api, KafkaRequest request, Session session, FetchMode
             response.unknownTaggedFields().add(new RawTaggedField(Tags.PARTIAL_FETCH, new byte[0]));
         }
         request.answer(FetchMessages.groupedByTopic(response));
+        if (!deliveries.isEmpty()) {
+            api.broker().delivered(deliveries);
+        }
     }
 
     private PartitionData describe(PollResult finding) {

@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.fetch;
 
+import io.cleave.core.load.Delivery;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.topic.StoredBatch;
@@ -86,6 +87,10 @@ final class PollResult {
 
     boolean isElsewhere() {
         return error == Errors.NOT_LEADER_OR_FOLLOWER;
+    }
+
+    Delivery delivery() {
+        return new Delivery(cursor.hash(), records.sizeInBytes());
     }
 
     boolean hasRecords() {
