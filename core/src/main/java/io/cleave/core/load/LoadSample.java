@@ -9,7 +9,6 @@ import java.util.NavigableMap;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,18 +49,19 @@ public final class LoadSample {
 
     private record Draw(Tally tally, Load load, long atNanos) {}
 
-    
     private final SplittableRandom random = new SplittableRandom(0);
     private final NavigableMap<Long, Tally> tallies = new TreeMap<>();
     private final Queue<Draw> draws = new ArrayDeque<>();
     private final List<Tally> drawnInPeriod = new ArrayList<>();
     private int drawsInPeriod;
-private long nowNanos;
+    private long nowNanos;
 
     /** A request that costs this much or more is always drawn. */
     private double sureCost;
 
-    public void tick(long nanos) { nowNanos = nanos; }
+    public void tick(long nanos) {
+        nowNanos = nanos;
+    }
 
     /** Whether a request of this cost is to be {@link #add}ed. */
     public boolean draws(double cost) {
@@ -78,7 +78,7 @@ private long nowNanos;
         tally.inPeriod = tally.inPeriod == null ? load : tally.inPeriod.plus(load);
         tally.inWindow = tally.inWindow.plus(load);
         tally.draws++;
-        
+
         draws.add(new Draw(tally, load, nowNanos));
         forgetOldDraws();
         if (++drawsInPeriod > DRAWS_PER_SECOND && drawsInPeriod % DRAWS_PER_HALVING == 0) {

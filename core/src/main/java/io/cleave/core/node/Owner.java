@@ -134,7 +134,7 @@ public final class Owner implements Logs.Listener {
     public long step() {
         long now = environment.clock().nanos();
         state.sample.tick(now);
-long wakeAt = Math.min(destination.step(handler::reconsiderHeld), handler.serveHeld());
+        long wakeAt = Math.min(destination.step(handler::reconsiderHeld), handler.serveHeld());
         if (!surveyors.isEmpty() && surveyors.element().step(4 * settings.chunkTopics(), environment.network())) {
             surveyors.remove();
         }

@@ -1,6 +1,5 @@
 package io.cleave.core.node.state;
 
-import io.cleave.core.Clock;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.load.LoadSample;
@@ -35,7 +34,7 @@ public final class OwnerState {
     public OwnerState(Incarnation self, OwnLog log) {
         this.self = self;
         this.log = log;
-        
+
         transfers = new TransferLog(log);
     }
 

@@ -42,8 +42,8 @@ class CutPlannerTest {
 
     @Test
     void anEmptyPartitionIsCutByWidthEvenIfItIsTheWholeRing() {
-        List<Slice> pieces =
-                new CutPlanner(HashRange.ALL, List.of(new Slice(HashRange.ALL, 0, Load.NONE))).pieces(new Cut.ByLoad(2));
+        List<Slice> pieces = new CutPlanner(HashRange.ALL, List.of(new Slice(HashRange.ALL, 0, Load.NONE)))
+                .pieces(new Cut.ByLoad(2));
         assertThat(pieces)
                 .map(Slice::range)
                 .containsExactly(new HashRange(Long.MIN_VALUE, -1), new HashRange(0, Long.MAX_VALUE));
@@ -72,7 +72,8 @@ class CutPlannerTest {
     @Test
     void aRangeOfOneHashCannotBeSplit() {
         HashRange one = new HashRange(7, 7);
-        assertThatThrownBy(() -> new CutPlanner(one, List.of(new Slice(one, 1, Load.ofAppends(9000)))).pieces(new Cut.ByLoad(2)))
+        assertThatThrownBy(() ->
+                        new CutPlanner(one, List.of(new Slice(one, 1, Load.ofAppends(9000)))).pieces(new Cut.ByLoad(2)))
                 .hasMessageContaining("move it instead");
     }
 
