@@ -68,18 +68,22 @@ public final class LoadSample {
         return random.nextDouble() * sureCost < cost;
     }
 
-    /** It also stands for those like it that weren't drawn. */
-    public void add(long hash, Load request) {
+    /**
+     * It also stands for those like it that weren't drawn.
+     *
+     * @param trust the share of it that counts in the window, from which cuts are chosen
+     */
+    public void add(long hash, Load request, double trust) {
         Load load = request.times(Math.max(1, sureCost / request.total()));
         Tally tally = tallies.computeIfAbsent(hash, Tally::new);
         if (tally.inPeriod == null) {
             drawnInPeriod.add(tally);
         }
         tally.inPeriod = tally.inPeriod == null ? load : tally.inPeriod.plus(load);
-        tally.inWindow = tally.inWindow.plus(load);
+        tally.inWindow = tally.inWindow.plus(load.times(trust));
         tally.draws++;
 
-        draws.add(new Draw(tally, load, nowNanos));
+        draws.add(new Draw(tally, load.times(trust), nowNanos));
         forgetOldDraws();
         if (++drawsInPeriod > DRAWS_PER_SECOND && drawsInPeriod % DRAWS_PER_HALVING == 0) {
             sureCost = 2 * Math.max(sureCost, 1);

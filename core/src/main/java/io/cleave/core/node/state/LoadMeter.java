@@ -10,6 +10,9 @@ public final class LoadMeter {
     private static final int ENOUGH_LOAD = 1000;
     private static final Load GROUP_REQUEST = new Load(0, 0, 0, 0, 0, 1);
 
+    /** One huge request is no rate, and mustn't decide a cut. It counts for at most so many times the costliest of late. */
+    private static final int MAX_SURPRISE = 4;
+
     private final LoadSample sample;
     private long sinceNanos;
     private long records;
@@ -18,6 +21,7 @@ public final class LoadMeter {
     private long bytesOut;
     private double reads;
     private long groupRequests;
+    private double costliestOfLate = 1;
     private Load last = Load.NONE;
 
     LoadMeter(LoadSample sample, long nowNanos) {
@@ -31,7 +35,7 @@ public final class LoadMeter {
         batches++;
         bytesIn += bytes;
         if (sample.draws(Load.costOfAppend(append.records(), bytes))) {
-            sample.add(append.hash(), new Load(append.records(), 1, bytes, 0, 0, 0));
+            drawn(append.hash(), new Load(append.records(), 1, bytes, 0, 0, 0));
         }
     }
 
@@ -39,14 +43,14 @@ public final class LoadMeter {
         bytesOut += delivery.bytes();
         reads += delivery.reads();
         if (sample.draws(delivery.load().total())) {
-            sample.add(delivery.hash(), delivery.load());
+            drawn(delivery.hash(), delivery.load());
         }
     }
 
     public void groupAsked(long hash) {
         groupRequests++;
         if (sample.draws(GROUP_REQUEST.total())) {
-            sample.add(hash, GROUP_REQUEST);
+            drawn(hash, GROUP_REQUEST);
         }
     }
 
@@ -69,7 +73,14 @@ public final class LoadMeter {
         bytesOut = 0;
         reads = 0;
         groupRequests = 0;
+        costliestOfLate = Math.max(1, costliestOfLate / 2);
         return last;
+    }
+
+    private void drawn(long hash, Load request) {
+        double believed = Math.min(request.total(), MAX_SURPRISE * costliestOfLate);
+        costliestOfLate = Math.max(costliestOfLate, believed);
+        sample.add(hash, request, believed / request.total());
     }
 
     private Load counted() {
