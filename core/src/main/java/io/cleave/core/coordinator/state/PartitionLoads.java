@@ -95,7 +95,7 @@ public final class PartitionLoads {
     private PartitionLoad estimate(Partition fresh, TableIndex before) {
         Split split = before.busyWith(fresh.id());
         for (Child child : split == null ? List.<Child>of() : split.children()) {
-            if (child.partition() == fresh.id()) {
+            if (split != null && child.partition() == fresh.id()) {
                 return new PartitionLoad(
                         fresh.id(),
                         child.topics(),
