@@ -37,7 +37,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [An idempotent Sarama or kafkajs producer could never write again to a topic that had forgotten it](bugs/forgotten-sarama-and-kafkajs-fail.md) | fixed |
 | [A fork that was refused took over the original's ensemble after its next election](bugs/fork-takes-ensemble.md) | fixed |
 | [Late changes are ordered less well during an upgrade from 5ad369d](bugs/late-changes-during-upgrade.md) | partly fixed |
-| [A gateway's held change that nobody repeated acts after a restart of all nodes](bugs/unrepeated-change-outlasts-restart.md) | open |
+| [A gateway's held change that nobody repeated acts after a restart of all nodes](bugs/unrepeated-change-outlasts-restart.md) | fixed |
 | [A healthy admin client that sets a value back can have its connection closed](bugs/healthy-edit-refused.md) | partly fixed |
 | [After a topic is created again, kafkajs's first commit for it is refused and not repeated](bugs/kafkajs-commit-dropped.md) | partly fixed |
 | [A topic's own retention stops while the disks are full](bugs/full-disks-stop-topic-retention.md) | settled |

@@ -72,7 +72,7 @@ and the exception for a client's own connection. It passed without a group's log
 ## What is left
 
 - A change that [nobody repeated](bugs/late-request-without-a-trace.md).
-- [One sign has gone](bugs/unrepeated-change-outlasts-restart.md). A gateway's edit or deletion of records used to be refused if all nodes had been down since its connection began, because they had forgotten its repeats.
+- [One sign went, and was put back](bugs/unrepeated-change-outlasts-restart.md). A gateway's edit or deletion of records used to be refused if all nodes had been down since its connection began, because they had forgotten its repeats.
   That also stopped one that nobody had repeated, and cost every healthy client an error.
 - A healthy client that empties a partition while it is being moved, and again afterwards over a connection that it already had, is refused once. Those are the same bytes as a repeat at a source with an old table.
 - A group with more than 128 connections that commit without being members keeps only that the others have committed. A late commit among those can then raise an offset, but not lower one.

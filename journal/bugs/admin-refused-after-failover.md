@@ -12,7 +12,7 @@ Known issue: After a node has been evicted and has come back, it refuses changes
 
 **What it costs.** librdkafka may log the disconnection, or pass it to an error callback.
 
-A gateway's clients used to be refused too, after a restart of all nodes. That ended with [the record at the owner](../ordering-at-the-owner.md).
+A gateway's clients are refused in the same way [after a restart of all nodes](unrepeated-change-outlasts-restart.md).
 
 **Why the rest is open.** In one run a client sends a short retention to a node that is cut off, gives up, and an operator sets a long one elsewhere. The cut ends, and the request arrives ahead of its hang-up.
 In the other the client is idle through the same cut and the same edit, and then sends the same request. No server has seen a difference, so nothing that the others could tell the returning node would help.

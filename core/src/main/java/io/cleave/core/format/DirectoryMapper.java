@@ -68,6 +68,10 @@ final class DirectoryMapper {
             proto.getReadEndsBuilder()
                     .setId(readEnds.id())
                     .addAllPartitions(map(readEnds.partitions(), DirectoryMapper::toProto));
+        } else if (directory instanceof Directory.AskUptime question) {
+            proto.getAskUptimeBuilder().setAskerLog(question.askerLog());
+        } else if (directory instanceof Directory.Uptime uptime) {
+            proto.getUptimeBuilder().setAskerLog(uptime.askerLog()).setNanos(uptime.nanos());
         } else if (directory instanceof Directory.Told told) {
             proto.getToldBuilder().setId(told.id());
         } else if (directory instanceof Directory.Heard heard) {
@@ -141,6 +145,10 @@ final class DirectoryMapper {
             case ENDS ->
                 new Directory.Ends(
                         proto.getEnds().getId(), List.copyOf(proto.getEnds().getOffsetsList()));
+            case ASK_UPTIME -> new Directory.AskUptime(proto.getAskUptime().getAskerLog());
+            case UPTIME ->
+                new Directory.Uptime(
+                        proto.getUptime().getAskerLog(), proto.getUptime().getNanos());
             case TOLD -> new Directory.Told(proto.getTold().getId());
             case HEARD ->
                 new Directory.Heard(

@@ -227,6 +227,10 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
 
         } else if (message instanceof Directory.Managed answer && current != null) {
             current.topics.driver.receive(answer);
+        } else if (message instanceof Directory.AskUptime question && current != null) {
+            current.uptime.receive(from, question);
+        } else if (message instanceof Directory.Uptime answer && current != null) {
+            current.uptime.receive(answer);
         } else if (message instanceof Directory.ListTopics question) {
             if (current == null) {
                 environment.network().send(from, question.refusal());

@@ -15,8 +15,10 @@ import io.cleave.core.node.serve.LoadSurveyor;
 import io.cleave.core.node.serve.NameScanner;
 import io.cleave.core.node.serve.RequestHandler;
 import io.cleave.core.node.serve.TopicOrderHandler;
+import io.cleave.core.node.serve.TopicOrdering;
 import io.cleave.core.node.serve.TopicStore;
 import io.cleave.core.node.serve.TopicTrimmer;
+import io.cleave.core.node.state.ClusterUptime;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
@@ -49,6 +51,7 @@ public final class Owner implements Logs.Listener {
     final NameScanner names;
     final LogFollower follower;
     final TopicQuotas quotas;
+    final ClusterUptime uptime;
     private final NodeEnvironment environment;
     private final NodeSettings settings;
     private final Checkpointer checkpointer;
@@ -79,9 +82,11 @@ public final class Owner implements Logs.Listener {
         quotas = new TopicQuotas(self, state.topics, state::servedRanges, environment.network(), environment.clock());
         TopicStore store = new TopicStore(state, environment, settings.memory(), quotas, checkpointer::cutEntry);
         handler = new RequestHandler(state, environment, settings.memory(), waiting, store, latencies);
-        topics = new TopicOrderHandler(state, environment, handler, store);
+        uptime = new ClusterUptime(state, environment);
+        TopicOrdering ordering = new TopicOrdering(state, store, uptime, environment.clock());
+        topics = new TopicOrderHandler(state, environment, handler, store, ordering);
         groups = new GroupRequestHandler(state, environment, settings.memory(), waiting, checkpointer::cutEntry);
-        trimmer = new TopicTrimmer(state, handler, store, environment.clock());
+        trimmer = new TopicTrimmer(state, handler, store, ordering, environment.clock());
         names = new NameScanner(state, environment, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
         replayCache = new ReplayCache(environment, this::rangesToReplay);
@@ -143,7 +148,7 @@ public final class Owner implements Logs.Listener {
         trimmer.step();
         wakeAt = Math.min(wakeAt, Math.min(groups.step(), topics.step()));
         wakeAt = Math.min(wakeAt, follower.step(now));
-        wakeAt = Math.min(wakeAt, quotas.step());
+        wakeAt = Math.min(wakeAt, Math.min(quotas.step(), uptime.step(now)));
         if (checkpointer.dueAtNanos() <= now) {
             state.log.writeAfter(now);
         }

@@ -58,6 +58,18 @@ public record LateRule(ChangeRecord record, Tenure tenure, Attempt attempt, Send
         return hasGoneOn && (effect == Effect.DESTROYS || hasHadAnEvent());
     }
 
+    /**
+     * Whether it is an edit or a deletion of records that may have been sent to a gateway before a restart of all nodes.
+     *
+     * @param upSinceNanos since when some node is known to have always been up
+     */
+    public boolean hasOutlastedAllNodes(Change change, Effect effect, long upSinceNanos) {
+        return (change.kind() == Kind.EDIT || change.kind() == Kind.TRIM)
+                && effect != Effect.NONE
+                && attempt.connection().route() == Route.GATEWAY
+                && mayFollow(upSinceNanos);
+    }
+
     /** Whether its client is known to have asked for the same since. Unlike {@link #isLate}, it gives the benefit of a doubt. */
     public boolean wasRepeated(Change change) {
         return record.entries().stream()

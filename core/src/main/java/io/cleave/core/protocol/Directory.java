@@ -29,6 +29,11 @@ public sealed interface Directory extends Message {
     /** @param liveNodes a hash of the incarnations that the answering node takes to be live */
     record Heard(long id, int node, long liveNodes) implements Directory {}
 
+    /** Asks an older incarnation for how long some node has always been up. */
+    record AskUptime(long askerLog) implements Directory {}
+
+    record Uptime(long askerLog, long nanos) implements Directory {}
+
     /** A member's heartbeat, from the node that its group has left. */
     record PassedHeartbeat(long id, String group, String member, int generation) implements Directory {}
 

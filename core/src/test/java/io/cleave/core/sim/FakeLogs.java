@@ -179,8 +179,11 @@ final class FakeLogs implements LogLayer {
                     return remotely(host, life, bytes::clone);
                 }
                 if (entry < log(logId).replayFrom && entry >= earlyStarts.getOrDefault(logId, Long.MAX_VALUE)) {
-                    return remotely(host, life, () -> entry)
-                            .thenCompose(gone -> CompletableFuture.failedFuture(new Expired(logId, gone)));
+                    // Only in bad weather does expiry overtake a reader that began at a lagging end.
+                    return wire.background().equals(BackgroundFaults.FAIR)
+                            ? remotely(host, life, bytes::clone)
+                            : remotely(host, life, () -> entry)
+                                    .thenCompose(gone -> CompletableFuture.failedFuture(new Expired(logId, gone)));
                 }
                 world.require(
                         entry >= log(logId).replayFrom,

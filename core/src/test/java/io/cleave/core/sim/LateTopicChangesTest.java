@@ -11,7 +11,6 @@ import static io.cleave.core.sim.StockScript.play;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorRequest;
-import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.ordering.ClientConnection;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
@@ -73,7 +72,7 @@ class LateTopicChangesTest {
             StockConnection older = s.gateway(1, ONE);
             List<StockConnection> held = List.of(s.gateway(1, ONE), s.gateway(2, ONE));
             assertThat(List.of(1, 2, 1, 2)).allMatch(days -> s.edit(older, days) == SERVED);
-            s.restartEverything();
+            s.restartOneByOne();
 
             assertThat(held).allMatch(each -> s.edit(each, 1) == REFUSED);
             assertThat(s.edit(s.gateway(2, ONE), 1)).isEqualTo(SERVED);
@@ -271,7 +270,7 @@ class LateTopicChangesTest {
             s.append(0);
             s.scenario.ask(new OperatorRequest.RaiseFormatLevel(FormatLevel.SECOND, "operator"));
             assertThat(s.scenario.table().formatLevel()).isEqualTo(FormatLevel.SECOND);
-            s.restartEverything();
+            s.failOver(TOPICS_HASH);
 
             assertThat(s.trimAll(held)).isEqualTo(REFUSED);
         });
@@ -333,14 +332,25 @@ class LateTopicChangesTest {
     @Test
     void aRestartOfAllNodesStopsAGatewaysChangeThatNobodyRepeated() {
         play(s -> {
-            StockConnection held = s.gateway(1, ONE);
+            StockConnection trimmer = s.gateway(1, ONE);
+            StockConnection editor = s.gateway(1, ONE);
             s.append(0);
             s.restartEverything();
-            StockConnection.Answer answer = s.trimAll(held);
 
-            KnownBug.stillShows(
-                    "unrepeated-change-outlasts-restart",
-                    () -> assertThat(answer).isEqualTo(REFUSED));
+            assertThat(s.trimAll(trimmer)).isEqualTo(REFUSED);
+            assertThat(s.edit(editor, 1)).isEqualTo(REFUSED);
+            assertThat(s.trimAll(s.gateway(1, ONE))).isEqualTo(SERVED);
+        });
+    }
+
+    @Test
+    void aRestartOfOneNodeAfterAnotherCostsAGatewaysHealthyClientNothing() {
+        play(s -> {
+            StockConnection healthy = s.gateway(1, ONE);
+            s.append(0);
+            s.restartOneByOne();
+
+            assertThat(List.of(s.trimAll(healthy), s.edit(healthy, 1))).containsOnly(SERVED);
         });
     }
 }

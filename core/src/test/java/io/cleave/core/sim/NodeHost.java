@@ -13,6 +13,7 @@ import io.cleave.core.relay.Relaying;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.TopicStateResult;
@@ -78,6 +79,10 @@ public final class NodeHost extends FollowingHost {
 
     boolean isServing() {
         return isRunning() && node.isWritable();
+    }
+
+    Optional<Incarnation> incarnation() {
+        return isRunning() ? node.incarnation() : Optional.empty();
     }
 
     /** A client's request, which arrives after a while unless this life of the process is over by then. */

@@ -143,6 +143,19 @@ final class StockScript {
         scenario.awaitRest();
     }
 
+    void restartOneByOne() {
+        for (NodeHost host : scenario.cluster.nodes) {
+            long before = scenario.table().version();
+            host.crash();
+            host.start();
+            scenario.await(
+                    "the node has joined again",
+                    () -> scenario.table().members().stream()
+                            .anyMatch(member -> member.incarnation().joinedAt() > before));
+            scenario.awaitRest();
+        }
+    }
+
     void restartEverything() {
         long before = scenario.table().version();
         scenario.cluster.restartEverything();

@@ -9,6 +9,7 @@ import io.cleave.core.group.OffsetKey;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.sim.StockConnection.Answer;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.settings.TopicSetting;
 import java.io.IOException;
@@ -27,7 +28,7 @@ class StockSimulationTest {
     private final Map<ImpatientAdmin.Work, Integer> refusals = new ConcurrentHashMap<>();
 
     @Test
-    void aHeldChangeThatWasRepeatedDoesNothingAndAClientWithOneConnectionIsNeverRefused() throws IOException {
+    void aHeldChangeThatWasRepeatedDoesNothingAndAClientWithOneConnectionIsServed() throws IOException {
         runAll(300, false);
     }
 
@@ -53,12 +54,14 @@ class StockSimulationTest {
         Cluster cluster = new Cluster(
                 world, ClusterShape.draw(world).foundedAt(atFirstLevel ? FormatLevel.FIRST : FormatLevel.newest()));
         cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
+        // Dates are known only to within a message's delay, so the nodes must be older than a connection by more.
+        world.runFor(15 * SECOND);
         List<ImpatientAdmin> admins = new ArrayList<>();
         for (ImpatientAdmin.Work work : ImpatientAdmin.Work.values()) {
             admins.add(new ImpatientAdmin(cluster, work, work + "/" + seed));
         }
         if (!atFirstLevel) {
-            stayHealthy(StockConnection.toGateway(cluster, 1, HEALTHY_CLIENT), world, seed);
+            connectHealthily(running(cluster), cluster, world, seed);
         }
 
         cluster.traffic.touchAll();
@@ -82,15 +85,36 @@ class StockSimulationTest {
         }
     }
 
-    /** It sets values back and forth, on a topic that another client edits too. */
-    private static void stayHealthy(StockConnection connection, World world, long seed) {
+    private static void connectHealthily(List<Incarnation> witnesses, Cluster cluster, World world, long seed) {
+        stayHealthy(StockConnection.toGateway(cluster, 1, HEALTHY_CLIENT), witnesses, cluster, world, seed);
+    }
+
+    private static List<Incarnation> running(Cluster cluster) {
+        return cluster.nodes.stream()
+                .flatMap(node -> node.incarnation().stream())
+                .filter(cluster.store.table()::isLive)
+                .toList();
+    }
+
+    /** It sets values back and forth, on a topic that another client edits too. It may be refused only once all witnesses have gone. */
+    private static void stayHealthy(
+            StockConnection connection, List<Incarnation> witnesses, Cluster cluster, World world, long seed) {
         String own = "healthy/" + seed;
         long value = 1000L + world.random.nextInt(2);
+        int call = world.random.nextInt(4);
+        boolean isEditOrTrim = call == 1 || call == 2;
         Consumer<Answer> next = answer -> {
-            world.require(answer != Answer.REFUSED, () -> "a healthy client was refused");
-            world.after(world.between(MS, 300 * MS), () -> stayHealthy(connection, world, seed));
+            if (answer == Answer.REFUSED) {
+                world.require(
+                        isEditOrTrim && witnesses.stream().noneMatch(cluster.store.table()::isLive),
+                        () -> "a healthy client was refused");
+                connectHealthily(List.of(), cluster, world, seed);
+            } else {
+                world.after(
+                        world.between(MS, 300 * MS), () -> stayHealthy(connection, witnesses, cluster, world, seed));
+            }
         };
-        switch (world.random.nextInt(4)) {
+        switch (call) {
             case 0 -> connection.create(own, 1, next);
             case 1 ->
                 connection.edit(ImpatientAdmin.Work.EDITS + "/" + seed, TopicSetting.MAX_MESSAGE_BYTES, value, next);

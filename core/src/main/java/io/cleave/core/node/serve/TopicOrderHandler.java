@@ -41,13 +41,18 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     private final TopicOrdering ordering;
     private final Tickets tickets = new Tickets();
 
-    public TopicOrderHandler(OwnerState state, NodeEnvironment environment, RequestHandler handler, TopicStore store) {
+    public TopicOrderHandler(
+            OwnerState state,
+            NodeEnvironment environment,
+            RequestHandler handler,
+            TopicStore store,
+            TopicOrdering ordering) {
         this.state = state;
         this.environment = environment;
         this.handler = handler;
         this.store = store;
         tokens = new CreationTokens(environment.random());
-        ordering = new TopicOrdering(state, store, environment.clock());
+        this.ordering = ordering;
         lossSweep = new LossSweep(state, this::reconcile);
         driver = new PartitionDriver(this, environment.network(), environment.clock(), environment.random());
     }

@@ -1,6 +1,7 @@
 package io.cleave.core.node.serve;
 
 import io.cleave.core.Clock;
+import io.cleave.core.node.state.ClusterUptime;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ordering.Asker;
 import io.cleave.core.ordering.Attempt;
@@ -34,17 +35,19 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts clients' changes to topics before the {@link LateRule}, and notes those that pass with the topic or its tombstone. */
-final class TopicOrdering {
+public final class TopicOrdering {
     /** In place of an edit's value. No setting can have it. */
     private static final long REMOVED = Long.MIN_VALUE;
 
     private final OwnerState state;
     private final TopicStore store;
+    private final ClusterUptime uptime;
     private final Clock clock;
 
-    TopicOrdering(OwnerState state, TopicStore store, Clock clock) {
+    public TopicOrdering(OwnerState state, TopicStore store, ClusterUptime uptime, Clock clock) {
         this.state = state;
         this.store = store;
+        this.uptime = uptime;
         this.clock = clock;
     }
 
@@ -65,8 +68,9 @@ final class TopicOrdering {
         LateRule rule = ruleFor(order.partition().hash(), attempt, LateRule.Sender.TO_ANY_NODE);
         List<Change> changes =
                 asker.purpose() == Kind.EDIT ? changesIn(order.edit()) : List.of(Change.of(asker.purpose()));
-        if (changes.stream().anyMatch(change -> rule.isLate(change, effect))) {
-            return TopicResult.of(Outcome.LATE);
+        Outcome verdict = verdictOn(changes, effect, rule);
+        if (verdict != Outcome.OK) {
+            return TopicResult.of(verdict);
         }
         List<Entry> entries = changes.stream()
                 .map(change -> isDated
@@ -89,8 +93,10 @@ final class TopicOrdering {
         LateRule rule = ruleFor(deletion.partition().hash(), attempt, LateRule.Sender.TO_OWNER);
         Change trim = Change.of(Kind.TRIM);
         Effect effect = deletion.isToTheEnd() ? Effect.DESTROYS : Effect.FOR_ONE_LIFE;
-        if (topic != null && topic.hasRecordsToDeleteBefore(deletion.beforeOffset()) && rule.isLate(trim, effect)) {
-            return new TopicStateResult(Outcome.LATE, null);
+        boolean acts = topic != null && topic.hasRecordsToDeleteBefore(deletion.beforeOffset());
+        Outcome verdict = verdictOn(List.of(trim), acts ? effect : Effect.NONE, rule);
+        if (verdict != Outcome.OK) {
+            return new TopicStateResult(verdict, null);
         }
         Entry entry = rule.record().entryFor(trim, attempt, rule.tenure());
         boolean isMissing =
@@ -115,6 +121,17 @@ final class TopicOrdering {
         long endedAt = topic.hasChanges() ? store.recordAt(topic.hash()).lastDateOf(Kind.ENDED) : Tenure.NEVER;
         long endedBy = Math.max(endedAt, state.tenures.unrecordedDeletionsUntilNanos(topic.hash()));
         return endedBy == Tenure.NEVER ? result : result.with(new OwnerClock(0, 0, endedBy));
+    }
+
+    /** An owner that can't tell yet has the gateway ask again. */
+    private Outcome verdictOn(List<Change> changes, Effect effect, LateRule rule) {
+        if (changes.stream().anyMatch(change -> rule.isLate(change, effect))) {
+            return Outcome.LATE;
+        }
+        if (changes.stream().noneMatch(change -> rule.hasOutlastedAllNodes(change, effect, uptime.sinceNanos()))) {
+            return Outcome.OK;
+        }
+        return uptime.isSettled() ? Outcome.LATE : Outcome.NOT_OWNER;
     }
 
     private static Effect effectOf(TopicOrder order, @Nullable Topic topic) {

@@ -33,12 +33,13 @@ public final class TopicTrimmer {
     private long sweptAtNanos;
     private long nextHash = Long.MIN_VALUE;
 
-    public TopicTrimmer(OwnerState state, RequestHandler handler, TopicStore store, Clock clock) {
+    public TopicTrimmer(
+            OwnerState state, RequestHandler handler, TopicStore store, TopicOrdering ordering, Clock clock) {
         this.store = store;
         this.state = state;
         this.handler = handler;
         this.clock = clock;
-        ordering = new TopicOrdering(state, store, clock);
+        this.ordering = ordering;
         sweptAtNanos = clock.nanos();
     }
 
