@@ -37,7 +37,7 @@ public final class ItemMap {
     private long heapBytes;
     private long tombstones;
 
-    private boolean mayHaveOwnRetention;
+    private boolean mayNeedUpkeep;
     private int formatLevel = FormatLevel.FIRST;
 
     /** Written so that the compiler can't leave out the reads in {@link #prefetch}. */
@@ -98,7 +98,7 @@ public final class ItemMap {
     /** Adds, replaces or restamps. A topic that has changed must be put again, for its size to be counted. */
     public void put(RingItem topic, long stamp) {
         if (topic instanceof Topic each) {
-            mayHaveOwnRetention |= each.hasOwnRetention();
+            mayNeedUpkeep |= each.needsUpkeep();
             if (each.isChanging()) {
                 changing.put(each.hash(), each);
             } else if (!changing.isEmpty()) {
@@ -185,9 +185,9 @@ public final class ItemMap {
         return range.last();
     }
 
-    /** False only if no topic has a retention of its own, which saves looking for one. */
-    public boolean mayHaveOwnRetention() {
-        return mayHaveOwnRetention;
+    /** False only if no topic {@linkplain Topic#needsUpkeep needs it}, which saves looking for one. */
+    public boolean mayNeedUpkeep() {
+        return mayNeedUpkeep;
     }
 
     /** The stamp of the latest change, or 0. It touches no topic. */
@@ -240,7 +240,7 @@ public final class ItemMap {
         NavigableMap<Long, ItemPage> inside = pagesExactly(range);
         ItemMap removed = new ItemMap();
         removed.pages.putAll(inside);
-        removed.mayHaveOwnRetention = mayHaveOwnRetention;
+        removed.mayNeedUpkeep = mayNeedUpkeep;
         removed.heapBytes = heapBytes(range);
         heapBytes -= removed.heapBytes;
         removed.tombstones = tombstones(range);
@@ -263,7 +263,7 @@ public final class ItemMap {
         tombstones += other.tombstones(range) - tombstones(range);
         pagesExactly(range).clear();
         pages.putAll(other.pagesExactly(range));
-        mayHaveOwnRetention |= other.mayHaveOwnRetention;
+        mayNeedUpkeep |= other.mayNeedUpkeep;
         raiseFormatLevel(other.formatLevel);
 
         indexes.values().forEach(index -> within(index, range).clear());

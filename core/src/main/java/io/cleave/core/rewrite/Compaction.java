@@ -40,7 +40,7 @@ final class Compaction {
     private long place;
     private int markings;
     private long surveyedTo;
-    private boolean leftABatchWhole;
+    private boolean isIncomplete;
     private long cleanBytes;
     private long firstTombstone = Cleaned.NO_TOMBSTONE;
     private long lastTombstone = Cleaned.NO_TOMBSTONE;
@@ -63,19 +63,23 @@ final class Compaction {
         return mapKeys(segments).thenCompose(mapped -> Futures.repeatWhile(
                 () -> surveyedTo < pass.to() && markings < MAX_MARKINGS && place <= maxMarks() && !source.hasWrittenOff(),
                 () -> mark(segments).thenCompose(marked -> mapFurtherKeys(segments)),
-                site.worker()));
+site.worker())).thenRun(() -> place = 0);
     }
 
     Optional<StoredBatch> filter(StoredBatch batch) {
         if (batch.offset() >= surveyedTo) {
             return Optional.of(batch);
         }
-        Invariant.check(replaced.isEmpty() || !source.hasWrittenOff(), "records were lost after their places were counted");
+        if (source.hasWrittenOff() && !replaced.isEmpty()) {
+// The places have shifted.
+replaced.clear();
+isIncomplete = true;
+}
         Optional<StoredBatch> left;
         try {
             left = site.format().filter(batch, this::stays);
         } catch (BatchFormat.GrowsTooLarge e) {
-            leftABatchWhole = true;
+            isIncomplete = true;
             left = Optional.of(batch);
         }
         // It is empty only if it stands for a last record that was lost.
@@ -84,10 +88,10 @@ final class Compaction {
         return left;
     }
 
-    /** A batch that was left whole may have values that a tombstone hides, so no further tombstone may begin to age. */
+    /** An incomplete pass may have left values that a tombstone hides, so no further tombstone may begin to age. */
     Cleaned result(long archivedBytes) {
-        long to = leftABatchWhole ? view.archive().cleaned().to() : surveyedTo;
-        return new Cleaned(to, Math.max(0, archivedBytes - cleanBytes), firstTombstone, lastTombstone);
+        long to = isIncomplete ? view.archive().cleaned().to() : surveyedTo;
+        return new Cleaned(to, Math.max(surveyedTo, view.archive().cleaned().thinnedTo()), Math.max(0, archivedBytes - cleanBytes), firstTombstone, lastTombstone);
     }
 
     private CompletableFuture<Void> mapKeys(List<Extent> segments) {
@@ -126,10 +130,7 @@ final class Compaction {
 
     /** The keys may be forgotten only if the marks say all that they do. */
     private CompletableFuture<Void> mapFurtherKeys(List<Extent> segments) {
-        if (source.hasWrittenOff() && markings == 1) {
-            replaced.clear();
-            return DONE;
-        }
+        
         if (place > maxMarks()) {
             return DONE;
         }

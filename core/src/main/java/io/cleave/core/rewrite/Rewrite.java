@@ -166,7 +166,7 @@ public final class Rewrite {
                 plan.tableEpoch(),
                 archivedTo,
                 view.bytesAppended() - view.tailBytesFrom(archivedTo),
-                isFinished && compaction != null ? compaction.result(bytes) : before.withDirtyBytes(Math.min(bytes, before.dirtyBytes() + bytesFromTail)),
+                isFinished && compaction != null ? compaction.result(bytes) : before.unfinished(compaction == null ? 0 : compaction.end(), Math.min(bytes, before.dirtyBytes() + bytesFromTail)),
                 root,
                 Archive.needsOf(root, segments));
     }

@@ -1,7 +1,10 @@
 package io.cleave.core.topic;
 
+import io.cleave.core.archive.Archive;
 import static io.cleave.core.ring.ItemFlags.DELETED;
 import static io.cleave.core.ring.ItemFlags.HAS_CHANGES;
+import static io.cleave.core.ring.ItemFlags.HAS_ARCHIVE;
+import static io.cleave.core.ring.ItemFlags.HAS_COUNTERS;
 import static io.cleave.core.ring.ItemFlags.HAS_COUNT;
 import static io.cleave.core.ring.ItemFlags.HAS_FORGOTTEN;
 import static io.cleave.core.ring.ItemFlags.HAS_SETTINGS;
@@ -22,7 +25,7 @@ import java.util.Objects;
 public final class TopicCodec {
     /** A topic with any other flag is refused. */
     public static final int KNOWN_FLAGS =
-            DELETED | HAS_FORGOTTEN | PARTITIONED | HAS_SETTINGS | HAS_COUNT | HAS_CHANGES;
+            DELETED | HAS_FORGOTTEN | PARTITIONED | HAS_SETTINGS | HAS_COUNT | HAS_CHANGES | HAS_ARCHIVE | HAS_COUNTERS;
 
     private TopicCodec() {}
 
@@ -52,7 +55,9 @@ public final class TopicCodec {
         if ((flags & HAS_CHANGES) != 0) {
             topic.changes = ChangeRecord.read(in);
         }
-        topic.end = in.varint();
+        topic.archive = (flags & HAS_ARCHIVE) != 0 ? Archive.read(in) : null;
+topic.counters = (flags & HAS_COUNTERS) != 0 ? TopicCounters.read(in) : null;
+topic.end = in.varint();
         topic.bytesAppended = in.varint();
         topic.maxTimestamp = in.signedVarint();
         topic.producers = new ProducerState[in.count()];
@@ -72,7 +77,9 @@ public final class TopicCodec {
                 | (topic.partition() > 0 || topic.partitioning.target() > 1 ? PARTITIONED : 0)
                 | (topic.changes != null && formatLevel >= FormatLevel.SECOND ? HAS_CHANGES : 0)
                 | (topic.settings.partitions() > 0 && formatLevel >= FormatLevel.SECOND ? HAS_COUNT : 0)
-                | (topic.hasForgotten() ? HAS_FORGOTTEN : 0);
+                | (topic.archive != null ? HAS_ARCHIVE : 0)
+| (topic.counters != null && formatLevel >= FormatLevel.THIRD ? HAS_COUNTERS : 0)
+| (topic.hasForgotten() ? HAS_FORGOTTEN : 0);
     }
 
     static void writeBody(Topic topic, ByteWriter out, int flags) {
@@ -100,7 +107,13 @@ public final class TopicCodec {
         if ((flags & HAS_CHANGES) != 0) {
             Objects.requireNonNull(topic.changes).writeTo(out);
         }
-        out.varint(topic.end)
+        if ((flags & HAS_ARCHIVE) != 0) {
+Objects.requireNonNull(topic.archive).writeTo(out);
+}
+if ((flags & HAS_COUNTERS) != 0) {
+topic.counters().writeTo(out);
+}
+out.varint(topic.end)
                 .varint(topic.bytesAppended)
                 .signedVarint(topic.maxTimestamp)
                 .varint(topic.producers.length);

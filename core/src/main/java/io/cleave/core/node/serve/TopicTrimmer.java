@@ -80,26 +80,29 @@ public final class TopicTrimmer {
 
     /**
      * Applies topics' own retention, to a share of the topics at a time. Heartbeats wake the node often enough for that.
-     * Full disks are left alone, since a later start frees no space.
+     * On full disks it writes only a kept topic's new start, since nothing else frees space.
      */
     public void step() {
         long now = clock.nanos();
-        if (now - sweptAtNanos < SWEEP_STEP_NANOS || !state.topics.mayHaveOwnRetention() || handler.isStalled()) {
+        if (now - sweptAtNanos < SWEEP_STEP_NANOS || !state.topics.mayNeedUpkeep() || handler.isStalled()) {
             return;
         }
         sweptAtNanos = now;
-        if (state.log.isOutOfSpace()) {
-            return;
-        }
         long wallMillis = clock.wallMillis();
         for (Topic topic : nextToSweep()) {
-            if (isServed(topic) && !store.awaitsPartitionZero(topic) && topic.applyRetention(now, wallMillis)) {
+            long start = topic.start();
+if (isServed(topic) && !store.awaitsPartitionZero(topic) && mayTrim(topic) && topic.applyRetention(state.table().retention().ageMs(), now, wallMillis)
+&& (!state.log.isOutOfSpace() || topic.start() > start)) {
                 store.replaceWith(topic);
             }
         }
     }
 
-    private boolean isServed(Topic topic) {
+    private boolean mayTrim(Topic topic) {
+return !state.log.isOutOfSpace() || topic.archive() != null;
+}
+
+private boolean isServed(Topic topic) {
         LocalPartition local = state.partitionOf(topic.hash());
         return local != null && local.isServing();
     }
@@ -108,7 +111,7 @@ public final class TopicTrimmer {
         List<Topic> found = new ArrayList<>();
         int[] visited = {0};
         long through = state.topics.scan(new HashRange(nextHash, Long.MAX_VALUE), 0, (item, stamp) -> {
-            if (item instanceof Topic topic && topic.hasOwnRetention()) {
+            if (item instanceof Topic topic && topic.needsUpkeep()) {
                 found.add(topic);
             }
             return ++visited[0] < TOPICS_PER_SWEEP_STEP;
@@ -122,8 +125,7 @@ public final class TopicTrimmer {
         if (topic == null) {
             return RequestHandler.MISSING;
         }
-        if (state.log.isOutOfSpace()) {
-            return new TopicStateResult(Outcome.DISK_FULL, null);
+        if (!mayTrim(topic)) { return new TopicStateResult(Outcome.DISK_FULL, null);
         }
         if (topic.deleteBefore(deletion.beforeOffset())) {
             store.replaceWith(topic);

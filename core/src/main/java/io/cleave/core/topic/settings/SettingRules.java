@@ -1,14 +1,16 @@
 package io.cleave.core.topic.settings;
 
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.Table;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import io.cleave.core.table.Retention;
-import io.cleave.core.topic.Append;
 import java.util.Arrays;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Which values a topic's settings may have in a cluster with this retention, and what applies where none is given. */
-public record SettingRules(Retention retention) {
-    private static final long SYNCED_COPIES = 2;
+/** Which values a topic's settings may have in a cluster, and what applies where none is given. */
+public record SettingRules(Retention retention, int formatLevel) {
     private static final int MAX_QUOTED_CHARS = 100;
     private static final String KNOWN =
             Arrays.stream(TopicSetting.values()).map(TopicSetting::key).collect(Collectors.joining(", "));
@@ -22,42 +24,40 @@ public record SettingRules(Retention retention) {
         }
     }
 
-    public static TopicSetting settingWith(String key) throws InvalidSettingException {
-        return TopicSetting.withKey(key)
+    public static SettingRules of(Table table) {
+        return new SettingRules(table.retention(), table.formatLevel());
+    }
+
+    public TopicSetting settingWith(String key) throws InvalidSettingException {
+        TopicSetting setting = TopicSetting.withKey(key)
                 .orElseThrow(() -> new InvalidSettingException(
                         "Cleave doesn't honour the setting " + shortened(key) + ". A topic may have " + KNOWN));
+        if (!TopicSetting.allAt(formatLevel).contains(setting)) {
+            throw needsLevel(key);
+        }
+        return setting;
     }
 
     /** The value as {@link TopicSettings} holds it. */
     public long parse(TopicSetting setting, @Nullable String given) throws InvalidSettingException {
         String text = String.valueOf(given).strip();
-        return switch (setting) {
-            case RETENTION_MS ->
-                number(setting, text, 0, retention.ageMs(), "no topic keeps records longer than the cluster");
-            case MAX_MESSAGE_BYTES ->
-                number(setting, text, 0, Append.MAX_BATCH_BYTES, "the cluster takes no larger batch");
-            case MIN_INSYNC_REPLICAS ->
-                number(setting, text, 1, SYNCED_COPIES, "an append is acknowledged once it is on 2 disks");
-            case CLEANUP_POLICY ->
-                fixed(setting, text, "Cleave has no compaction, so records expire whatever their keys");
-            case COMPRESSION_TYPE -> fixed(setting, text, "batches are stored as their producers compressed them");
-            case MESSAGE_TIMESTAMP_TYPE -> fixed(setting, text, "records keep their producers' timestamps");
-            case RETENTION_BYTES -> fixed(setting, text, "size is limited for each node, and not for a topic");
-            case UNCLEAN_LEADER_ELECTION -> fixed(setting, text, "a new owner always has every acknowledged record");
-        };
+        return allowed(setting, text, valueIn(setting, text));
     }
 
-    /** What is in force for a topic. The cluster's retention may have been shortened since the topic's was set. */
+    /** For a {@link SettingsEdit} that adds words to {@code cleanup.policy}, or takes them from it. */
+    public long parsePolicyEdit(@Nullable String given, boolean adds) throws InvalidSettingException {
+        String text = String.valueOf(given).strip();
+        return allowed(TopicSetting.CLEANUP_POLICY, text, CleanupPolicy.editOf(valueIn(TopicSetting.CLEANUP_POLICY, text), adds));
+    }
+
+    /** What is in force for a topic. */
     public String valueOf(TopicSetting setting, TopicSettings settings) {
-        return switch (setting) {
-            case RETENTION_MS -> Long.toString(Math.min(settings.retentionMs(), retention.ageMs()));
-            case MAX_MESSAGE_BYTES -> Long.toString(Math.min(settings.maxMessageBytes(), Append.MAX_BATCH_BYTES));
-            case MIN_INSYNC_REPLICAS -> Long.toString(settings.values().getOrDefault(setting, SYNCED_COPIES));
-            case CLEANUP_POLICY -> "delete";
-            case COMPRESSION_TYPE -> "producer";
-            case MESSAGE_TIMESTAMP_TYPE -> "CreateTime";
-            case RETENTION_BYTES -> "-1";
-            case UNCLEAN_LEADER_ELECTION -> "false";
+        long value = setting == TopicSetting.RETENTION_MS ? retentionOf(settings) : settings.valueOf(setting);
+        return switch (setting.type()) {
+            case INT, LONG -> Long.toString(value);
+            case DOUBLE -> Double.toString(Double.longBitsToDouble(value));
+            case BOOLEAN, STRING -> setting.choices.get((int) value);
+            case LIST -> CleanupPolicy.describe(value);
         };
     }
 
@@ -65,25 +65,65 @@ public record SettingRules(Retention retention) {
         return valueOf(setting, TopicSettings.NONE);
     }
 
-    private static long number(TopicSetting setting, String text, long least, long most, String reason)
-            throws InvalidSettingException {
-        long value = text.matches("[0-9]{1,18}") ? Long.parseLong(text) : -1;
-        if (value < least || value > most) {
-            throw refusal(setting, text, "a number from " + least + " to " + most, reason);
+    /** Below level 3 the cluster's retention is a limit, and may have been shortened since the topic's was set. */
+    private long retentionOf(TopicSettings settings) {
+        long given = settings.values().getOrDefault(TopicSetting.RETENTION_MS, retention.ageMs());
+        return formatLevel >= FormatLevel.THIRD ? given : Math.min(given, retention.ageMs());
+    }
+
+    private long allowed(TopicSetting setting, String text, long value) throws InvalidSettingException {
+        boolean isOfFirstLevel = switch (setting) {
+            case RETENTION_MS -> value >= 0 && value <= retention.ageMs();
+            case MAX_MESSAGE_BYTES, MIN_INSYNC_REPLICAS -> true;
+            case CLEANUP_POLICY -> CleanupPolicy.edited(setting.defaultValue, value) == setting.defaultValue;
+            default -> value == setting.defaultValue;
+        };
+        if (!isOfFirstLevel && formatLevel < FormatLevel.THIRD) {
+            throw needsLevel(setting.key() + "=" + shortened(text));
         }
         return value;
     }
 
-    private long fixed(TopicSetting setting, String text, String reason) throws InvalidSettingException {
-        if (!text.equalsIgnoreCase(defaultOf(setting))) {
-            throw refusal(setting, text, defaultOf(setting), reason);
-        }
-        return 0;
+    private static long valueIn(TopicSetting setting, String text) throws InvalidSettingException {
+        OptionalLong value = switch (setting.type()) {
+            case INT, LONG, DOUBLE -> numberIn(setting, text);
+            case BOOLEAN, STRING -> IntStream.range(0, setting.choices.size()).filter(place -> setting.choices.get(place).equalsIgnoreCase(text)).asLongStream().findFirst();
+            case LIST -> CleanupPolicy.parse(text);
+        };
+        return value.orElseThrow(() -> refusal(setting, text));
     }
 
-    private static InvalidSettingException refusal(TopicSetting setting, String text, String allowed, String reason) {
-        return new InvalidSettingException(
-                "%s=%s is refused: %s. It must be %s".formatted(setting.key(), shortened(text), reason, allowed));
+    private static OptionalLong numberIn(TopicSetting setting, String text) {
+        try {
+            if (setting.type() == TopicSetting.Type.DOUBLE) {
+                double value = Double.parseDouble(shortened(text));
+                return value >= setting.least && value <= setting.most ? OptionalLong.of(Double.doubleToLongBits(Math.abs(value))) : OptionalLong.empty();
+            }
+            long value = Long.parseLong(shortened(text));
+            return value >= setting.least && value <= setting.most ? OptionalLong.of(value) : OptionalLong.empty();
+        } catch (NumberFormatException e) {
+            return OptionalLong.empty();
+        }
+    }
+
+    private static InvalidSettingException refusal(TopicSetting setting, String text) {
+        String reason = switch (setting) {
+            case MAX_MESSAGE_BYTES -> ": the cluster takes no larger batch";
+            case MIN_INSYNC_REPLICAS -> ": an append is acknowledged once it is on 2 disks";
+            case UNCLEAN_LEADER_ELECTION -> ": a new owner always has every acknowledged record";
+            case REMOTE_STORAGE_ENABLE -> ": records are kept only on the nodes' disks";
+            default -> "";
+        };
+        String allowed = switch (setting.type()) {
+            case INT, LONG, DOUBLE -> "a number from " + setting.least + (setting.most == Long.MAX_VALUE ? " on" : " to " + setting.most);
+            case BOOLEAN, STRING -> String.join(" or ", setting.choices);
+            case LIST -> "delete, compact, or both with a comma between";
+        };
+        return new InvalidSettingException("%s=%s is refused%s. It must be %s".formatted(setting.key(), shortened(text), reason, allowed));
+    }
+
+    private static InvalidSettingException needsLevel(String what) {
+        return new InvalidSettingException(what + " needs format level 3; upgrade every process, and then run 'cleave format raise 3'");
     }
 
     private static String shortened(String text) {

@@ -1,5 +1,6 @@
 package io.cleave.core.topic.settings;
 
+import org.jspecify.annotations.Nullable;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
@@ -14,15 +15,14 @@ public record SettingsEdit(Map<TopicSetting, Long> given, Set<TopicSetting> remo
     public static final SettingsEdit NONE = new SettingsEdit(Map.of(), Set.of());
 
     /** Every setting that isn't given goes back to its default. */
-    public static SettingsEdit replacingAll(Map<TopicSetting, Long> given) {
-        return new SettingsEdit(given, EnumSet.allOf(TopicSetting.class));
+    public static SettingsEdit replacingAll(Map<TopicSetting, Long> given, int formatLevel) { return new SettingsEdit(given, TopicSetting.allAt(formatLevel));
     }
 
     public TopicSettings applyTo(TopicSettings current) {
         Map<TopicSetting, Long> values = new EnumMap<>(TopicSetting.class);
         values.putAll(current.values());
         values.keySet().removeAll(removed);
-        values.putAll(given);
+        given.keySet().forEach(setting -> values.compute(setting, (same, old) -> valueFor(setting, current)));
         return current.changedTo(values);
     }
 
@@ -38,7 +38,7 @@ public record SettingsEdit(Map<TopicSetting, Long> given, Set<TopicSetting> remo
         for (TopicSetting setting : touched()) {
             if (tickets.getOrDefault(setting, 0L) < ticket) {
                 tickets.put(setting, ticket);
-                values.compute(setting, (same, old) -> given.get(setting));
+                values.compute(setting, (same, old) -> valueFor(setting, current));
             }
         }
         return tickets.equals(current.tickets())
@@ -46,7 +46,15 @@ public record SettingsEdit(Map<TopicSetting, Long> given, Set<TopicSetting> remo
                 : new TopicSettings(current.version() + 1, values, tickets, current.partitions());
     }
 
-    private Set<TopicSetting> touched() {
+    private @Nullable Long valueFor(TopicSetting setting, TopicSettings current) {
+Long value = given.get(setting);
+if (value == null || setting != TopicSetting.CLEANUP_POLICY) {
+return value;
+}
+return CleanupPolicy.edited(current.valueOf(setting), value);
+}
+
+private Set<TopicSetting> touched() {
         Set<TopicSetting> touched = EnumSet.noneOf(TopicSetting.class);
         touched.addAll(given.keySet());
         touched.addAll(removed);

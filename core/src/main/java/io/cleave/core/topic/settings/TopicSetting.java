@@ -1,28 +1,73 @@
 package io.cleave.core.topic.settings;
 
-import java.util.Arrays;
-import java.util.Optional;
-
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.Append;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
 /**
- * Every setting that a topic may have, under Kafka's name for it. Only the first two change anything. The others are
- * accepted with the values that describe what Cleave does anyway, because many applications spell those out.
+ * Every setting that a topic may have, under Kafka's name for it. Those that only tune Kafka's files are hints, which are
+ * stored and shown, and change nothing.
  *
  * <p>The ordinals are stored, so add settings at the end.
  */
 public enum TopicSetting {
-    RETENTION_MS("retention.ms"),
-    MAX_MESSAGE_BYTES("max.message.bytes"),
-    MIN_INSYNC_REPLICAS("min.insync.replicas"),
-    CLEANUP_POLICY("cleanup.policy"),
-    COMPRESSION_TYPE("compression.type"),
-    MESSAGE_TIMESTAMP_TYPE("message.timestamp.type"),
-    RETENTION_BYTES("retention.bytes"),
-    UNCLEAN_LEADER_ELECTION("unclean.leader.election.enable");
+    RETENTION_MS("retention.ms", Type.LONG, -1, Long.MAX_VALUE, -1),
+    MAX_MESSAGE_BYTES("max.message.bytes", Type.INT, 0, Append.MAX_BATCH_BYTES, Append.MAX_BATCH_BYTES),
+    MIN_INSYNC_REPLICAS("min.insync.replicas", Type.INT, 1, 2, 2),
+    CLEANUP_POLICY("cleanup.policy", Type.LIST),
+    COMPRESSION_TYPE("compression.type", Type.STRING, "producer", "uncompressed", "gzip", "snappy", "lz4", "zstd"),
+    MESSAGE_TIMESTAMP_TYPE("message.timestamp.type", Type.STRING, "CreateTime", "LogAppendTime"),
+    RETENTION_BYTES("retention.bytes", Type.LONG, -1, Long.MAX_VALUE, -1),
+    UNCLEAN_LEADER_ELECTION("unclean.leader.election.enable", Type.BOOLEAN, "false"),
+    DELETE_RETENTION_MS("delete.retention.ms", Type.LONG, 0, Long.MAX_VALUE, 86_400_000),
+    MIN_COMPACTION_LAG_MS("min.compaction.lag.ms", Type.LONG, 0, Long.MAX_VALUE, 0),
+    MAX_COMPACTION_LAG_MS("max.compaction.lag.ms", Type.LONG, 1, Long.MAX_VALUE, Long.MAX_VALUE),
+    MIN_CLEANABLE_DIRTY_RATIO("min.cleanable.dirty.ratio", Type.DOUBLE, 0, 1, Double.doubleToLongBits(0.5)),
+    SEGMENT_BYTES("segment.bytes", Type.INT, 14, Integer.MAX_VALUE, 1 << 30),
+    SEGMENT_MS("segment.ms", Type.LONG, 1, Long.MAX_VALUE, 604_800_000),
+    SEGMENT_JITTER_MS("segment.jitter.ms", Type.LONG, 0, Long.MAX_VALUE, 0),
+    SEGMENT_INDEX_BYTES("segment.index.bytes", Type.INT, 4, Integer.MAX_VALUE, 10 << 20),
+    INDEX_INTERVAL_BYTES("index.interval.bytes", Type.INT, 0, Integer.MAX_VALUE, 4096),
+    FILE_DELETE_DELAY_MS("file.delete.delay.ms", Type.LONG, 0, Long.MAX_VALUE, 60_000),
+    FLUSH_MESSAGES("flush.messages", Type.LONG, 1, Long.MAX_VALUE, 1),
+    FLUSH_MS("flush.ms", Type.LONG, 0, Long.MAX_VALUE, 0),
+    PREALLOCATE("preallocate", Type.BOOLEAN, "false", "true"),
+    COMPRESSION_GZIP_LEVEL("compression.gzip.level", Type.INT, -1, 9, -1),
+    COMPRESSION_LZ4_LEVEL("compression.lz4.level", Type.INT, 1, 17, 9),
+    COMPRESSION_ZSTD_LEVEL("compression.zstd.level", Type.INT, -131_072, 22, 3),
+    REMOTE_STORAGE_ENABLE("remote.storage.enable", Type.BOOLEAN, "false");
+
+    /** As Kafka names them. A word is stored as its place among the choices, and a double as its bits. */
+    public enum Type {
+        BOOLEAN,
+        STRING,
+        INT,
+        LONG,
+        DOUBLE,
+        LIST
+    }
 
     private final String key;
+    private final Type type;
+    final long least;
+    final long most;
+    final long defaultValue;
 
-    TopicSetting(String key) {
+    @SuppressWarnings("ImmutableEnumChecker") // It is made by List.of.
+    final List<String> choices;
+
+    TopicSetting(String key, Type type, String... choices) {
+        this(key, type, 0, 0, 0, choices);
+    }
+
+    TopicSetting(String key, Type type, long least, long most, long defaultValue, String... choices) {
         this.key = key;
+        this.type = type;
+        this.least = least;
+        this.most = most;
+        this.defaultValue = defaultValue;
+        this.choices = List.of(choices);
     }
 
     public static Optional<TopicSetting> withKey(String key) {
@@ -31,7 +76,16 @@ public enum TopicSetting {
                 .findFirst();
     }
 
+    /** Those that every process of a cluster at that level knows. */
+    public static Set<TopicSetting> allAt(int formatLevel) {
+        return formatLevel >= FormatLevel.THIRD ? EnumSet.allOf(TopicSetting.class) : EnumSet.range(RETENTION_MS, UNCLEAN_LEADER_ELECTION);
+    }
+
     public String key() {
         return key;
+    }
+
+    public Type type() {
+        return type;
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.core.topic.settings;
 
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
@@ -11,7 +12,7 @@ import java.util.Map;
  * The settings that have been given to a topic. Partition 0 decides on changes, and each other partition holds a copy.
  *
  * @param version rises with each edit. A partition takes only {@linkplain #isNewerThan newer} settings, so a delayed copy does nothing.
- * @param values a setting that has only one possible value is stored with 0
+ * @param values as {@link SettingRules#parse} gives them
  * @param tickets for each setting that has been edited, the ticket of the last edit
  * @param partitions how many the topic has or is growing to. It is 0 for a topic of one, and before format level 2.
  */
@@ -22,14 +23,17 @@ public record TopicSettings(
 
     private static final TopicSetting[] BY_ORDINAL = TopicSetting.values();
     private static final int HEAP_BYTES_WITHOUT_MAPS = 48;
-    private static final int BASE_HEAP_BYTES = 224;
+    private static final int BASE_HEAP_BYTES = 320;
     private static final int HEAP_BYTES_PER_VALUE = 24;
 
     /** Set in the byte that says which setting an entry is about, if the entry is its ticket and not its value. */
     private static final int TICKET = 0x40;
 
-    public TopicSettings {
-        values = copyOf(values);
+    /** Millions of topics have the same few sets of values. A slot holds the last one that had its hash. */
+private static final AtomicReferenceArray<Map<TopicSetting, Long>> RECENT_VALUES = new AtomicReferenceArray<>(256);
+
+public TopicSettings {
+        values = shared(copyOf(values));
         tickets = copyOf(tickets);
     }
 
@@ -45,7 +49,11 @@ public record TopicSettings(
         return map.isEmpty() ? Map.of() : Collections.unmodifiableMap(new EnumMap<>(map));
     }
 
-    /** All but the count of partitions, which is stored apart. */
+    private static Map<TopicSetting, Long> shared(Map<TopicSetting, Long> values) {
+return RECENT_VALUES.updateAndGet(Math.floorMod(values.hashCode(), RECENT_VALUES.length()), known -> values.equals(known) ? known : values);
+}
+
+/** All but the count of partitions, which is stored apart. */
     public static TopicSettings read(ByteReader in) {
         long version = in.varint();
         Map<TopicSetting, Long> values = new EnumMap<>(TopicSetting.class);
@@ -92,14 +100,43 @@ public record TopicSettings(
         return tickets.values().stream().mapToLong(Long::longValue).max().orElse(0);
     }
 
-    /** {@link #UNLIMITED} if only the cluster's retention applies. */
-    public long retentionMs() {
-        return limit(TopicSetting.RETENTION_MS);
-    }
+    /** The age at which records are deleted, or {@link #UNLIMITED}. */
+public long retentionMs(long unlessGiven) {
+Long given = version == 0 ? null : values.get(TopicSetting.RETENTION_MS);
+return deletionLimit(given == null ? unlessGiven : given);
+}
 
-    /** Of a whole batch, as in Kafka. {@link #UNLIMITED} if only the cluster's limit applies. */
+/** How much must be left when records are deleted for their partition's size, or {@link #UNLIMITED}. */
+public long retentionBytes() {
+return deletionLimit(valueOf(TopicSetting.RETENTION_BYTES));
+}
+
+public boolean compacts() {
+return CleanupPolicy.compacts(valueOf(TopicSetting.CLEANUP_POLICY));
+}
+
+/** Whether its records must outlive logs that are reclaimed at that age. */
+public boolean outlive(long reclaimAgeMs, long defaultRetentionMs) {
+return compacts() || retentionMs(defaultRetentionMs) > reclaimAgeMs;
+}
+
+public boolean stampsAppends() {
+return valueOf(TopicSetting.MESSAGE_TIMESTAMP_TYPE) != 0;
+}
+
+/** The given one, or else the default. */
+public long valueOf(TopicSetting setting) {
+Long given = version == 0 ? null : values.get(setting);
+return given == null ? setting.defaultValue : given;
+}
+
+private long deletionLimit(long value) {
+return value >= 0 && CleanupPolicy.deletes(valueOf(TopicSetting.CLEANUP_POLICY)) ? value : UNLIMITED;
+}
+
+    /** Of a whole batch, as in Kafka. */
     public long maxMessageBytes() {
-        return limit(TopicSetting.MAX_MESSAGE_BYTES);
+        return valueOf(TopicSetting.MAX_MESSAGE_BYTES);
     }
 
     /** An estimate. Topics without settings share one object. */
@@ -111,8 +148,5 @@ public record TopicSettings(
         return maps * BASE_HEAP_BYTES + (values.size() + tickets.size()) * HEAP_BYTES_PER_VALUE;
     }
 
-    private long limit(TopicSetting setting) {
-        Long value = version == 0 ? null : values.get(setting);
-        return value == null ? UNLIMITED : value;
-    }
+    
 }

@@ -22,7 +22,7 @@ public final class AdminApis {
 
     public AdminApis(
             NodeInfo self, String dataDir, Broker broker, TopicDirectory directory, Logs logs, Supplier<Table> tables) {
-        Supplier<SettingRules> rules = () -> new SettingRules(tables.get().retention());
+        Supplier<SettingRules> rules = () -> SettingRules.of(tables.get());
         describeConfigs = new DescribeConfigsApi(directory, rules);
         alterConfigs = new AlterConfigsApi(new SettingsEditor(directory), rules);
         deleteRecords = new DeleteRecordsApi(broker, logs);

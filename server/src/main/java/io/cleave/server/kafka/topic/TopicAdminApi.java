@@ -58,7 +58,7 @@ public final class TopicAdminApi {
 
     public void create(KafkaRequest request, Executor thread) {
         CreateTopicsRequest asked = CreateTopicsRequest.parse(request);
-        SettingRules rules = new SettingRules(tables.get().retention());
+        SettingRules rules = SettingRules.of(tables.get());
         Map<String, TopicCreator.Change> changes = new LinkedHashMap<>();
         for (NewTopic topic : asked.topics()) {
             Refusal objection = changes.containsKey(topic.name()) ? Refusal.REPEATED : objectionTo(topic);
@@ -115,7 +115,7 @@ public final class TopicAdminApi {
     }
 
     private static List<CreatableTopicConfigs> configsOf(TopicSettings settings, SettingRules rules) {
-        return Arrays.stream(TopicSetting.values())
+        return ConfigMessages.shownFor(settings).stream()
                 .map(setting -> new CreatableTopicConfigs()
                         .setName(setting.key())
                         .setValue(rules.valueOf(setting, settings))
