@@ -21,6 +21,7 @@ import io.cleave.core.coordinator.membership.InitialAssignment;
 import io.cleave.core.coordinator.membership.IsolationDetector;
 import io.cleave.core.coordinator.membership.Membership;
 import io.cleave.core.coordinator.membership.SurgeDetector;
+import io.cleave.core.coordinator.membership.UnrecordedZones;
 import io.cleave.core.coordinator.request.Basis;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
@@ -89,6 +90,7 @@ public final class Coordinator {
     private final HotNodeDetector hotNodes;
     private final IsolationDetector isolationDetector;
     private final Membership membership;
+    private final UnrecordedZones zones;
     private final InitialAssignment initialAssignment;
     private final LogClosings closings;
     private final HeirPlanner heirPlanner;
@@ -145,6 +147,7 @@ public final class Coordinator {
                 failureDetector,
                 new DiskAdmission(time, settings.grace(), failureDetector, logs, thread),
                 network);
+        zones = new UnrecordedZones(time);
         initialAssignment = new InitialAssignment(settings, failureDetector);
         closings = new LogClosings(time, logs, thread);
         heirPlanner = new HeirPlanner(time, failureDetector, hotNodes, loads, network, logs);
@@ -171,7 +174,7 @@ public final class Coordinator {
         followTable(new TableIndex.Edits(List.of(), List.copyOf(index.unsettled())));
     }
 
-    /** Takes Join, Heartbeat, Leaving, Surveyed, Standby, Revoked and Symptoms, and ignores the rest. */
+    /** Takes Join, Heartbeat, Leaving, InZone, Surveyed, Standby, Revoked and Symptoms, and ignores the rest. */
     public void receive(Address from, Control message) {
         Table table = index.table();
         if (message instanceof Control.Join join) {
@@ -196,6 +199,8 @@ public final class Coordinator {
             notifier.remind(from, heartbeat.from(), table);
         } else if (message instanceof Control.Leaving leaving) {
             shutdowns.asked(from, leaving, table);
+        } else if (message instanceof Control.InZone placed) {
+            zones.heard(placed);
         } else if (message instanceof Control.Surveyed surveyed) {
             surveys.answered(surveyed);
         } else if (message instanceof Control.Standby standby) {
@@ -279,6 +284,7 @@ public final class Coordinator {
                 () -> adoptions.settle(draft, index),
                 ifNodesChecked(() -> shutdowns.dismiss(draft, index)),
                 () -> revocations.revoke(draft, index.table()),
+                () -> zones.record(draft, index),
                 () -> requests.weigh(draft, index),
                 () -> adoptions.unstick(draft, index),
                 () -> progress.record(draft),

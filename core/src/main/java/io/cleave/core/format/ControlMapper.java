@@ -25,6 +25,10 @@ final class ControlMapper {
             proto.setSurveyed(toProto(surveyed));
         } else if (control instanceof Control.Leaving leaving) {
             proto.setLeaving(toProto(leaving));
+        } else if (control instanceof Control.InZone placed) {
+            proto.setInZone(ControlProto.InZone.newBuilder()
+                    .setFrom(TableMapper.toProto(placed.from()))
+                    .setZone(placed.zone()));
         } else if (control instanceof Control.Join join) {
             proto.setJoin(toProto(join));
         } else if (control instanceof Control.JoinDeferred deferred) {
@@ -60,6 +64,10 @@ final class ControlMapper {
             case HEARTBEAT -> fromProto(proto.getHeartbeat());
             case SURVEYED -> fromProto(proto.getSurveyed());
             case LEAVING -> fromProto(proto.getLeaving());
+            case IN_ZONE ->
+                new Control.InZone(
+                        TableMapper.fromProto(proto.getInZone().getFrom()),
+                        proto.getInZone().getZone());
             case JOIN -> fromProto(proto.getJoin());
             case JOIN_DEFERRED ->
                 new Control.JoinDeferred(proto.getJoinDeferred().getWhy());

@@ -145,6 +145,7 @@ public final class TableMapper {
         return TableProto.NodeInfo.newBuilder()
                 .setId(nodeInfo.id())
                 .setMachine(nodeInfo.machine())
+                .setZone(nodeInfo.zone())
                 .setKafka(RingMapper.toProto(nodeInfo.kafka()))
                 .setPeer(RingMapper.toProto(nodeInfo.peer()))
                 .setBookie(RingMapper.toProto(nodeInfo.bookie()))
@@ -157,6 +158,7 @@ public final class TableMapper {
         return new NodeInfo(
                 proto.getId(),
                 proto.getMachine(),
+                proto.getZone(),
                 RingMapper.fromProto(proto.getKafka()),
                 RingMapper.fromProto(proto.getPeer()),
                 RingMapper.fromProto(proto.getBookie()),

@@ -28,6 +28,7 @@ import io.cleave.core.relay.RelaySender;
 import io.cleave.core.relay.Relaying;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
@@ -408,6 +409,10 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
             environment.network().send(coordinator, current.heartbeat(machineBusyPercent));
             if (leaving) {
                 environment.network().send(coordinator, new Control.Leaving(current.state.self));
+            }
+            if (table.formatLevel() >= FormatLevel.THIRD
+                    && !table.zoneOf(info.id()).equals(info.zone())) {
+                environment.network().send(coordinator, new Control.InZone(current.state.self, info.zone()));
             }
         } else if (!leaving && displacedBy().isEmpty()) {
             environment.network().send(coordinator, joinRequest());

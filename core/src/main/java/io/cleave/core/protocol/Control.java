@@ -122,6 +122,9 @@ public sealed interface Control extends Message {
     /** Sent with each heartbeat by a node that is being stopped, and wants its partitions handed over first. */
     record Leaving(Incarnation from) implements Control {}
 
+    /** Sent with each heartbeat by a node that joined before the table could hold its zone, once it can. */
+    record InZone(Incarnation from, String zone) implements Control {}
+
     /** Tells a leaving node not to wait, because too few would stay to take its partitions. */
     record NoDestinations(Incarnation leaver) implements Control {}
 

@@ -56,6 +56,7 @@ public final class EpochChange {
         NodeInfo info = new NodeInfo(
                 old.id(),
                 old.machine(),
+                old.zone(),
                 nowhere(old.kafka()),
                 nowhere(old.peer()),
                 nowhere(old.bookie()),

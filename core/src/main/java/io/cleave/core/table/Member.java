@@ -25,6 +25,10 @@ public record Member(
         return new Member(info, run, incarnation, live, wanted, lossAcceptedAt);
     }
 
+    public Member inZone(String zone) {
+        return new Member(info.inZone(zone), run, incarnation, live, draining, lossAcceptedAt);
+    }
+
     /** Gives up the disks that the node had before this incarnation. */
     public Member withLossAccepted() {
         return new Member(info, run, incarnation, live, draining, incarnation.joinedAt());

@@ -157,6 +157,12 @@ public final class Table {
         return members.get(node);
     }
 
+    /** Empty if the node is in none, or isn't listed. */
+    public String zoneOf(int node) {
+        Member member = members.get(node);
+        return member == null ? "" : member.info().zone();
+    }
+
     public List<Incarnation> evicted() {
         return state.evicted();
     }

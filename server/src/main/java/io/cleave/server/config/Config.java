@@ -129,6 +129,7 @@ public final class Config {
         return new NodeInfo(
                 id,
                 machine,
+                text(Setting.NODE_ZONE),
                 advertised(Setting.KAFKA_PORT).withoutBrackets(),
                 advertised(Setting.PEER_PORT).onDisk(disk),
                 advertised(Setting.BOOKIE_PORT).onDisk(disk));

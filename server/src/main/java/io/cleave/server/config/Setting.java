@@ -50,6 +50,7 @@ public enum Setting {
 
     NODE_ID("node.id", Kind.NUMBER, null, "0 to 65535, different for every node"),
     NODE_MACHINE("node.machine", Kind.TEXT, "", "the failure domain; the advertised host if empty"),
+    NODE_ZONE("node.zone", Kind.TEXT, "", "a group of machines that can fail together; copies go to different zones"),
     KAFKA_PORT("kafka.port", Kind.NUMBER, "9092", "for clients"),
     MAX_LISTED_TOPICS(
             "listing.max.topics",

@@ -10,6 +10,7 @@ import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Control.Join;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.table.Change;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
@@ -194,9 +195,12 @@ public final class Membership {
         Incarnation fresh = new Incarnation(join.info().id(), draft.version());
         draft.because((old != null && old.live() ? fresh + " replaced " + old.incarnation() : fresh + " joined")
                 + (DiskAdmission.changesDisk(join.info(), table) ? " with another disk" : ""));
+        NodeInfo info = table.formatLevel() >= FormatLevel.THIRD
+                ? join.info()
+                : join.info().inZone("");
         return old == null
-                ? new Member(join.info(), join.run(), fresh, true, false)
-                : new Member(join.info(), join.run(), fresh, true, old.draining(), old.lossAcceptedAt());
+                ? new Member(info, join.run(), fresh, true, false)
+                : new Member(info, join.run(), fresh, true, old.draining(), old.lossAcceptedAt());
     }
 
     /** A delayed request must not end the incarnation that came after it. */
