@@ -127,12 +127,12 @@ public final class Config {
         }
         String machine = text(Setting.NODE_MACHINE).isEmpty() ? advertisedHost() : text(Setting.NODE_MACHINE);
         return new NodeInfo(
-                id,
-                machine,
-                text(Setting.NODE_ZONE),
-                advertised(Setting.KAFKA_PORT).withoutBrackets(),
-                advertised(Setting.PEER_PORT).onDisk(disk),
-                advertised(Setting.BOOKIE_PORT).onDisk(disk));
+                        id,
+                        machine,
+                        advertised(Setting.KAFKA_PORT).withoutBrackets(),
+                        advertised(Setting.PEER_PORT).onDisk(disk),
+                        advertised(Setting.BOOKIE_PORT).onDisk(disk))
+                .inZone(text(Setting.NODE_ZONE));
     }
 
     public String text(Setting setting) {
