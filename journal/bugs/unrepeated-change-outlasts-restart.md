@@ -20,3 +20,4 @@ The first try refused until the answer had come, and the simulator's healthy cli
 Two tests of the stored record restarted all nodes, and would now have passed for this reason alone. They now restart one node at a time.
 `StockSimulationTest` demanded that a healthy client is never refused, which contradicts the promise. It now allows that only for those two changes, and only once every incarnation that ran when the connection began has gone.
 The new messages changed every seed's draws, and `HeadStartTest` then failed: the simulated logs let both of an heir's early reads expire. They now do that only when background faults are on.
+The first landing left the two messages unrouted in the real node, which the simulator can't see. `RestartedNodesIT` caught that.

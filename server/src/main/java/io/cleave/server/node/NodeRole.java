@@ -140,6 +140,8 @@ public final class NodeRole implements Monitored, AutoCloseable {
         process.peers().on(Quotas.TopicGrants.class, role::deliver);
         process.peers().on(Relayed.class, role::deliverRelayed);
         process.peers().on(Directory.ListTopics.class, role::deliver);
+        process.peers().on(Directory.AskUptime.class, role::deliver);
+        process.peers().on(Directory.Uptime.class, role::deliver);
         process.peers().on(Directory.Managed.class, (from, answer) -> {
             if (PartitionDriver.isForDriver(answer)) {
                 role.deliver(from, answer);
