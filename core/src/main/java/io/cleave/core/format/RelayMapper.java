@@ -1,5 +1,6 @@
 package io.cleave.core.format;
 
+import java.util.BitSet;
 import static io.cleave.core.format.Format.map;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -47,15 +48,14 @@ final class RelayMapper {
             bytes += Append.bytesOf(request.appends())
                     + USUAL_OVERHEAD_BYTES * request.appends().size();
         }
-        ByteWriter out = new ByteWriter(bytes);
-        for (Relayed.Request request : message.requests()) {
-            pack(request, out);
+        ByteWriter out = new ByteWriter(bytes); BitSet keyed = new BitSet(0); int place = 0; for (Relayed.Request request : message.requests()) { pack(request, out);
+for (Append append : request.appends()) { keyed.set(place++, append.hasKeys()); }
         }
         return RelayProto.RelayedRequests.newBuilder()
                 .setSender(message.sender())
                 .setSequence(message.sequence())
                 .setRequests(UnsafeByteOperations.unsafeWrap(out.view()))
-                .setChecksum(checksumOf(out.view()))
+                .setChecksum(checksumOf(out.view())).setKeyed(UnsafeByteOperations.unsafeWrap(keyed.toByteArray()))
                 .build();
     }
 
@@ -68,7 +68,10 @@ final class RelayMapper {
         for (ByteReader in = new ByteReader(packed); in.remaining() > 0; ) {
             requests.add(unpack(in, packed));
         }
-        return new Relayed.Requests(proto.getSender(), proto.getSequence(), requests);
+        BitSet keyed = BitSet.valueOf(proto.getKeyed().asReadOnlyByteBuffer());
+int[] place = {0};
+requests.forEach(request -> request.appends().replaceAll(append -> keyed.get(place[0]++) ? append.withKeys() : append));
+return new Relayed.Requests(proto.getSender(), proto.getSequence(), requests);
     }
 
     private static int checksumOf(ByteBuffer bytes) {

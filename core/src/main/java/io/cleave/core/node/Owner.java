@@ -1,5 +1,6 @@
 package io.cleave.core.node;
 
+import io.cleave.core.node.keep.Keeper;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
@@ -53,6 +54,7 @@ public final class Owner implements Logs.Listener {
     private final NodeEnvironment environment;
     private final NodeSettings settings;
     private final Checkpointer checkpointer;
+private final Keeper keeper;
     private final AppendLatencies latencies;
     private final HandoverSource source;
     private final ReplayCache replayCache;
@@ -83,7 +85,9 @@ public final class Owner implements Logs.Listener {
         topics = new TopicOrderHandler(state, environment, handler, store, ordering);
         groups = new GroupRequestHandler(state, environment, settings.memory(), waiting, checkpointer::cutEntry);
         trimmer = new TopicTrimmer(state, handler, store, ordering, environment.clock());
-        names = new NameScanner(state, environment, 4 * settings.chunkTopics());
+        keeper = new Keeper(state, environment, settings, store, trimmer);
+sweeps = new SweepReporter(state, environment, keeper::report);
+names = new NameScanner(state, environment, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
         replayCache = new ReplayCache(environment, this::rangesToReplay);
         follower = new LogFollower(state, environment, replayCache);
@@ -102,6 +106,7 @@ public final class Owner implements Logs.Listener {
         paceCheckpoints();
         destination.tableChanged();
         source.tableChanged();
+keeper.tableChanged();
         quotas.tableChanged(table);
         handler.reconsiderHeld();
     }
@@ -144,7 +149,7 @@ public final class Owner implements Logs.Listener {
             surveyors.remove();
         }
         names.step();
-        trimmer.step();
+        wakeAt = Math.min(wakeAt, keeper.step(now, handler::isStalled));
         wakeAt = Math.min(wakeAt, Math.min(groups.step(), topics.step()));
         wakeAt = Math.min(wakeAt, follower.step(now));
         wakeAt = Math.min(wakeAt, Math.min(quotas.step(), uptime.step(now)));

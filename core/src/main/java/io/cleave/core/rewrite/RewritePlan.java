@@ -1,5 +1,7 @@
 package io.cleave.core.rewrite;
 
+import io.cleave.core.archive.Archive;
+import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.KeptView;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +23,13 @@ public record RewritePlan(KeptView view, Standing standing, long tableEpoch, Lon
         NEW,
         SECURED,
         /** It was secured before a restore, so its pointers may lead to entries that have gone. Those are written off. */
-        RESTORED
-    }
+        RESTORED;
+
+public static Standing of(Topic topic, long tableEpoch) {
+Archive archive = topic.archive();
+return archive == null ? NEW : archive.securedIn() >= tableEpoch ? SECURED : RESTORED;
+}
+}
 
     /**
      * @param to records from this offset on are too young to be compacted, or to replace others

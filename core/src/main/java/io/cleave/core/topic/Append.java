@@ -15,6 +15,7 @@ import java.util.List;
  *     sequence number to two records
  * @param resumes whether the producer has shown that it has no earlier batch left to send. A topic that doesn't know it then
  *     takes up its numbering here.
+ * @param hasKeys whether every record has a key
  * @param batch opaque to the owner, and left alone by the caller until the append is answered
  */
 public record Append(
@@ -26,7 +27,7 @@ public record Append(
         int records,
         long maxTimestamp,
         int digest,
-        boolean resumes,
+        boolean resumes, boolean hasKeys,
         ByteBuffer batch) {
     public static final long NO_PRODUCER = -1;
     public static final int NO_DIGEST = 0;
@@ -38,7 +39,7 @@ public record Append(
     /** Stands for sequence 0 in a retry that comes so late that its producer may have been forgotten. */
     public static final int LATE_FIRST = Integer.MIN_VALUE;
 
-    /** One that doesn't resume. */
+    /** One that doesn't resume, and has no keys. */
     public Append(
             PartitionRef partition,
             boolean createsTopic,
@@ -49,7 +50,7 @@ public record Append(
             long maxTimestamp,
             int digest,
             ByteBuffer batch) {
-        this(partition, createsTopic, producer, producerEpoch, sequence, records, maxTimestamp, digest, false, batch);
+        this(partition, createsTopic, producer, producerEpoch, sequence, records, maxTimestamp, digest, false, false, batch);
     }
 
     /** Without a digest. */
@@ -88,8 +89,15 @@ public record Append(
 
     public Append resuming() {
         return new Append(
-                partition, createsTopic, producer, producerEpoch, sequence, records, maxTimestamp, digest, true, batch);
-    }
+                partition, createsTopic, producer, producerEpoch, sequence, records, maxTimestamp, digest, true, hasKeys, batch); }
+
+public Append withKeys() {
+return new Append(partition, createsTopic, producer, producerEpoch, sequence, records, maxTimestamp, digest, resumes, true, batch);
+}
+
+public Append stamped(long time, BatchFormat format) {
+return new Append(partition, createsTopic, producer, producerEpoch, sequence, records, time, digest, resumes, hasKeys, format.stamped(batch, time));
+}
 
     public long hash() {
         return partition.hash();

@@ -4,8 +4,15 @@ package io.cleave.core.topic;
  * The answer to an {@link Append}: if it is OK, the offset of its first record. See also {@link #overlaps}.
  *
  * @param twin with {@link Outcome#NAME_COLLIDES}, the topic that has the hash already; otherwise empty
+ * @param appendTime what its records have just been stamped with, or {@link #NO_TIME}
  */
-public record Appended(Outcome outcome, long offset, String twin) {
+public record Appended(Outcome outcome, long offset, String twin, long appendTime) {
+public static final long NO_TIME = -1;
+
+public Appended(Outcome outcome, long offset, String twin) {
+this(outcome, offset, twin, NO_TIME);
+}
+
     public Appended(Outcome outcome, long offset) {
         this(outcome, offset, "");
     }

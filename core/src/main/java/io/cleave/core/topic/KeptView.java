@@ -120,14 +120,6 @@ public final class KeptView implements TopicView {
         return tail.startUnder(logs, cut, tailStart());
     }
 
-    /** Whether it would lose anything if each log began at the given entry. */
-    public CompletableFuture<Boolean> reachesBelow(LogReader logs, LongUnaryOperator cut) {
-        return archive.reachesBelow(cut)
-                ? CompletableFuture.completedFuture(true)
-                : tailStartUnder(logs, logId -> CompletableFuture.completedFuture(cut.applyAsLong(logId)))
-                        .thenApply(start -> start > tailStart());
-    }
-
     /** For an offset of the tail that can't be read: where the batch ends, or the node of the index, that is lost. */
     public CompletableFuture<Long> endOfLoss(LogReader logs, long offset, Predicate<Throwable> isLoss) {
         return endOfLoss(logs, Pointer.readAll(new ByteReader(tail.edge())), end(), offset, isLoss);

@@ -1,5 +1,6 @@
 package io.cleave.server.node;
 
+import io.cleave.server.kafka.common.KafkaBatchFormat;
 import io.cleave.common.SystemClock;
 import io.cleave.core.Invariant;
 import io.cleave.core.lifecycle.PartitionDriver;
@@ -102,7 +103,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
                 task -> thread.post(unused -> task.run()),
                 background,
                 front,
-                line -> background.execute(() -> LOG.info(line)));
+                line -> background.execute(() -> LOG.info(line)), new KafkaBatchFormat());
         NodeSettings settings = NodeSettings.of(config.duration(Setting.LOG_LINGER), Retention.DEFAULT.grain())
                 .withMemory(TopicMemory.ofHeap(Runtime.getRuntime().maxMemory()))
                 .withRelayAbove(relayAbove(config));

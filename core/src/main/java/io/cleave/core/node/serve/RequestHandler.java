@@ -120,7 +120,7 @@ public final class RequestHandler {
         waiting.abandon();
     }
 
-    boolean isStalled() {
+    public boolean isStalled() {
         return state.log.stalledNanos() > STALLED_NANOS;
     }
 
@@ -151,6 +151,9 @@ public final class RequestHandler {
         if (!isRepeat(instead) && append.batch().remaining() > topic.settings().maxMessageBytes()) {
             return Appended.without(Outcome.TOO_LARGE);
         }
+if (!isRepeat(instead) && !append.hasKeys() && topic.settings().compacts()) {
+return Appended.without(Outcome.KEY_MISSING);
+}
         if (instead == null
                 && topic.wouldGainProducer(append)
                 && state.topicHeapBytes() >= memory.producerLimitBytes()) {
@@ -171,10 +174,12 @@ public final class RequestHandler {
             }
             store.writeWhole(topic);
         }
-        long offset = topic.store(append, state.log, nowMillis);
+        long appendTime = topic.settings().stampsAppends() ? nowMillis : Appended.NO_TIME;
+long offset = topic.store(appendTime == Appended.NO_TIME ? append : append.stamped(appendTime, environment.batches()), state.log, nowMillis);
+store.keeping.appended(topic.settings(), append.batch().remaining());
         local.meter.appended(append);
         store.changed(topic);
-        return new Appended(Outcome.OK, offset);
+        return new Appended(Outcome.OK, offset, "", appendTime);
     }
 
     /** Null if the append is to create its topic. One that may not is still told why the topic couldn't be created. */

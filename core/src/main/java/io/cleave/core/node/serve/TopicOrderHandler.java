@@ -121,7 +121,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
             case DELETE -> delete(order, topic);
             case CREATE -> partitioning.isPublished() ? Outcome.ALREADY_EXISTS : Outcome.PENDING;
             case PREPARE_PARTITION, CREATE_PARTITION ->
-                configure(topic, order.settings()) ? Outcome.ALREADY_EXISTS : Outcome.DISK_FULL;
+                configure(topic, order.settings(), Outcome.ALREADY_EXISTS);
             case CONFIGURE ->
                 partitioning.isPublished()
                         ? configureAll(topic, order.edit().applyTo(topic.settings(), order.token()))
@@ -142,24 +142,24 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         return new TopicResult(outcome, topic.info(), 0, topic.settings());
     }
 
-    private Outcome configureAll(Topic first, TopicSettings settings) {
-        if (!configure(first, settings)) {
-            return Outcome.DISK_FULL;
-        }
-        return first.partitioning().isCopyingSettings() ? Outcome.PENDING : Outcome.OK;
-    }
+private Outcome configureAll(Topic first, TopicSettings settings) {
+Outcome outcome = configure(first, settings, Outcome.OK);
+return outcome == Outcome.OK && first.partitioning().isCopyingSettings() ? Outcome.PENDING : outcome;
+}
 
-    /** Says whether the partition now has these settings or later ones. Only full disks prevent that. */
-    private boolean configure(Topic topic, TopicSettings settings) {
-        if (!settings.isNewerThan(topic.settings())) {
-            return true;
-        }
-        if (state.log.isOutOfSpace()) {
-            return false;
-        }
-        record(topic, settings);
-        return true;
-    }
+/** @param done the outcome once these settings or later ones are in force for the partition */
+private Outcome configure(Topic topic, TopicSettings settings, Outcome done) {
+if (settings.isNewerThan(topic.settings())) {
+if (state.log.isOutOfSpace()) {
+return Outcome.DISK_FULL;
+}
+if (!store.keeping.admits(settings)) {
+return Outcome.NOT_OWNER;
+}
+record(topic, settings);
+}
+return store.keeping.honours(topic) ? done : Outcome.PENDING;
+}
 
     /** For a partition 0 that has others. It has them visited after one of the {@link Losses}, or if they have yet to learn its count. */
     private void reconcile(Topic first) {
@@ -178,7 +178,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     }
 
     private void record(Topic topic, TopicSettings settings) {
-        topic.configure(settings);
+        store.keeping.configure(topic, settings);
         topic.repartition(topic.partitioning().copyingSettings(settings.version()));
         store.replaceWith(topic);
         if (topic.isChanging()) {
@@ -227,7 +227,10 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
 
     private TopicResult performOnMissing(TopicOrder order, long epoch) {
         PartitionRef partition = order.partition();
-        return switch (order.action()) {
+        if (!store.keeping.admits(order.settings())) {
+return TopicResult.NOT_OWNER;
+}
+return switch (order.action()) {
             case CHECK, GROW, CONFIGURE, DELETE -> TopicResult.of(Outcome.NO_SUCH_TOPIC);
             case CREATE -> ifCreatable(partition, store.hasRoomForTopic(), () -> create(order, epoch));
             case PREPARE_PARTITION ->
@@ -283,7 +286,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     }
 
     private TopicResult add(Topic topic, TopicSettings settings) {
-        topic.configure(settings);
+        store.keeping.configure(topic, settings);
         store.replaceWith(topic);
         return resultFor(topic, Outcome.OK);
     }

@@ -27,7 +27,9 @@ public final class TopicStore {
     /** A topic that has begun to get partitions can't go back, so they may exceed the limit by this fraction of it. */
     private static final int PARTITION_SLACK = 8;
 
-    private final OwnerState state;
+    public final Keeping keeping;
+
+private final OwnerState state;
     private final NodeEnvironment environment;
     private final TopicMemory memory;
     private final TopicQuotas quotas;
@@ -43,6 +45,7 @@ public final class TopicStore {
         this.memory = memory;
         this.quotas = quotas;
         this.cutEntry = cutEntry;
+keeping = new Keeping(state);
         tails = new TailNotifier(state.log, environment.watcher());
     }
 
@@ -92,7 +95,7 @@ public final class TopicStore {
     }
 
     /** Whether it may be of another life than its partition 0, or have other settings. See {@link Losses}. */
-    boolean awaitsPartitionZero(Topic topic) {
+    public boolean awaitsPartitionZero(Topic topic) {
         return topic.partition() > 0 && topic.settings().version() < state.firstSettingsVersion();
     }
 
@@ -113,7 +116,7 @@ public final class TopicStore {
         return quotas.isRefusing(hash);
     }
 
-    void replaceWith(Topic topic) {
+    public void replaceWith(Topic topic) {
         if (topic.isDeleted() && topic.partition() == 0) {
             Topic deleted = Objects.requireNonNull(state.topics.get(topic.hash()));
             quotas.deleted(topic.name(), topic.hash(), deleted.partitioning().target());

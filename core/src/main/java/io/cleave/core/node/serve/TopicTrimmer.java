@@ -21,8 +21,7 @@ import org.jspecify.annotations.Nullable;
  * topic's whole metadata, so checkpoints, hand-overs and failovers carry it like any other.
  */
 public final class TopicTrimmer {
-    private static final long SWEEP_STEP_NANOS = Duration.ofMillis(100).toNanos();
-    private static final int TOPICS_PER_SWEEP_STEP = 2048;
+    private static final int TOPICS_PER_PAGE = 2048;
 
     private final OwnerState state;
     private final RequestHandler handler;
@@ -30,8 +29,6 @@ public final class TopicTrimmer {
     private final Clock clock;
     private final TopicOrdering ordering;
 
-    private long sweptAtNanos;
-    private long nextHash = Long.MIN_VALUE;
 
     public TopicTrimmer(
             OwnerState state, RequestHandler handler, TopicStore store, TopicOrdering ordering, Clock clock) {
@@ -40,7 +37,6 @@ public final class TopicTrimmer {
         this.handler = handler;
         this.clock = clock;
         this.ordering = ordering;
-        sweptAtNanos = clock.nanos();
     }
 
     public void deleteRecords(
@@ -70,56 +66,27 @@ public final class TopicTrimmer {
         List<PartitionRef> found = new ArrayList<>();
         int[] visited = {0};
         long through = state.topics.scan(new HashRange(firstHash, Long.MAX_VALUE), 0, (item, stamp) -> {
-            if (item instanceof Topic topic && !topic.isDeleted() && isServed(topic)) {
+            if (item instanceof Topic topic && !topic.isDeleted() && state.serves(topic.hash())) {
                 found.add(topic.ref());
             }
-            return ++visited[0] < TOPICS_PER_SWEEP_STEP;
+            return ++visited[0] < TOPICS_PER_PAGE;
         });
         return new PartitionPage(found, through);
     }
 
-    /**
-     * Applies topics' own retention, to a share of the topics at a time. Heartbeats wake the node often enough for that.
-     * On full disks it writes only a kept topic's new start, since nothing else frees space.
-     */
-    public void step() {
-        long now = clock.nanos();
-        if (now - sweptAtNanos < SWEEP_STEP_NANOS || !state.topics.mayNeedUpkeep() || handler.isStalled()) {
-            return;
-        }
-        sweptAtNanos = now;
-        long wallMillis = clock.wallMillis();
-        for (Topic topic : nextToSweep()) {
-            long start = topic.start();
-if (isServed(topic) && !store.awaitsPartitionZero(topic) && mayTrim(topic) && topic.applyRetention(state.table().retention().ageMs(), now, wallMillis)
-&& (!state.log.isOutOfSpace() || topic.start() > start)) {
-                store.replaceWith(topic);
-            }
-        }
-    }
+/** For a topic that is served here. On full disks it writes only a kept topic's new start, since nothing else frees space. */
+public void applyRetention(Topic topic, long nowNanos, long wallMillis) {
+long start = topic.start();
+if (mayTrim(topic) && topic.applyRetention(state.table().retention().ageMs(), nowNanos, wallMillis) && (!state.log.isOutOfSpace() || topic.start() > start)) {
+store.replaceWith(topic);
+}
+}
 
-    private boolean mayTrim(Topic topic) {
+private boolean mayTrim(Topic topic) {
 return !state.log.isOutOfSpace() || topic.archive() != null;
 }
 
-private boolean isServed(Topic topic) {
-        LocalPartition local = state.partitionOf(topic.hash());
-        return local != null && local.isServing();
-    }
 
-    private List<Topic> nextToSweep() {
-        List<Topic> found = new ArrayList<>();
-        int[] visited = {0};
-        long through = state.topics.scan(new HashRange(nextHash, Long.MAX_VALUE), 0, (item, stamp) -> {
-            if (item instanceof Topic topic && topic.needsUpkeep()) {
-                found.add(topic);
-            }
-            return ++visited[0] < TOPICS_PER_SWEEP_STEP;
-        });
-        // After the last hash this wraps to the first.
-        nextHash = through + 1;
-        return found;
-    }
 
     private TopicStateResult apply(RecordDeletion deletion, @Nullable Topic topic) {
         if (topic == null) {

@@ -1,5 +1,6 @@
 package io.cleave.core.node.state;
 
+import io.cleave.core.topic.BatchFormat;
 import io.cleave.core.Clock;
 import io.cleave.core.log.Logs;
 import io.cleave.core.protocol.Network;
@@ -22,4 +23,10 @@ public record NodeEnvironment(
         Executor mailbox,
         Executor background,
         Broker.Watcher watcher,
-        Consumer<String> events) {}
+        Consumer<String> events, BatchFormat batches) {
+
+/** For a node whose batches are nothing but bytes. */
+public NodeEnvironment(Network network, Logs logs, Clock clock, RandomGenerator random, Executor mailbox, Executor background, Broker.Watcher watcher, Consumer<String> events) {
+this(network, logs, clock, random, mailbox, background, watcher, events, BatchFormat.OPAQUE);
+}
+}

@@ -1,5 +1,6 @@
 package io.cleave.core.node.state;
 
+import io.cleave.core.rewrite.RewriteLimits;
 import io.cleave.core.topic.TopicMemory;
 import java.time.Duration;
 
@@ -18,11 +19,11 @@ public record NodeSettings(
         Duration checkpointAge,
         int chunkTopics,
         TopicMemory memory,
-        int relayAbove) {
+        int relayAbove, RewriteLimits rewrites) {
     private static final TopicMemory USUAL_MEMORY = TopicMemory.ofHeap(4L << 30);
 
     public NodeSettings(Duration linger, int checkpointBytes, Duration checkpointAge, int chunkTopics) {
-        this(linger, checkpointBytes, checkpointAge, chunkTopics, USUAL_MEMORY, 0);
+        this(linger, checkpointBytes, checkpointAge, chunkTopics, USUAL_MEMORY, 0, RewriteLimits.of(USUAL_MEMORY));
     }
 
     public static NodeSettings of(Duration linger, Duration checkpointAge) {
@@ -30,10 +31,13 @@ public record NodeSettings(
     }
 
     public NodeSettings withMemory(TopicMemory other) {
-        return new NodeSettings(linger, checkpointBytes, checkpointAge, chunkTopics, other, relayAbove);
+        return new NodeSettings(linger, checkpointBytes, checkpointAge, chunkTopics, other, relayAbove, RewriteLimits.of(other));
     }
 
     public NodeSettings withRelayAbove(int requestsPerSecond) {
-        return new NodeSettings(linger, checkpointBytes, checkpointAge, chunkTopics, memory, requestsPerSecond);
-    }
+        return new NodeSettings(linger, checkpointBytes, checkpointAge, chunkTopics, memory, requestsPerSecond, rewrites); }
+
+public NodeSettings withRewrites(RewriteLimits other) {
+return new NodeSettings(linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, other);
+}
 }

@@ -1,5 +1,6 @@
 package io.cleave.core.node.state;
 
+import io.cleave.core.topic.Topic;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.load.LoadSample;
@@ -65,7 +66,17 @@ public final class OwnerState {
                 .toList();
     }
 
-    /** Of the topics that it holds, and of those on their way in. */
+    public boolean serves(long hash) {
+LocalPartition local = partitionOf(hash);
+return local != null && local.isServing();
+}
+
+/** The topic with this hash, unless it is deleted or isn't served here now. */
+public @Nullable Topic served(long hash) { Topic topic = serves(hash) ? topics.get(hash) : null;
+return topic == null || topic.isDeleted() ? null : topic;
+}
+
+/** Of the topics that it holds, and of those on their way in. */
     public long topicHeapBytes() {
         long bytes = topics.heapBytes();
         if (!stages.isEmpty()) {

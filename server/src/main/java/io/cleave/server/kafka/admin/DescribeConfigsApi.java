@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.admin;
 
+import java.util.EnumSet;
 import io.cleave.core.access.Permission;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
@@ -120,8 +121,7 @@ record DescribeConfigsApi(TopicDirectory directory, Supplier<SettingRules> rules
                 refuse(refusal);
                 return;
             }
-            TopicSettings settings = found.settings();
-            for (TopicSetting setting : TopicSetting.values()) {
+            TopicSettings settings = found.settings(); boolean wantsAll = wantedKeys == null || wantedKeys.isEmpty(); for (TopicSetting setting : wantsAll ? ConfigMessages.shownFor(settings) : EnumSet.allOf(TopicSetting.class)) {
                 var config = add(setting.key(), rules.valueOf(setting, settings), ConfigMessages.typeOf(setting))
                         .setConfigSource(ConfigMessages.sourceOf(setting, settings));
                 if (withSynonyms && settings.values().containsKey(setting)) {

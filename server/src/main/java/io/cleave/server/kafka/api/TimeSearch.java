@@ -61,11 +61,11 @@ final class TimeSearch {
         }
         StoredBatch batch = batches.get(0);
         Stamp found = Batches.firstAtOrAfter(batch, timestamp, view.deletedBefore());
-        if (found.timestamp() >= timestamp) {
+        if (found != null && found.timestamp() >= timestamp) {
             result.complete(Optional.of(found));
             return;
         }
-        highest = highest == null || found.timestamp() > highest.timestamp() ? found : highest;
+        highest = highest == null || (found != null && found.timestamp() > highest.timestamp()) ? found : highest;
         examineInTurn(
                 batches.size() > 1
                         ? CompletableFuture.completedFuture(batches.subList(1, batches.size()))

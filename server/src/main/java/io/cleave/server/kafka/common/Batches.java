@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.common;
 
+import java.io.OutputStream;
+import java.util.zip.CRC32C;
 import com.google.common.base.Utf8;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.topic.StoredBatch;
@@ -19,6 +21,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteUtils;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The layout of a Kafka record batch. Every buffer here holds one batch, from index 0 to its limit. */
@@ -38,6 +41,7 @@ public final class Batches {
     public static final int RECORDS = 61;
 
     public static final int CODEC_BITS = 0x07;
+static final int APPEND_TIME_BIT = 0x08;
     public static final int MAX_INFLATED_BYTES = 16 << 20;
 
     private static final long SNAPPY_STREAM_MAGIC = 0x82534e4150505900L;
@@ -84,7 +88,27 @@ public final class Batches {
         return ByteBuffer.allocate(RECORDS).put(0, batch, 0, RECORDS);
     }
 
-    public static boolean isCompressed(ByteBuffer batch) {
+        /** The batch's header as it is, followed by other records in its compression. */
+    public static ByteBuffer withRecords(ByteBuffer batch, ByteBuffer records) {
+        CompressionType codec = CompressionType.forId(batch.getShort(ATTRIBUTES) & CODEC_BITS);
+        ByteBufferOutputStream bytes = new ByteBufferOutputStream(batch.limit());
+        bytes.write(headerOf(batch));
+        try (OutputStream out = Compression.of(codec).build().wrapForOutput(bytes, RecordBatch.MAGIC_VALUE_V2)) {
+            out.write(records.array(), 0, records.limit());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.buffer().flip();
+    }
+
+/** Puts its length and its checksum right, after a change. */
+public static ByteBuffer sealed(ByteBuffer batch) {
+CRC32C checksum = new CRC32C();
+checksum.update(batch.duplicate().position(ATTRIBUTES));
+return batch.putInt(LENGTH, batch.limit() - LEADER_EPOCH).putInt(CHECKSUM, (int) checksum.getValue());
+}
+
+public static boolean isCompressed(ByteBuffer batch) {
         return batch.limit() >= RECORDS && (batch.getShort(ATTRIBUTES) & CODEC_BITS) != 0;
     }
 
@@ -117,23 +141,29 @@ public final class Batches {
 
     /**
      * The first record from {@code start} on that is stamped at or after {@code timestamp}. If there is none, it is the first of
-     * those with the highest timestamp, so the caller must compare.
+     * those with the highest timestamp, so the caller must compare. It is null for a batch without records.
      */
-    public static Stamp firstAtOrAfter(StoredBatch stored, long timestamp, long start) {
-        ByteBuffer batch = ByteBuffer.wrap(stored.batch());
-        ByteBuffer records = Objects.requireNonNull(records(batch, MAX_INFLATED_BYTES));
-        Stamp highest = null;
-        for (int i = 0; i < stored.records() && (highest == null || highest.timestamp() < timestamp); i++) {
-            int end = ByteUtils.readVarint(records) + records.position();
-            records.get();
-            long stamped = batch.getLong(BASE_TIMESTAMP) + ByteUtils.readVarlong(records);
-            records.position(end);
-            if (stored.offset() + i >= start && (highest == null || stamped > highest.timestamp())) {
-                highest = new Stamp(stored.offset() + i, stamped);
-            }
-        }
-        return Objects.requireNonNull(highest);
-    }
+public static @Nullable Stamp firstAtOrAfter(StoredBatch stored, long timestamp, long start) {
+Stamp highest = null;
+for (RecordCursor cursor = new RecordCursor(stored); (highest == null || highest.timestamp() < timestamp) && cursor.next(); ) {
+if (cursor.offset() >= start && (highest == null || cursor.timestamp() > highest.timestamp())) {
+highest = new Stamp(cursor.offset(), cursor.timestamp());
+}
+}
+return highest;
+}
+
+/** Of the sound record that starts at that index. The buffer's position stays. */
+public static boolean hasKey(ByteBuffer records, int at) {
+int position = records.position();
+ByteUtils.readVarint(records.position(at));
+records.get();
+ByteUtils.readVarlong(records);
+ByteUtils.readVarint(records);
+boolean hasKey = ByteUtils.readVarint(records) >= 0;
+records.position(position);
+return hasKey;
+}
 
     /**
      * Steps over a record, throwing if a reader couldn't parse it, and returns its timestamp's delta.

@@ -47,7 +47,7 @@ public final class ConfigMessages {
         Map<TopicSetting, Long> given = new EnumMap<>(TopicSetting.class);
         Set<TopicSetting> removed = EnumSet.noneOf(TopicSetting.class);
         for (Entry entry : entries) {
-            TopicSetting setting = SettingRules.settingWith(entry.key());
+            TopicSetting setting = rules.settingWith(entry.key());
             if (given.containsKey(setting) || removed.contains(setting)) {
                 throw new InvalidSettingException(entry.key() + " is given more than once");
             }
@@ -60,17 +60,13 @@ public final class ConfigMessages {
         return new SettingsEdit(given, removed);
     }
 
-    /** The only list is cleanup.policy, and it must stay as it is. */
+    /** The only list is cleanup.policy. */
     private static long editList(TopicSetting setting, Entry entry, SettingRules rules) throws InvalidSettingException {
         if (setting != TopicSetting.CLEANUP_POLICY) {
             throw new InvalidSettingException(entry.key() + " isn't a list, so it can only be set or deleted");
         }
-        if (entry.operation() == OpType.APPEND) {
-            return rules.parse(setting, entry.value());
-        }
-        String policy = rules.defaultOf(setting);
-        return rules.parse(setting, String.valueOf(entry.value()).contains(policy) ? "" : policy);
-    }
+return rules.parsePolicyEdit(entry.value(), entry.operation() == OpType.APPEND);
+}
 
     /** For the audit log, such as {@code orders retention.ms=60000}. */
     public static String describe(String topic, TopicSettings settings, SettingRules rules) {
@@ -83,23 +79,32 @@ public final class ConfigMessages {
         return (settings.values().containsKey(setting) ? ConfigSource.TOPIC_CONFIG : ConfigSource.DEFAULT_CONFIG).id();
     }
 
-    public static byte typeOf(TopicSetting setting) {
-        ConfigType type = switch (setting) {
-            case RETENTION_MS, RETENTION_BYTES -> ConfigType.LONG;
-            case MAX_MESSAGE_BYTES, MIN_INSYNC_REPLICAS -> ConfigType.INT;
-            case CLEANUP_POLICY -> ConfigType.LIST;
-            case COMPRESSION_TYPE, MESSAGE_TIMESTAMP_TYPE -> ConfigType.STRING;
-            case UNCLEAN_LEADER_ELECTION -> ConfigType.BOOLEAN;
-        };
-        return type.id();
-    }
+/** Descriptions of many topics stay small, since they leave out the settings that are neither given nor in force. */
+public static Set<TopicSetting> shownFor(TopicSettings settings) {
+Set<TopicSetting> shown = EnumSet.range(TopicSetting.RETENTION_MS, settings.compacts() ? TopicSetting.MAX_COMPACTION_LAG_MS : TopicSetting.UNCLEAN_LEADER_ELECTION);
+shown.addAll(settings.values().keySet());
+return shown;
+}
 
-    /** What Kafka calls the broker's setting that gives this one its default. */
-    public static String brokerKeyOf(TopicSetting setting) {
-        return switch (setting) {
-            case RETENTION_MS, RETENTION_BYTES, CLEANUP_POLICY, MESSAGE_TIMESTAMP_TYPE -> "log." + setting.key();
-            case MAX_MESSAGE_BYTES -> "message.max.bytes";
-            case MIN_INSYNC_REPLICAS, COMPRESSION_TYPE, UNCLEAN_LEADER_ELECTION -> setting.key();
-        };
-    }
+public static byte typeOf(TopicSetting setting) {
+return ConfigType.valueOf(setting.type().name()).id();
+}
+
+/** What Kafka calls the broker's setting that gives this one its default. */
+public static String brokerKeyOf(TopicSetting setting) {
+return switch (setting) {
+case RETENTION_MS, RETENTION_BYTES, CLEANUP_POLICY, MESSAGE_TIMESTAMP_TYPE, SEGMENT_BYTES, INDEX_INTERVAL_BYTES, PREALLOCATE -> "log." + setting.key();
+case DELETE_RETENTION_MS, MIN_COMPACTION_LAG_MS, MAX_COMPACTION_LAG_MS -> "log.cleaner." + setting.key();
+case MIN_CLEANABLE_DIRTY_RATIO -> "log.cleaner.min.cleanable.ratio";
+case SEGMENT_MS -> "log.roll.ms";
+case SEGMENT_JITTER_MS -> "log.roll.jitter.ms";
+case SEGMENT_INDEX_BYTES -> "log.index.size.max.bytes";
+case FILE_DELETE_DELAY_MS -> "log.segment.delete.delay.ms";
+case FLUSH_MESSAGES -> "log.flush.interval.messages";
+case FLUSH_MS -> "log.flush.interval.ms";
+case MAX_MESSAGE_BYTES -> "message.max.bytes";
+case REMOTE_STORAGE_ENABLE -> "remote.log.storage.system.enable";
+case MIN_INSYNC_REPLICAS, COMPRESSION_TYPE, UNCLEAN_LEADER_ELECTION, COMPRESSION_GZIP_LEVEL, COMPRESSION_LZ4_LEVEL, COMPRESSION_ZSTD_LEVEL -> setting.key();
+};
+}
 }

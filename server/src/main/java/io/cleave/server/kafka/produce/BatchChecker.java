@@ -127,9 +127,12 @@ public final class BatchChecker {
                 "the batch's record count doesn't match its offsets");
         long maxTimestamp = RecordBatch.NO_TIMESTAMP;
         CRC32C contents = digests && Batches.isIdempotent(batch) ? new CRC32C() : null;
-        for (int i = 0; i < count; i++) {
+        boolean hasKeys = true;
+for (int i = 0; i < count; i++) {
             Batches.require(records.hasRemaining(), "the batch has fewer records than it says");
-            long timestampDelta = Batches.checkRecord(records, i, contents);
+            int at = records.position();
+long timestampDelta = Batches.checkRecord(records, i, contents);
+hasKeys = hasKeys && Batches.hasKey(records, at);
             maxTimestamp = Math.max(maxTimestamp, batch.getLong(Batches.BASE_TIMESTAMP) + timestampDelta);
         }
         Batches.require(!records.hasRemaining(), "the batch has more records than it says");
@@ -148,7 +151,7 @@ public final class BatchChecker {
             batch.putLong(Batches.MAX_TIMESTAMP, maxTimestamp).putInt(Batches.CHECKSUM, checksumOf(batch));
         }
         int digest = contents == null ? Append.NO_DIGEST : digestOf(contents);
-        return new Append(partition, createsTopic, producer, epoch, sequence, count, maxTimestamp, digest, batch);
+        return new Append(partition, createsTopic, producer, epoch, sequence, count, maxTimestamp, digest, false, hasKeys, batch);
     }
 
     private static int digestOf(CRC32C contents) {

@@ -63,28 +63,12 @@ final class Overlaps {
             records.position(end);
             maxTimestamp = Math.max(maxTimestamp, batch.getLong(Batches.BASE_TIMESTAMP) + timestampDelta);
         }
-        ByteBuffer rest = withRecords(batch, renumbered.flip());
-        rest.putInt(Batches.LENGTH, rest.limit() - Batches.LEADER_EPOCH)
+        ByteBuffer rest = Batches.withRecords(batch, renumbered.flip())
                 .putInt(Batches.LAST_OFFSET_DELTA, kept - 1)
                 .putLong(Batches.MAX_TIMESTAMP, maxTimestamp)
                 .putInt(Batches.SEQUENCE, sequenceAfter(count, batch))
                 .putInt(Batches.RECORD_COUNT, kept);
-        CRC32C checksum = new CRC32C();
-        checksum.update(rest.duplicate().position(Batches.ATTRIBUTES));
-        return rest.putInt(Batches.CHECKSUM, (int) checksum.getValue());
-    }
-
-    /** The batch's header as it is, followed by other records in its compression. */
-    private static ByteBuffer withRecords(ByteBuffer batch, ByteBuffer records) {
-        CompressionType codec = CompressionType.forId(batch.getShort(Batches.ATTRIBUTES) & Batches.CODEC_BITS);
-        ByteBufferOutputStream bytes = new ByteBufferOutputStream(batch.limit());
-        bytes.write(Batches.headerOf(batch));
-        try (OutputStream out = Compression.of(codec).build().wrapForOutput(bytes, RecordBatch.MAGIC_VALUE_V2)) {
-            out.write(records.array(), 0, records.limit());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return bytes.buffer().flip();
+        return Batches.sealed(rest);
     }
 
     /** Sequence numbers wrap from the largest int to 0. */

@@ -1,0 +1,231 @@
+package io.cleave.core.node.keep;
+
+import io.cleave.core.archive.Archive;
+import io.cleave.core.node.serve.Keeping;
+import io.cleave.core.node.serve.TopicStore;
+import io.cleave.core.node.serve.TopicTrimmer;
+import io.cleave.core.node.state.NodeEnvironment;
+import io.cleave.core.node.state.NodeSettings;
+import io.cleave.core.node.state.OwnerState;
+import io.cleave.core.rewrite.RewritePlan;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Table;
+import io.cleave.core.topic.CompactionState;
+import io.cleave.core.topic.KeptView;
+import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.settings.TopicSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+/**
+ * Decides which of an owner's topics are rewritten, and when. First come those that an edit waits to have secured, then those
+ * that the {@link RoundSweep} has found in the cut, and then those that its own patrol has found due for compaction.
+ */
+public final class Keeper {
+    private static final long PATROL_NANOS_PER_TOPIC = 50_000;
+    private static final int FEWEST_PER_PATROL = 200;
+    private static final int MOST_PER_PATROL = 4096;
+
+    /** For so long rewriting stands back, so that it doesn't slow a hand-over or a failover. */
+    private static final long MAX_YIELD_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private final OwnerState state;
+    private final NodeEnvironment environment;
+    private final NodeSettings settings;
+    private final TopicStore store;
+    private final TopicTrimmer trimmer;
+    private final Keeping keeping;
+    private final Rewrites rewrites;
+    private final FailedRewrites failures;
+    private final Set<Long> due = new LinkedHashSet<>();
+    private RoundSweep sweep;
+    private boolean isHandingOver;
+    private long handingOverSinceNanos;
+    private long patrolledAtNanos;
+    private long nextHash = Long.MIN_VALUE;
+    private long keptBytesSoFar;
+    private long keptBytes;
+
+    public Keeper(OwnerState state, NodeEnvironment environment, NodeSettings settings, TopicStore store, TopicTrimmer trimmer) {
+        this.state = state;
+        this.environment = environment;
+        this.settings = settings;
+        this.store = store;
+        this.trimmer = trimmer;
+        keeping = store.keeping;
+        rewrites = new Rewrites(state, environment, store, settings.rewrites());
+        sweep = new RoundSweep(state, environment, keeping, rewrites, settings.chunkTopics());
+        patrolledAtNanos = environment.clock().nanos();
+    }
+
+    public void tableChanged() {
+        if (!state.table().rounds().gated()) {
+            return;
+        }
+        if (!sweep.isCurrent()) {
+            sweep = new RoundSweep(state, environment, keeping, rewrites, settings.chunkTopics());
+            rewrites.roundBegins();
+        }
+        sweep.tableChanged();
+        handingOverSinceNanos = isHandingOver ? handingOverSinceNanos : environment.clock().nanos();
+        isHandingOver = !state.stages.isEmpty() || state.partitions().stream().anyMatch(local -> state.mayBeCopying(local.partition().range().first()));
+    }
+
+    public Sweep report() {
+        boolean lacksRoom = !sweep.open().isEmpty() && rewrites.outbox.lacksRoom();
+        String heldBy = lacksRoom ? "kept topics can't be rewritten, because the disks are full" : failures.describeAmong(sweep.open());
+        return new Sweep(state.table().rounds().number(), sweep.swept(), keeping.wantsGate(), heldBy, lacksRoom, keptBytes, keeping.fleetingBytes());
+    }
+
+    /** Returns when to be called again. Heartbeats wake the node often enough for the patrol. */
+    public long step(long now, BooleanSupplier isStalled) {
+        long earned = (now - patrolledAtNanos) / PATROL_NANOS_PER_TOPIC;
+        if (earned >= FEWEST_PER_PATROL) {
+            patrolledAtNanos = now;
+            failures.release(now, sweep::lookAgain);
+            if ((state.topics.mayNeedUpkeep() || keeping.mustKeep(TopicSettings.NONE)) && !isStalled.getAsBoolean()) {
+                patrol((int) Math.min(earned, MOST_PER_PATROL), now);
+            }
+        }
+        boolean yields = isHandingOver && now - handingOverSinceNanos < MAX_YIELD_NANOS  && !rewrites.isAwaited() && keeping.awaited().isEmpty();
+        rewrites.lane.setPaused(yields);
+        if (yields || !state.table().rounds().gated()) {
+            return Long.MAX_VALUE;
+        }
+        rewrites.outbox.step();
+        rewrites.await(keeping.awaited());
+startFrom(keeping.awaited(), false);
+        startFrom(sweep.toRewrite, true);
+        startFrom(due, false);
+        return sweep.step() || (!sweep.toRewrite.isEmpty() && rewrites.hasRoom()) ? now : Long.MAX_VALUE;
+    }
+
+    private void patrol(int topics, long now) {
+        boolean keepsAll = keeping.mustKeep(TopicSettings.NONE);
+        List<Topic> found = new ArrayList<>();
+        int[] visited = {0};
+        long through = state.topics.scan(new HashRange(nextHash, Long.MAX_VALUE), 0, (item, stamp) -> {
+            if (item instanceof Topic topic && !topic.isDeleted() && (keepsAll || topic.needsUpkeep())) {
+                found.add(topic);
+            }
+            return ++visited[0] < topics;
+        });
+        long wallMillis = environment.clock().wallMillis();
+        for (Topic topic : found) {
+            if (state.serves(topic.hash())) {
+                lookAfter(topic, now, wallMillis);
+                keptBytesSoFar += topic.keptBytes();
+            }
+        }
+        if (through == Long.MAX_VALUE) {
+            keptBytes = keptBytesSoFar;
+            keptBytesSoFar = 0;
+        }
+        // After the last hash this wraps to the first.
+        nextHash = through + 1;
+    }
+
+    private void lookAfter(Topic topic, long now, long wallMillis) {
+        if (!store.awaitsPartitionZero(topic)) {
+            trimmer.applyRetention(topic, now, wallMillis);
+        }
+        if (!isKept(topic) || !keeping.demandGate() || state.log.isOutOfSpace()) {
+            return;
+        }
+        if (mayBecomePlain(topic) && topic.canDoWithoutArchive()) {
+            makePlain(topic);
+            return;
+        }
+        CompactionState compaction = compactionOf(topic);
+        if (compaction != null && compaction.countAges(now, wallMillis)) {
+            store.replaceWith(topic);
+        }
+        if (due.size() < MOST_PER_PATROL && !rewrites.isRunning(topic.hash()) && isDue(topic, now)) {
+            due.add(topic.hash());
+        }
+    }
+
+    private boolean isKept(Topic topic) {
+        return topic.archive() != null || keeping.mustKeep(topic.settings());
+    }
+
+    private boolean isDue(Topic topic, long now) {
+        CompactionState compaction = compactionOf(topic);
+        return standingOf(topic) != RewritePlan.Standing.SECURED
+                || (compaction != null && !state.log.isOutOfSpace() && compaction.isPassDue(settings.rewrites().leastDirtyBytes(), now));
+    }
+
+    private RewritePlan.Standing standingOf(Topic topic) {
+        return RewritePlan.Standing.of(topic, state.table().tableEpoch());
+    }
+
+    /** Null unless the topic may be compacted. After a loss its settings may be old ones, until partition 0 has been heard. */
+    private @Nullable CompactionState compactionOf(Topic topic) {
+        Archive archive = topic.archive();
+        return archive != null && topic.settings().compacts() && standingOf(topic) == RewritePlan.Standing.SECURED && !store.awaitsPartitionZero(topic)
+                ? new CompactionState(topic, archive)
+                : null;
+    }
+
+    private void startFrom(Set<Long> hashes, boolean isInCut) {
+        while (!hashes.isEmpty() && rewrites.hasRoom()) {
+            Long hash = hashes.iterator().next();
+            hashes.remove(hash);
+KeptView old = sweep.takeOldTail(hash);
+            if (rewrites.isRunning(hash) || failures.mustWait(hash)) {
+                continue;
+            }
+            Topic topic = state.served(hash);
+            if (topic == null || !isKept(topic)) {
+                sweep.lookAgain(hash);
+            } else if (old != null && mayBecomePlain(topic) && old.archive().equals(topic.archive())) {
+topic.deleteBefore(old.archive().archivedTo());
+makePlain(topic);
+sweep.lookAgain(hash);
+            } else if (isInCut || isDue(topic, environment.clock().nanos())) {
+                rewrite(topic, isInCut);
+            }
+        }
+    }
+
+    private void rewrite(Topic topic, boolean isInCut) {
+        Table table = state.table();
+        RewritePlan plan = new RewritePlan(topic.keptView(), standingOf(topic), table.tableEpoch(), table.rounds().cut()::of, passFor(topic, isInCut));
+        rewrites.start(topic, plan, this::ended);
+    }
+
+    /** A round doesn't wait for a pass that has failed before, or that full disks have no room for. */
+    private RewritePlan.@Nullable Pass passFor(Topic topic, boolean isInCut) {
+        CompactionState compaction = compactionOf(topic);
+        if (compaction == null
+                || !compaction.hasWork()
+                || (isInCut && failures.has(topic.hash()) && !state.log.isOutOfSpace())
+                || (state.log.isOutOfSpace() && compaction.archive().bytes() > state.table().rounds().allowanceBytes() / 2)) {
+            return null;
+        }
+        compaction.passBegins();
+        return new RewritePlan.Pass(compaction.oldEnoughBefore(), compaction.tombstonesGoBefore(), topic.settings().retentionBytes(), environment.random().nextLong());
+    }
+
+    private void ended(Topic topic, long bytesWritten, @Nullable Throwable failure) {
+        if (failure == null) {
+            failures.remove(topic.hash());
+            sweep.lookAgain(topic.hash());
+        } else {
+            failures.add(topic, bytesWritten, failure, environment.clock().nanos());
+        }
+    }
+
+    private boolean mayBecomePlain(Topic topic) {
+        return topic.archive() != null && !keeping.mustKeep(topic.settings()) && !store.awaitsPartitionZero(topic) && !rewrites.isRunning(topic.hash());
+    }
+
+    private void makePlain(Topic topic) {
+        topic.keepWith(null);
+        store.replaceWith(topic);
+    }
+}

@@ -1,0 +1,197 @@
+package io.cleave.core.node.keep;
+
+import io.cleave.core.archive.Archive;
+import io.cleave.core.log.LogReader;
+import io.cleave.core.log.RecordKind;
+import io.cleave.core.log.RecordPosition;
+import io.cleave.core.node.serve.TopicStore;
+import io.cleave.core.node.state.NodeEnvironment;
+import io.cleave.core.node.state.OwnerState;
+import io.cleave.core.rewrite.Rewrite;
+import io.cleave.core.rewrite.RewriteLimits;
+import io.cleave.core.rewrite.RewritePlan;
+import io.cleave.core.rewrite.RewriteSite;
+import io.cleave.core.topic.BatchFormat;
+import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.settings.TopicSettings;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+/** The rewrites that an owner has under way, at most one for each hash. */
+final class Rewrites {
+    /** Hears on the node's thread how one has ended. */
+    interface Listener {
+        void ended(Topic topic, long bytesWritten, @Nullable Throwable failure);
+    }
+
+    final RewriteLane lane;
+    final RewriteOutbox outbox;
+
+    private final OwnerState state;
+    private final NodeEnvironment environment;
+    private final TopicStore store;
+    private final RewriteLimits limits;
+    private final Set<Long> running = new HashSet<>();
+private final Set<Long> awaited = new HashSet<>();
+
+    /** By log id. Each was asked for in the present round, so one read of the store serves all the topics. */
+    private Map<Long, CompletableFuture<Long>> firstKept = new ConcurrentHashMap<>();
+
+    private long heapBytes;
+
+    Rewrites(OwnerState state, NodeEnvironment environment, TopicStore store, RewriteLimits limits) {
+        this.state = state;
+        this.environment = environment;
+        this.store = store;
+        this.limits = limits;
+        lane = new RewriteLane(environment.background());
+        outbox = new RewriteOutbox(state, environment.mailbox(), lane, limits.blockBytes() / 2);
+    }
+
+    void roundBegins() {
+        firstKept = new ConcurrentHashMap<>();
+        outbox.roundBegins();
+    }
+
+    boolean isRunning(long hash) {
+        return !running.isEmpty() && running.contains(hash);
+    }
+
+    /** Edits wait for the rewrites of these hashes, which are running or about to. */
+void await(Set<Long> hashes) {
+if (!hashes.isEmpty()) {
+awaited.addAll(hashes);
+}
+}
+
+boolean isAwaited() {
+awaited.retainAll(running);
+return !awaited.isEmpty();
+}
+
+boolean hasRoom() {
+        return heapBytes <= limits.memoryBytes() / 2 && !outbox.lacksRoom();
+    }
+
+    void start(Topic topic, RewritePlan plan, Listener listener) {
+        long bytes = plan.heapBytes(limits);
+        heapBytes += bytes;
+        running.add(topic.hash());
+        Site site = new Site(topic, plan.pass() != null);
+        state.log.afterDurable(() -> {
+            var unused = new Rewrite(plan, site).run().whenCompleteAsync((done, failure) -> {
+                heapBytes -= bytes;
+                running.remove(topic.hash());
+awaited.remove(topic.hash());
+                if (failure != null) {
+                    site.logStarts.clear();
+                }
+                listener.ended(topic, site.bytesWritten, failure);
+            }, environment.mailbox());
+        });
+    }
+
+    private final class Site implements RewriteSite {
+        private static final int LOSSES_LOGGED = 20;
+
+        private final Map<Long, CompletableFuture<Long>> logStarts = firstKept;
+        private final Topic topic;
+        private final TopicSettings settings;
+        private final boolean compacts;
+
+        /** The first offset of each run of lost records, and the one after its last. */
+        private final NavigableMap<Long, Long> losses = new TreeMap<>();
+
+        private @Nullable Archive archive;
+        private long bytesWritten;
+
+        Site(Topic topic, boolean compacts) {
+            this.topic = topic;
+            this.compacts = compacts;
+            settings = topic.settings();
+            archive = topic.archive();
+        }
+
+        @Override
+        public LogReader logs() {
+            return environment.logs();
+        }
+
+        @Override
+        public BatchFormat format() {
+            return environment.batches();
+        }
+
+        @Override
+        public RewriteLimits limits() {
+            return limits;
+        }
+
+        @Override
+        public Executor worker() {
+            return lane;
+        }
+
+        @Override
+        public CompletableFuture<Long> firstKept(long logId) {
+            return logStarts.computeIfAbsent(logId, environment.logs()::firstKeptAfresh);
+        }
+
+        @Override
+        public CompletableFuture<RecordPosition> write(RecordKind kind, byte[] body) {
+            return outbox.add(() -> {
+                if (!isCurrent()) {
+                    return null;
+                }
+                bytesWritten += body.length;
+                state.log.begin(kind).raw(body, 0, body.length);
+                return state.log.end();
+            });
+        }
+
+        @Override
+        public CompletableFuture<Void> publish(Archive rewritten, long start) {
+            return outbox.<Archive>add(() -> {
+                if (!isCurrent()) {
+                    return null;
+                }
+                topic.deleteBefore(start);
+                topic.keepWith(rewritten);
+                archive = topic.archive();
+                store.replaceWith(topic);
+                reportLosses();
+                return rewritten;
+            }).thenRun(() -> {});
+        }
+
+        @Override
+        public synchronized void writtenOff(long from, long to) {
+            Map.Entry<Long, Long> before = losses.floorEntry(from);
+            losses.merge(before != null && before.getValue() >= from ? before.getKey() : from, to, Math::max);
+        }
+
+        private synchronized void reportLosses() {
+            if (!losses.isEmpty()) {
+                environment.events().accept("the kept topic %s has lost its records at the offsets %s%s, and goes on without them".formatted(
+                        topic.ref().label(),
+                        losses.entrySet().stream().limit(LOSSES_LOGGED).map(run -> run.getKey() + " to " + (run.getValue() - 1)).collect(Collectors.joining(", ")),
+                        losses.size() > LOSSES_LOGGED ? " and others before " + losses.lastEntry().getValue() : ""));
+            }
+        }
+
+        /** A topic that has been with another owner meanwhile is another object. */
+        private boolean isCurrent() {
+            return topic.equals(state.served(topic.hash()))
+                    && Objects.equals(topic.archive(), archive)
+                    && (!compacts || topic.settings().values().equals(settings.values()));
+        }
+    }
+}
