@@ -47,7 +47,7 @@ final class VolumeFaults {
                 this::startWithoutVolumes,
                 this::swapVolumes,
                 this::runAClone,
-                this::fillDisks);
+                () -> fillDisks(Duration.ofSeconds(2)));
     }
 
     Runnable draw() {
@@ -134,7 +134,7 @@ final class VolumeFaults {
     }
 
     /** A volume is made full by shrinking it to less than its files and the reserve of 1 GiB. */
-    private void fillDisks() {
+    void fillDisks(Duration beforeTheStrike) {
         List<ServerProcess> nodes = some(Workers.any(List.of(3, 4, 5, 5), random));
         evidence.tell(nodes + " are killed, and move to volumes that then fill up");
         for (ServerProcess node : nodes) {
@@ -152,7 +152,7 @@ final class VolumeFaults {
             injector.await(
                     "status says that a disk is full",
                     () -> admin.status().problems().stream().anyMatch(problem -> problem.contains("disk full")));
-            Workers.rest(2000);
+            Workers.rest(beforeTheStrike.toMillis());
             injector.strike(Workers.any(cluster.nodes(), random));
             Workers.rest(3000);
             injector.undoFaults();
