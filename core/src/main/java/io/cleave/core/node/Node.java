@@ -5,6 +5,7 @@ import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
+import io.cleave.core.load.Delivery;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.metrics.NodeStatus;
@@ -28,6 +29,7 @@ import io.cleave.core.relay.RelaySender;
 import io.cleave.core.relay.Relaying;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
@@ -300,6 +302,14 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     }
 
     @Override
+    public void delivered(List<Delivery> deliveries) {
+        Owner current = owner();
+        if (current != null) {
+            current.loads.delivered(deliveries);
+        }
+    }
+
+    @Override
     public void manage(List<TopicOrder> orders, Consumer<List<TopicResult>> answer) {
         for (TopicOrder order : orders) {
             if (order.action() == TopicAction.DELETE) {
@@ -412,6 +422,10 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
             environment.network().send(coordinator, current.heartbeat(machineBusyPercent));
             if (leaving) {
                 environment.network().send(coordinator, new Control.Leaving(current.state.self));
+            }
+            if (table.formatLevel() >= FormatLevel.THIRD
+                    && !table.zoneOf(info.id()).equals(info.zone())) {
+                environment.network().send(coordinator, new Control.InZone(current.state.self, info.zone()));
             }
         } else if (!leaving && displacedBy().isEmpty()) {
             environment.network().send(coordinator, joinRequest());
