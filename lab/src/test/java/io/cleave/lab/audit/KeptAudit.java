@@ -145,7 +145,9 @@ public final class KeptAudit {
     private void checkCompaction(List<KeptPartition> partitions, Map<TopicPartition, Integer> counts) {
         evidence.tell("%d kept records were acknowledged, and %d are left"
                 .formatted(
-                        partitions.stream().mapToLong(KeptPartition::acknowledged).sum(),
+                        partitions.stream()
+                                .mapToLong(KeptPartition::acknowledged)
+                                .sum(),
                         counts.values().stream().mapToLong(count -> count).sum()));
         for (KeptPartition partition : partitions) {
             int left = counts.getOrDefault(partition.name, 0);

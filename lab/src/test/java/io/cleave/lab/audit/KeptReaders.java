@@ -139,7 +139,8 @@ final class KeptReaders {
         scans.incrementAndGet();
         records.addAndGet(scan.seen.size());
         scan.breaches(end, System.nanoTime())
-                .forEach((kind, what) -> evidence.complain("%s: %s, read by %s: %s".formatted(kind, name, reader, what)));
+                .forEach((kind, what) ->
+                        evidence.complain("%s: %s, read by %s: %s".formatted(kind, name, reader, what)));
     }
 
     private static Seen seen(

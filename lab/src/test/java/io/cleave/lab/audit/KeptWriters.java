@@ -67,8 +67,8 @@ final class KeptWriters {
         List<KeptPartition> kinds = new ArrayList<>(mixed.createKept("kept-for-ever", 3, FOR_EVER));
         kinds.addAll(mixed.createKept("kept-a-day", 1, Map.of("retention.ms", A_DAY)));
         kinds.addAll(mixed.createKept("kept-lagging", 1, with(COMPACT, LAG, "25000")));
-        kinds.addAll(mixed.createKept(
-                "kept-both", 2, with(with(COMPACT, POLICY, "compact,delete"), "retention.ms", A_DAY)));
+        kinds.addAll(
+                mixed.createKept("kept-both", 2, with(with(COMPACT, POLICY, "compact,delete"), "retention.ms", A_DAY)));
         mixed.keepWriting("mixed", kinds, 10);
         Writer trimmer = new Writer("none", 1, 1);
         repeat("trimmer", 5000, () -> trimmer.trim(List.of(kinds.get(0), kinds.get(kinds.size() - 1))));
