@@ -57,7 +57,10 @@ final class Restores {
 
     private void restore(String option) throws IOException {
         cluster.processes().forEach(process -> process.reconfigure(Map.of(Setting.STORE_ROOT, "/restored-" + count)));
-        evidence.tell("  the restore says: " + table("restore", option).strip().replace('\n', ' '));
+        table("restore", option)
+                .lines()
+                .filter(line -> !line.contains(" INFO "))
+                .forEach(line -> evidence.tell("  " + line));
         cluster.nodes().forEach(ServerProcess::start);
         cluster.coordinators().forEach(ServerProcess::start);
         injector.awaitWhole();
