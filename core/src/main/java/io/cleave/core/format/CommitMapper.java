@@ -63,6 +63,14 @@ final class CommitMapper {
             proto.getRaiseFormatLevelBuilder().setFormatLevel(raise.formatLevel());
         } else if (change instanceof Change.PutRetention put) {
             proto.setPutRetention(TableMapper.toProto(put.retention()));
+        } else if (change instanceof Change.GateExpiry) {
+            proto.setGateExpiry(true);
+        } else if (change instanceof Change.BeginRound begin) {
+            proto.setBeginRound(RoundsMapper.toProto(begin));
+        } else if (change instanceof Change.ReleaseRound release) {
+            proto.setReleaseRound(release.number());
+        } else if (change instanceof Change.ReclaimEarly early) {
+            proto.setReclaimEarlyMs(early.ageMs());
         } else if (change instanceof Change.PutFamily put) {
             proto.setPutFamily(TableMapper.toProto(put.family()));
         } else if (change instanceof Change.DropFamily drop) {
@@ -92,6 +100,10 @@ final class CommitMapper {
                 new Change.SettleAll(TableMapper.fromProto(proto.getSettleAll().getOwner()));
             case PUT_SPLIT -> fromProto(proto.getPutSplit());
             case PUT_RETENTION -> new Change.PutRetention(TableMapper.fromProto(proto.getPutRetention()));
+            case GATE_EXPIRY -> new Change.GateExpiry();
+            case BEGIN_ROUND -> RoundsMapper.fromProto(proto.getBeginRound());
+            case RELEASE_ROUND -> new Change.ReleaseRound(proto.getReleaseRound());
+            case RECLAIM_EARLY_MS -> new Change.ReclaimEarly(proto.getReclaimEarlyMs());
             case PUT_FAMILY -> new Change.PutFamily(TableMapper.fromProto(proto.getPutFamily()));
             case DROP_FAMILY -> new Change.DropFamily(proto.getDropFamily());
             case PUT_TOKEN -> new Change.PutToken(TokenMapper.fromProto(proto.getPutToken()));

@@ -43,6 +43,8 @@ final class ControlMapper {
             proto.setStaleFence(toProto(staleFence));
         } else if (control instanceof Control.Standby standby) {
             proto.getStandbyBuilder().setNewestFormatLevel(standby.newestFormatLevel());
+        } else if (control instanceof Control.Swept swept) {
+            proto.setSwept(RoundsMapper.toProto(swept));
         } else if (control instanceof Control.Revoked revoked) {
             proto.getRevokedBuilder()
                     .addAllTokens(
@@ -70,6 +72,7 @@ final class ControlMapper {
             case NO_DESTINATIONS -> fromProto(proto.getNoDestinations());
             case STALE_FENCE -> fromProto(proto.getStaleFence());
             case STANDBY -> new Control.Standby(proto.getStandby().getNewestFormatLevel());
+            case SWEPT -> RoundsMapper.fromProto(proto.getSwept());
             case REVOKED ->
                 new Control.Revoked(proto.getRevoked().getTokensList().stream()
                         .map(TokenMapper::fromProto)

@@ -15,6 +15,7 @@ import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Retention;
+import io.cleave.core.table.Rounds;
 import io.cleave.core.table.Snapshot;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Tenure;
@@ -25,8 +26,11 @@ public final class TableMapper {
     private TableMapper() {}
 
     public static TableProto.Snapshot toProto(Snapshot snapshot) {
-        return TableProto.Snapshot.newBuilder()
-                .setClusterId(snapshot.clusterId())
+        var proto = TableProto.Snapshot.newBuilder();
+        if (!snapshot.rounds().equals(Rounds.UNGATED)) {
+            proto.setRounds(RoundsMapper.toProto(snapshot.rounds()));
+        }
+        return proto.setClusterId(snapshot.clusterId())
                 .setLogEngine(toProto(snapshot.logEngine()))
                 .setVersion(snapshot.version())
                 .setRingVersion(snapshot.ringVersion())
@@ -74,7 +78,8 @@ public final class TableMapper {
                 proto.getCommitId(),
                 PastOrdersMapper.fromProto(proto.getPastOrders()),
                 new FormerRanges(
-                        map(proto.getFormerRangesList(), TableMapper::fromProto), proto.getFormerRangesComplete()));
+                        map(proto.getFormerRangesList(), TableMapper::fromProto), proto.getFormerRangesComplete()),
+                RoundsMapper.fromProto(proto.getRounds()));
     }
 
     private static TableProto.RangesOfNode toProto(FormerRanges.OfNode former) {
@@ -316,12 +321,16 @@ public final class TableMapper {
         return TableProto.Retention.newBuilder()
                 .setAgeMs(retention.ageMs())
                 .setMaxBytes(retention.maxBytes())
+                .setReclaimAfterMs(retention.reclaimAfterMs())
                 .build();
     }
 
     /** A missing age must not pass for one of zero, which would delete everything. */
     static Retention fromProto(TableProto.Retention proto) {
-        return new Retention(proto.getAgeMs() == 0 ? Retention.DEFAULT.ageMs() : proto.getAgeMs(), proto.getMaxBytes());
+        return new Retention(
+                proto.getAgeMs() == 0 ? Retention.DEFAULT.ageMs() : proto.getAgeMs(),
+                proto.getMaxBytes(),
+                proto.getReclaimAfterMs());
     }
 
     static TableProto.Policy toProto(Policy policy) {

@@ -2,6 +2,7 @@ package io.cleave.core.log;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The replicated logs, one for each incarnation. A log is a sequence of entries numbered from 0. Which ledgers and
@@ -14,6 +15,16 @@ public interface Logs extends LogReader, LogEnds {
     /** Of the disk on which this process keeps copies. It doesn't block. */
     default DiskUsage diskUsage() {
         return DiskUsage.UNKNOWN;
+    }
+
+    /** As {@link #firstKept}, but it knows of every drop that landed before this call, and fails if it can't find out. */
+    default CompletableFuture<Long> firstKeptAfresh(long logId) {
+        return firstKept(logId);
+    }
+
+    /** What this node's expiry is waiting for a round to release. It doesn't block. */
+    default ExpiryWish expiryWish() {
+        return ExpiryWish.NONE;
     }
 
     /** Covers every answer that {@link #firstKept} has given. It doesn't block. */

@@ -406,6 +406,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         Address coordinator = table.leader().peer();
         if (current != null) {
             environment.network().send(coordinator, current.heartbeat(machineBusyPercent));
+            current.sweeps.report();
             if (leaving) {
                 environment.network().send(coordinator, new Control.Leaving(current.state.self));
             }

@@ -23,6 +23,7 @@ import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
+import io.cleave.core.protocol.Sweep;
 import io.cleave.core.quota.TopicQuotas;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
@@ -49,6 +50,7 @@ public final class Owner implements Logs.Listener {
     final NameScanner names;
     final LogFollower follower;
     final TopicQuotas quotas;
+    final SweepReporter sweeps;
     private final NodeEnvironment environment;
     private final NodeSettings settings;
     private final Checkpointer checkpointer;
@@ -82,6 +84,7 @@ public final class Owner implements Logs.Listener {
         topics = new TopicOrderHandler(state, environment, handler, store);
         groups = new GroupRequestHandler(state, environment, settings.memory(), waiting, checkpointer::cutEntry);
         trimmer = new TopicTrimmer(state, handler, store, environment.clock());
+        sweeps = new SweepReporter(state, environment, this::sweep);
         names = new NameScanner(state, environment, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
         replayCache = new ReplayCache(environment, this::rangesToReplay);
@@ -251,6 +254,15 @@ public final class Owner implements Logs.Listener {
                 state.log.isOutOfSpace()
                         ? retention.longestGrain()
                         : Collections.min(List.of(settings.checkpointAge(), retention.grain())));
+    }
+
+    /** No topic outlives the logs, so every settled partition is swept. */
+    private Sweep sweep() {
+        List<HashRange> settled = state.partitions().stream()
+                .filter(local -> local.isServing() && local.partition().isSettled())
+                .map(local -> local.partition().range())
+                .toList();
+        return new Sweep(state.table().rounds().number(), settled, false, "", false, 0, 0);
     }
 
     private int milestones() {

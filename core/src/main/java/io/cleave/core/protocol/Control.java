@@ -2,6 +2,7 @@ package io.cleave.core.protocol;
 
 import io.cleave.core.access.Token;
 import io.cleave.core.log.DiskUsage;
+import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.metrics.PartitionLatency;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
@@ -155,6 +156,9 @@ public sealed interface Control extends Message {
             implements Control {
         public static final Symptoms NONE = new Symptoms(false, List.of(), 0, false, false, 0, TurnedAway.NOBODY);
     }
+
+    /** Repeated by an owner in a cluster whose expiry goes in rounds, or should. It stays true however late it arrives. */
+    record Swept(Incarnation from, long tableEpoch, Sweep sweep, ExpiryWish wish) implements Control {}
 
     /** Asks a range's owner how its topics and load are spread. */
     record Survey(long fence, long id, HashRange range) implements Control {}

@@ -1,6 +1,7 @@
 package io.cleave.core.rollback;
 
 import io.cleave.core.ring.Address;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Leader;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
@@ -118,6 +119,9 @@ public final class EpochChange {
                 epoch,
                 table.commitId(),
                 table.pastOrders().forgettingUpTo(table.version() + skipped),
-                table.formerRanges().incomplete());
+                table.formerRanges().incomplete(),
+                epoch > table.tableEpoch() && table.formatLevel() >= FormatLevel.THIRD
+                        ? table.rounds().afterLoss(table.version() + skipped)
+                        : table.rounds());
     }
 }

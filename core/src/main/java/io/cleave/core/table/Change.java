@@ -40,6 +40,23 @@ public sealed interface Change {
 
     record PutRetention(Retention retention) implements Change {}
 
+    /** From now on, entries go only once a round has released them. This and the next three need {@link FormatLevel#THIRD}. */
+    record GateExpiry() implements Change {}
+
+    /**
+     * Begins a round, in place of any that is open.
+     *
+     * @param more what its cut has beyond the released one
+     * @param removedLogs which no cut need name any longer
+     */
+    record BeginRound(LogCut more, List<Long> removedLogs, long allowanceBytes) implements Change {}
+
+    /** Owners of the whole ring have reported that they need nothing in this round's cut. */
+    record ReleaseRound(long number) implements Change {}
+
+    /** Sets {@link Rounds#earlyAgeMs}. */
+    record ReclaimEarly(long ageMs) implements Change {}
+
     /** Declares a family, or replaces the one with its prefix. Only from {@link FormatLevel#SECOND} on. */
     record PutFamily(Family family) implements Change {}
 

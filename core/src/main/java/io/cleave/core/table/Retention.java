@@ -11,9 +11,12 @@ import java.util.List;
  *
  * @param ageMs records are kept for at least this long, unless the size limit removes them sooner
  * @param maxBytes how much disk one node may use for records before the oldest are deleted, or {@link #UNLIMITED}
+ * @param reclaimAfterMs the age at which a log's bytes are reclaimed at the latest, once the records among them that are
+ *     still wanted have been rewritten, or {@link #AUTOMATIC}
  */
-public record Retention(long ageMs, long maxBytes) {
+public record Retention(long ageMs, long maxBytes, long reclaimAfterMs) {
     public static final long UNLIMITED = 0;
+    public static final long AUTOMATIC = 0;
     public static final Retention DEFAULT = of(Duration.ofDays(7));
 
     public static final String RULE = "the retention's age is from 1s to 36500d, and a size limit is 64 MiB or more";
@@ -27,6 +30,10 @@ public record Retention(long ageMs, long maxBytes) {
     private static final int SHARES_OF_SIZE = 16;
     private static final double TARGET_SHARE = 0.95;
 
+    public Retention(long ageMs, long maxBytes) {
+        this(ageMs, maxBytes, AUTOMATIC);
+    }
+
     public static Retention of(Duration age) {
         return new Retention(age.toMillis(), UNLIMITED);
     }
@@ -34,11 +41,20 @@ public record Retention(long ageMs, long maxBytes) {
     public boolean isValid() {
         return ageMs >= MIN_AGE.toMillis()
                 && ageMs <= MAX_AGE.toMillis()
+                && (reclaimAfterMs == AUTOMATIC
+                        || of(Duration.ofMillis(reclaimAfterMs)).isValid())
                 && (!limitsSize() || maxBytes >= MIN_SIZE_LIMIT);
     }
 
     public Duration age() {
         return Duration.ofMillis(ageMs);
+    }
+
+    /** @param earlyAgeMs as in {@link Rounds} */
+    Retention ofLogs(long earlyAgeMs) {
+        long latestMs = reclaimAfterMs == AUTOMATIC ? ageMs : Math.min(ageMs, reclaimAfterMs);
+        long reclaimAgeMs = earlyAgeMs == 0 ? latestMs : Math.min(latestMs, earlyAgeMs);
+        return reclaimAgeMs == ageMs ? this : new Retention(reclaimAgeMs, maxBytes);
     }
 
     public boolean limitsSize() {

@@ -37,7 +37,8 @@ public record Snapshot(
         long tableEpoch,
         long commitId,
         PastOrders pastOrders,
-        FormerRanges formerRanges) {
+        FormerRanges formerRanges,
+        Rounds rounds) {
     public Snapshot withTokens(List<Token> others) {
         return new Snapshot(
                 clusterId,
@@ -59,6 +60,7 @@ public record Snapshot(
                 tableEpoch,
                 commitId,
                 pastOrders,
-                formerRanges);
+                formerRanges,
+                rounds);
     }
 }

@@ -39,7 +39,8 @@ public final class Table {
             0,
             0,
             PastOrders.NONE,
-            FormerRanges.NONE));
+            FormerRanges.NONE,
+            Rounds.UNGATED));
 
     private final Snapshot state;
     private final Map<Integer, Member> members;
@@ -120,6 +121,15 @@ public final class Table {
 
     public Retention retention() {
         return state.retention();
+    }
+
+    /** What the logs go by. Its age is the reclaim age, and owners rewrite the records that must live for longer. */
+    public Retention logRetention() {
+        return retention().ofLogs(rounds().earlyAgeMs());
+    }
+
+    public Rounds rounds() {
+        return state.rounds();
     }
 
     public List<Family> families() {

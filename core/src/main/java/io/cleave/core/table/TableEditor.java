@@ -44,6 +44,7 @@ final class TableEditor {
     private List<Family> families;
     private List<Token> tokens;
     private PastOrders pastOrders;
+    private Rounds rounds;
 
     TableEditor(Table before, Commit commit, List<Change> changes) {
         this.changes = changes;
@@ -65,6 +66,7 @@ final class TableEditor {
         families = before.families();
         tokens = before.tokens();
         pastOrders = before.pastOrders();
+        rounds = before.rounds();
     }
 
     Snapshot edit() {
@@ -73,6 +75,7 @@ final class TableEditor {
         Invariant.check(commit.ringVersion() >= before.ringVersion(), "the ring version went backwards");
         changes.forEach(this::apply);
         checkCoverage();
+        checkGate();
         forgetOldSplits(false, ENDED_SPLITS_KEPT);
         forgetOldSplits(true, ENDED_REBALANCES_KEPT);
         return new Snapshot(
@@ -95,7 +98,8 @@ final class TableEditor {
                 before.tableEpoch(),
                 commit.id(),
                 pastOrders,
-                before.formerRanges().with(lostByNode));
+                before.formerRanges().with(lostByNode),
+                rounds);
     }
 
     /** A list that wasn't edited stays the very same object, which tells readers of the table to skip it. */
@@ -118,6 +122,13 @@ final class TableEditor {
         }
     }
 
+    private void checkGate() {
+        Invariant.check(!rounds.gated() || formatLevel >= FormatLevel.THIRD, "rounds need format level 3");
+        Invariant.check(
+                rounds.gated() || retention.ofLogs(rounds.earlyAgeMs()).ageMs() == retention.ageMs(),
+                "logs would be reclaimed before the retention without the gate");
+    }
+
     private int indexOf(long hash) {
         return HashRange.floorIndex(partitions, Partition::range, hash);
     }
@@ -135,6 +146,15 @@ final class TableEditor {
             policy = put.policy();
         } else if (change instanceof Change.PutRetention put) {
             retention = put.retention();
+            rounds = rounds.voidedAt(commit.version());
+        } else if (change instanceof Change.GateExpiry) {
+            rounds = rounds.gatedAt(commit.version());
+        } else if (change instanceof Change.BeginRound begin) {
+            rounds = rounds.begun(commit.version(), begin);
+        } else if (change instanceof Change.ReleaseRound release) {
+            rounds = rounds.finished(release.number());
+        } else if (change instanceof Change.ReclaimEarly early) {
+            rounds = rounds.withEarlyAge(early.ageMs()).voidedAt(commit.version());
         } else if (change instanceof Change.PutFamily put) {
             putFamily(put.family());
         } else if (change instanceof Change.DropFamily drop) {

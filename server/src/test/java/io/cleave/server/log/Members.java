@@ -14,6 +14,7 @@ import io.cleave.core.table.PastOrders;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Retention;
+import io.cleave.core.table.Rounds;
 import io.cleave.core.table.Snapshot;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
@@ -85,7 +86,8 @@ public final class Members {
                 0,
                 0,
                 PastOrders.NONE,
-                FormerRanges.NONE));
+                FormerRanges.NONE,
+                Rounds.UNGATED));
     }
 
     public Members replaceDisk(int node, long disk) {
@@ -172,7 +174,8 @@ public final class Members {
                 0,
                 0,
                 PastOrders.NONE,
-                FormerRanges.NONE));
+                FormerRanges.NONE,
+                Rounds.UNGATED));
     }
 
     private Members put(Member member) {
@@ -197,7 +200,8 @@ public final class Members {
                 0,
                 0,
                 PastOrders.NONE,
-                FormerRanges.NONE));
+                FormerRanges.NONE,
+                Rounds.UNGATED));
         return this;
     }
 }

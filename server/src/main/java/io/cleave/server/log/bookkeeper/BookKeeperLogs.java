@@ -157,6 +157,11 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
     }
 
     @Override
+    public CompletableFuture<Long> firstKeptAfresh(long logId) {
+        return starts.firstKeptAfresh(logId);
+    }
+
+    @Override
     public KnownStarts knownStarts() {
         return starts.known();
     }

@@ -185,6 +185,11 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     }
 
     @Override
+    public CompletableFuture<Long> firstKeptAfresh(long logId) {
+        return starts.firstKeptAfresh(logId);
+    }
+
+    @Override
     public KnownStarts knownStarts() {
         return starts.known();
     }

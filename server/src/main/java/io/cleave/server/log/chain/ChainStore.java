@@ -106,6 +106,12 @@ public final class ChainStore {
         return fetch(logId).thenApply(Stored::chain);
     }
 
+    /** Has every write that landed before this call. */
+    CompletableFuture<Chain> readAfresh(long logId) {
+        Znodes session = store.inOneSession();
+        return touchClock(session).thenCompose(millis -> fetch(session, logId)).thenApply(Stored::chain);
+    }
+
     /** Applies a change by compare-and-set, and gives the result. If this fails, the change may still land. */
     public CompletableFuture<Chain> update(long logId, UnaryOperator<Chain> change) {
         return update(logId, change, List.of(), ATTEMPTS);
@@ -283,17 +289,26 @@ public final class ChainStore {
 
     /** For a {@link #replace}. */
     public CompletableFuture<Stored> fetch(long logId) {
-        return get(path(logId), ChainStore::decode)
+        return fetch(store, logId);
+    }
+
+    private CompletableFuture<Stored> fetch(Znodes session, long logId) {
+        return get(session, path(logId), ChainStore::decode)
                 .thenCompose(found -> found.isPresent()
                         ? CompletableFuture.completedFuture(remember(logId, found.get()))
-                        : fetchRemovals()
+                        : fetchRemovals(session)
                                 .thenApply(known -> known.logs().hasLog(logId)
                                         ? new Stored(Chain.REMOVED, ABSENT)
                                         : remember(logId, new Stored(Chain.UNWRITTEN, ABSENT))));
     }
 
     private CompletableFuture<Removals> fetchRemovals() {
+        return fetchRemovals(store);
+    }
+
+    private CompletableFuture<Removals> fetchRemovals(Znodes session) {
         return get(
+                        session,
                         folder,
                         (bytes, version) -> new Removals(
                                 bytes.length == 0 ? RemovedLogs.NONE : ChainFormats.REMOVED_LOGS.decode(bytes),
@@ -310,7 +325,12 @@ public final class ChainStore {
     }
 
     private <T> CompletableFuture<Optional<T>> get(String node, BiFunction<byte[], Integer, T> decode) {
-        return timed(store.get(node)).thenApply(found -> found.map(data -> decode.apply(data.bytes(), data.version())));
+        return get(store, node, decode);
+    }
+
+    private <T> CompletableFuture<Optional<T>> get(Znodes session, String node, BiFunction<byte[], Integer, T> decode) {
+        return timed(session.get(node))
+                .thenApply(found -> found.map(data -> decode.apply(data.bytes(), data.version())));
     }
 
     private Stored remember(long logId, Stored stored) {

@@ -77,6 +77,11 @@ public final class LogStarts {
                 : read.thenApply(chain -> latestKnown(logId)).exceptionallyCompose(failure -> withoutTheStore(logId));
     }
 
+    /** It costs a write to the store, since only a read that follows one can't be stale. */
+    public CompletableFuture<Long> firstKeptAfresh(long logId) {
+        return chains.readAfresh(logId).thenApply(chain -> Math.max(chain.firstKept(), latestKnown(logId)));
+    }
+
     private CompletableFuture<Long> withoutTheStore(long logId) {
         return chains.borrowed().newest(logId).equals(Chain.UNWRITTEN)
                 ? chains.borrowed().ask(logId).thenApply(asked -> borrowedStart(logId))

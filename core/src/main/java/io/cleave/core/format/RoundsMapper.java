@@ -1,0 +1,100 @@
+package io.cleave.core.format;
+
+import static io.cleave.core.format.Format.map;
+
+import io.cleave.core.log.ExpiryWish;
+import io.cleave.core.proto.CommitProto;
+import io.cleave.core.proto.ControlProto;
+import io.cleave.core.proto.TableProto;
+import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Sweep;
+import io.cleave.core.table.Change;
+import io.cleave.core.table.LogCut;
+import io.cleave.core.table.Rounds;
+import java.util.List;
+
+/** The rounds of expiry in the table, in commits and in owners' reports, to and from their schemas. */
+final class RoundsMapper {
+    private RoundsMapper() {}
+
+    static TableProto.Rounds toProto(Rounds rounds) {
+        return TableProto.Rounds.newBuilder()
+                .setGated(rounds.gated())
+                .setNumber(rounds.number())
+                .addAllCut(toProto(rounds.cut()))
+                .addAllReleased(toProto(rounds.released()))
+                .setSuspended(rounds.suspended())
+                .setAllowanceBytes(rounds.allowanceBytes())
+                .setEarlyAgeMs(rounds.earlyAgeMs())
+                .build();
+    }
+
+    static Rounds fromProto(TableProto.Rounds proto) {
+        return new Rounds(
+                proto.getGated(),
+                proto.getNumber(),
+                cutOf(proto.getCutList()),
+                cutOf(proto.getReleasedList()),
+                proto.getSuspended(),
+                proto.getAllowanceBytes(),
+                proto.getEarlyAgeMs());
+    }
+
+    static CommitProto.BeginRound toProto(Change.BeginRound begin) {
+        return CommitProto.BeginRound.newBuilder()
+                .addAllMore(toProto(begin.more()))
+                .addAllRemovedLogs(begin.removedLogs())
+                .setAllowanceBytes(begin.allowanceBytes())
+                .build();
+    }
+
+    static Change.BeginRound fromProto(CommitProto.BeginRound proto) {
+        return new Change.BeginRound(
+                cutOf(proto.getMoreList()), List.copyOf(proto.getRemovedLogsList()), proto.getAllowanceBytes());
+    }
+
+    static ControlProto.Swept toProto(Control.Swept swept) {
+        Sweep sweep = swept.sweep();
+        return ControlProto.Swept.newBuilder()
+                .setFrom(TableMapper.toProto(swept.from()))
+                .setTableEpoch(swept.tableEpoch())
+                .setRound(sweep.round())
+                .addAllRanges(map(sweep.ranges(), RingMapper::toProto))
+                .setWantsGate(sweep.wantsGate())
+                .setHeldBy(sweep.heldBy())
+                .setLacksRoom(sweep.lacksRoom())
+                .setKeptBytes(sweep.keptBytes())
+                .setFleetingBytes(sweep.fleetingBytes())
+                .addAllWanted(toProto(swept.wish().cut()))
+                .addAllRemovedLogs(swept.wish().removedLogs())
+                .build();
+    }
+
+    static Control.Swept fromProto(ControlProto.Swept proto) {
+        return new Control.Swept(
+                TableMapper.fromProto(proto.getFrom()),
+                proto.getTableEpoch(),
+                new Sweep(
+                        proto.getRound(),
+                        map(proto.getRangesList(), RingMapper::fromProto),
+                        proto.getWantsGate(),
+                        proto.getHeldBy(),
+                        proto.getLacksRoom(),
+                        proto.getKeptBytes(),
+                        proto.getFleetingBytes()),
+                new ExpiryWish(cutOf(proto.getWantedList()), List.copyOf(proto.getRemovedLogsList())));
+    }
+
+    private static List<TableProto.LogFront> toProto(LogCut cut) {
+        return map(
+                cut.fronts(),
+                front -> TableProto.LogFront.newBuilder()
+                        .setLogId(front.logId())
+                        .setBelow(front.below())
+                        .build());
+    }
+
+    private static LogCut cutOf(List<TableProto.LogFront> fronts) {
+        return new LogCut(map(fronts, front -> new LogCut.Front(front.getLogId(), front.getBelow())));
+    }
+}

@@ -1,0 +1,25 @@
+package io.cleave.core.protocol;
+
+import io.cleave.core.ring.HashRange;
+import java.util.List;
+
+/**
+ * How far an owner has got with the records that outlive their logs.
+ *
+ * @param round the number of the round that the ranges were swept for
+ * @param ranges in which no topic's durable state needs anything in that round's cut
+ * @param wantsGate whether a topic waits for expiry to go in rounds
+ * @param heldBy what keeps the sweep from finishing, in words for an operator, or nothing
+ * @param lacksRoom whether the disks are full and the round's allowance is used up
+ * @param keptBytes about how many live bytes its kept topics have
+ * @param fleetingBytes how much this incarnation has appended to topics that are compacted, or whose retention is at most a
+ *     quarter of the cluster's
+ */
+public record Sweep(
+        long round,
+        List<HashRange> ranges,
+        boolean wantsGate,
+        String heldBy,
+        boolean lacksRoom,
+        long keptBytes,
+        long fleetingBytes) {}
