@@ -7,6 +7,7 @@ import io.cleave.core.coordinator.admin.LostRevocations;
 import io.cleave.core.coordinator.admin.PendingRequests;
 import io.cleave.core.coordinator.balance.PolicyRunner;
 import io.cleave.core.coordinator.balance.Rebalancer;
+import io.cleave.core.coordinator.expiry.RoundRunner;
 import io.cleave.core.coordinator.failover.Failover;
 import io.cleave.core.coordinator.failover.FollowerPlanner;
 import io.cleave.core.coordinator.failover.HeirPlanner;
@@ -21,6 +22,7 @@ import io.cleave.core.coordinator.membership.InitialAssignment;
 import io.cleave.core.coordinator.membership.IsolationDetector;
 import io.cleave.core.coordinator.membership.Membership;
 import io.cleave.core.coordinator.membership.SurgeDetector;
+import io.cleave.core.coordinator.membership.UnrecordedZones;
 import io.cleave.core.coordinator.request.Basis;
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
@@ -89,6 +91,7 @@ public final class Coordinator {
     private final HotNodeDetector hotNodes;
     private final IsolationDetector isolationDetector;
     private final Membership membership;
+    private final UnrecordedZones zones;
     private final InitialAssignment initialAssignment;
     private final LogClosings closings;
     private final HeirPlanner heirPlanner;
@@ -105,6 +108,7 @@ public final class Coordinator {
     private final Rebalancer rebalancer;
     private final GracefulShutdowns shutdowns;
     private final PolicyRunner policyRunner;
+    private final RoundRunner rounds;
     private final HeatHistory heat;
     private final LatencyHistory latencies;
     private final CommitNotifier notifier;
@@ -145,6 +149,7 @@ public final class Coordinator {
                 failureDetector,
                 new DiskAdmission(time, settings.grace(), failureDetector, logs, thread),
                 network);
+        zones = new UnrecordedZones(time);
         initialAssignment = new InitialAssignment(settings, failureDetector);
         closings = new LogClosings(time, logs, thread);
         heirPlanner = new HeirPlanner(time, failureDetector, hotNodes, loads, network, logs);
@@ -160,6 +165,7 @@ public final class Coordinator {
         rebalancer = new Rebalancer(settings, time, failureDetector, loads);
         shutdowns = new GracefulShutdowns(failureDetector, network);
         policyRunner = new PolicyRunner(clock, time, failureDetector, loads, requests);
+        rounds = new RoundRunner(time, failureDetector, loads);
         heat = new HeatHistory(clock, time, loads);
         latencies = new LatencyHistory(clock);
         notifier = new CommitNotifier(hotNodes::shortestTimeoutMs, network, table);
@@ -171,7 +177,7 @@ public final class Coordinator {
         followTable(new TableIndex.Edits(List.of(), List.copyOf(index.unsettled())));
     }
 
-    /** Takes Join, Heartbeat, Leaving, Surveyed, Standby, Revoked and Symptoms, and ignores the rest. */
+    /** Takes Join, Heartbeat, Leaving, InZone, Surveyed, Standby, Revoked, Swept and Symptoms, and ignores the rest. */
     public void receive(Address from, Control message) {
         Table table = index.table();
         if (message instanceof Control.Join join) {
@@ -196,12 +202,16 @@ public final class Coordinator {
             notifier.remind(from, heartbeat.from(), table);
         } else if (message instanceof Control.Leaving leaving) {
             shutdowns.asked(from, leaving, table);
+        } else if (message instanceof Control.InZone placed) {
+            zones.heard(placed);
         } else if (message instanceof Control.Surveyed surveyed) {
             surveys.answered(surveyed);
         } else if (message instanceof Control.Standby standby) {
             formats.heard(from, standby);
         } else if (message instanceof Control.Revoked revoked) {
             revocations.heard(revoked);
+        } else if (message instanceof Control.Swept swept) {
+            rounds.heard(swept, table);
         } else if (message instanceof Control.Symptoms symptoms) {
             failureDetector.heard(from, symptoms);
         }
@@ -279,10 +289,12 @@ public final class Coordinator {
                 () -> adoptions.settle(draft, index),
                 ifNodesChecked(() -> shutdowns.dismiss(draft, index)),
                 () -> revocations.revoke(draft, index.table()),
+                () -> zones.record(draft, index),
                 () -> requests.weigh(draft, index),
                 () -> adoptions.unstick(draft, index),
                 () -> progress.record(draft),
                 () -> sizes.record(draft, index),
+                () -> rounds.step(draft, index.table()),
                 ifNodesChecked(() -> rebalanceUnlessAsked(draft)));
         for (Runnable concern : byUrgency) {
             concern.run();
@@ -346,7 +358,8 @@ public final class Coordinator {
                 waitingFor,
                 policyRunner.reasoning(index.table().policy()),
                 formats.support(index.table()),
-                heirPlanner.falseSuspicions());
+                heirPlanner.falseSuspicions(),
+                rounds.overview(index.table()));
     }
 
     /** Oldest first, and only from this term. */

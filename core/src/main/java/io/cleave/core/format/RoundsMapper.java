@@ -65,7 +65,8 @@ final class RoundsMapper {
                 .setLacksRoom(sweep.lacksRoom())
                 .setKeptBytes(sweep.keptBytes())
                 .setFleetingBytes(sweep.fleetingBytes())
-                .addAllWanted(toProto(swept.wish().cut()))
+                .addAllForAge(toProto(swept.wish().forAge()))
+                .addAllForSize(toProto(swept.wish().forSize()))
                 .addAllRemovedLogs(swept.wish().removedLogs())
                 .build();
     }
@@ -82,7 +83,10 @@ final class RoundsMapper {
                         proto.getLacksRoom(),
                         proto.getKeptBytes(),
                         proto.getFleetingBytes()),
-                new ExpiryWish(cutOf(proto.getWantedList()), List.copyOf(proto.getRemovedLogsList())));
+                new ExpiryWish(
+                        cutOf(proto.getForAgeList()),
+                        cutOf(proto.getForSizeList()),
+                        List.copyOf(proto.getRemovedLogsList())));
     }
 
     private static List<TableProto.LogFront> toProto(LogCut cut) {

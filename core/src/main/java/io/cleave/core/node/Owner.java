@@ -254,7 +254,7 @@ public final class Owner implements Logs.Listener {
 
     /** On full disks the reserve must last for a whole retention period, in which expiry needs only a few checkpoints. */
     private void paceCheckpoints() {
-        Retention retention = state.table().retention();
+        Retention retention = state.table().logRetention();
         checkpointer.setMaxAge(
                 state.log.isOutOfSpace()
                         ? retention.longestGrain()

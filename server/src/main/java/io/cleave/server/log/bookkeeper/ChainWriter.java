@@ -186,7 +186,8 @@ final class ChainWriter implements Logs.Writer {
             return !appender.failedEmpty() || appender.ageNanos() > EMPTY_LEDGER_PAUSE_NANOS;
         }
         LedgerLimits limits = LedgerLimits.of(
-                tables.get().retention(), chains.remembered(logId()).ledgers().size());
+                tables.get().logRetention(),
+                chains.remembered(logId()).ledgers().size());
         return appender.bytesSent() >= limits.maxBytes()
                 || (appender.bytesSent() > 0 && appender.ageNanos() >= limits.maxNanos());
     }

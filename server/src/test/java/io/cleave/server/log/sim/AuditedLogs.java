@@ -1,6 +1,7 @@
 package io.cleave.server.log.sim;
 
 import io.cleave.core.log.DiskUsage;
+import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.Logs;
 import io.cleave.core.sim.Host;
 import io.cleave.core.table.NodeInfo;
@@ -118,5 +119,19 @@ record AuditedLogs(Logs real, LogAudit audit, Runnable onAppend, Host host) impl
     @Override
     public CompletableFuture<Long> firstKept(long logId) {
         return real.firstKept(logId);
+    }
+
+    @Override
+    public CompletableFuture<Long> firstKeptAfresh(long logId) {
+        long atLeast = audit.chainOf(logId).firstKept();
+        return real.firstKeptAfresh(logId).thenApply(first -> {
+            audit.toldFreshStart(logId, first, atLeast);
+            return first;
+        });
+    }
+
+    @Override
+    public ExpiryWish expiryWish() {
+        return real.expiryWish();
     }
 }

@@ -1,6 +1,7 @@
 package io.cleave.server.log.builtin.space;
 
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.bookie.DistrustingBookie;
@@ -27,7 +28,8 @@ import java.util.concurrent.TimeoutException;
 /**
  * Takes this disk's oldest entries out of their chains, whoever wrote them, when it holds more than the size limit. If
  * the oldest are in an open ledger, or a replay needs them, it asks their writer to release them, and drops nothing
- * younger meanwhile. It serves for one pass, and blocks.
+ * younger meanwhile. So it is with entries that no round has released.
+ * It serves for one pass, and blocks.
  */
 final class SizeLimiter {
     private final int node;
@@ -54,15 +56,20 @@ final class SizeLimiter {
         this.scheduler = scheduler;
     }
 
-    /** @param onDisk none of which has left its chain */
-    void dropOldest(List<Stretch> onDisk) throws InterruptedException, ExecutionException, TimeoutException {
+    /**
+     * Returns what it would have dropped too, had a round released it.
+     *
+     * @param onDisk none of which has left its chain
+     */
+    LogCut dropOldest(List<Stretch> onDisk) throws InterruptedException, ExecutionException, TimeoutException {
         boolean full = bookie.space().isFull();
         List<Stretch> stretches = inChains(onDisk, full && !isDrained());
         SizePlan plan = new SizePlan(table.retention(), stretches);
         if (plan.isOverLimit()) {
             LedgerTimeline timeline = new LedgerTimeline(chainsByLog.values(), plan::isLarge);
-            drop(plan.excess(new OldestFirst(stretches, ledgers, timeline, this::cameByRepair), full));
+            return drop(plan.excess(new OldestFirst(stretches, ledgers, timeline, this::cameByRepair), full));
         }
+        return LogCut.NONE;
     }
 
     private boolean isDrained() {
@@ -95,9 +102,10 @@ final class SizeLimiter {
         return known;
     }
 
-    private void drop(List<Stretch> excess) throws InterruptedException, ExecutionException, TimeoutException {
+    private LogCut drop(List<Stretch> excess) throws InterruptedException, ExecutionException, TimeoutException {
         Map<Long, Long> droppedBelow = new TreeMap<>();
         Map<Long, Long> wantedBelow = new TreeMap<>();
+        Map<Long, Long> unreleasedBelow = new TreeMap<>();
         for (Stretch stretch : excess) {
             long logId = lookup.logOf(stretch.ledgerId()).orElseThrow();
             Ledger ledger = Objects.requireNonNull(ledgers.get(stretch.ledgerId()));
@@ -106,7 +114,8 @@ final class SizeLimiter {
             if (ledger.isOpen() || (mayReplay(logId) && end > replayFrom)) {
                 wantedBelow.merge(logId, end, Math::max);
             } else if (wantedBelow.isEmpty()) {
-                droppedBelow.merge(logId, end, Math::max);
+                boolean released = unreleasedBelow.isEmpty() && end <= released(logId);
+                (released ? droppedBelow : unreleasedBelow).merge(logId, end, Math::max);
             }
         }
         for (Map.Entry<Long, Long> wanted : wantedBelow.entrySet()) {
@@ -115,11 +124,16 @@ final class SizeLimiter {
         RetentionFence fence = new RetentionFence(table, chains, scheduler);
         for (Map.Entry<Long, Long> dropped : droppedBelow.entrySet()) {
             long logId = dropped.getKey();
-            if (fence.drop(logId, chain -> chain.dropBelow(dropped.getValue(), mayReplay(logId)))
+            if (fence.drop(logId, chain -> chain.dropBelow(dropped.getValue(), mayReplay(logId), released(logId)))
                     .isEmpty()) {
-                return;
+                break;
             }
         }
+        return LogCut.below(unreleasedBelow);
+    }
+
+    private long released(long logId) {
+        return table.rounds().droppableBelow(logId);
     }
 
     private boolean mayReplay(long logId) {
