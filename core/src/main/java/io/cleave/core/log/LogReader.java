@@ -10,6 +10,22 @@ public interface LogReader {
     /** The bytes that follow, and are counted by, the big-endian 32-bit length at {@code position} in an entry. */
     CompletableFuture<byte[]> readRecord(long logId, long entry, int position);
 
+    /** As {@link #readRecord}, for a node of a topic's index, which is likely to be asked for again. */
+    default CompletableFuture<byte[]> readIndexNode(RecordPosition position) {
+        return readRecord(position.logId(), position.entry(), position.at());
+    }
+
+    /**
+     * Gives many records to a sink, without keeping them. It completes after the sink's last call, and fails only if the sink
+     * throws.
+     */
+    default CompletableFuture<Void> readRecords(RecordRequest request, RecordSink sink) {
+        return SingleReads.deliver(
+                position -> readRecord(position.logId(), position.entry(), position.at()),
+                request.positions().subList(0, request.wanted()),
+                sink);
+    }
+
     /** The first entry that hasn't expired, as of a moment ago. Reading an earlier one fails with {@link Expired}. */
     CompletableFuture<Long> firstKept(long logId);
 }

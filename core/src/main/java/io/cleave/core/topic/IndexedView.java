@@ -6,6 +6,7 @@ import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.log.RecordPosition;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,12 +26,9 @@ record IndexedView(
     private static final int MAX_BATCHES_PER_READ = 2048;
     private static final int SMALL_BATCH_BYTES = 256;
 
-    /** Batches are read in growing waves, since their sizes aren't known until some have been seen. */
-    private static final int FIRST_WAVE = 8;
-
-    private static final int LARGEST_WAVE = 512;
-
     private record Found(AppendRecord header, StoredBatch batch) {}
+
+    private record Sought(long offset, long records, int batches) {}
 
     @Override
     public CompletableFuture<Long> start(LogReader logs) {
@@ -44,15 +42,25 @@ record IndexedView(
 
     @Override
     public CompletableFuture<List<StoredBatch>> read(LogReader logs, long offset, int maxBytes) {
+        CopiedBatches batches = new CopiedBatches(maxBytes);
+        double bytesPerRecord = (double) bytesAppended / Math.max(1, end);
+        // The guess at their sizes may be too high.
+        long planned = 2L * maxBytes;
+        return locate(logs, offset, end - offset, Math.min(MAX_BATCHES_PER_READ, 1 + maxBytes / SMALL_BATCH_BYTES))
+                .thenCompose(places -> BatchPass.read(
+                        logs, List.of(new BatchPass.Run(places, bytesPerRecord, planned, batches)), planned))
+                .thenCompose(done -> batches.result());
+    }
+
+    @Override
+    public CompletableFuture<List<BatchPlace>> locate(LogReader logs, long offset, long records, int maxBatches) {
         if (offset < deletedBefore) {
             return CompletableFuture.failedFuture(new Expired(offset));
         }
         if (offset >= end) {
             return CompletableFuture.completedFuture(List.of());
         }
-        int wanted = Math.min(MAX_BATCHES_PER_READ, 1 + maxBytes / SMALL_BATCH_BYTES);
-        return descend(logs, Pointer.readAll(new ByteReader(edge)), offset, wanted)
-                .thenCompose(batches -> readWaves(logs, batches, FIRST_WAVE, maxBytes, new ArrayList<>()));
+        return descend(logs, Pointer.readAll(new ByteReader(edge)), end, new Sought(offset, records, maxBatches));
     }
 
     @Override
@@ -69,7 +77,7 @@ record IndexedView(
     private CompletableFuture<StoredBatch> search(LogReader logs, long timestamp, long low, long high) {
         expect(low <= high);
         long middle = (low + high) >>> 1;
-        return descend(logs, Pointer.readAll(new ByteReader(edge)), middle, 1)
+        return descend(logs, Pointer.readAll(new ByteReader(edge)), end, new Sought(middle, 1, 1))
                 .thenCompose(batches -> readBatch(logs, batches.get(0)))
                 .thenCompose(found -> {
                     long first = found.header().offset();
@@ -83,79 +91,69 @@ record IndexedView(
                 });
     }
 
-    /** Pointers to about {@code wanted} batches from {@code offset} on, reading one level of the tree at a time. */
-    private CompletableFuture<List<Pointer>> descend(LogReader logs, List<Pointer> pointers, long offset, int wanted) {
+    /** Reads one level of the tree at a time. What the pointers lead to stops at {@code limit}. */
+    private CompletableFuture<List<BatchPlace>> descend(
+            LogReader logs, List<Pointer> pointers, long limit, Sought sought) {
         expect(!pointers.isEmpty());
         int from = pointers.size() - 1;
-        while (from > 0 && pointers.get(from).offset() > offset) {
+        while (from > 0 && pointers.get(from).offset() > sought.offset()) {
             from--;
         }
         int to = from + 1;
-        for (double covered = 1; to < pointers.size() && covered < wanted; to++) {
+        for (double covered = 1;
+                to < pointers.size()
+                        && covered < sought.batches()
+                        && pointers.get(to).offset() - sought.offset() < sought.records();
+                to++) {
             covered += Math.pow(IndexEdge.FANOUT, pointers.get(to).level());
         }
         List<Pointer> needed = pointers.subList(from, to);
-        if (needed.stream().allMatch(pointer -> pointer.level() == 0)) {
-            return CompletableFuture.completedFuture(needed);
+        long neededLimit = to < pointers.size() ? pointers.get(to).offset() : limit;
+        // Levels never rise from left to right.
+        if (needed.get(0).level() == 0) {
+            return CompletableFuture.completedFuture(placesOf(needed, neededLimit));
         }
-        return all(needed, pointer -> childrenOf(logs, pointer))
-                .thenCompose(nodes ->
-                        descend(logs, nodes.stream().flatMap(List::stream).toList(), offset, wanted));
+        return all(needed, pointer -> childrenOf(logs, pointer)).thenCompose(nodes -> {
+            List<Pointer> children = new ArrayList<>(IndexEdge.FANOUT * nodes.size());
+            nodes.forEach(children::addAll);
+            return descend(logs, children, neededLimit, sought);
+        });
     }
 
-    private CompletableFuture<List<StoredBatch>> readWaves(
-            LogReader logs, List<Pointer> pointers, int wave, long bytesLeft, List<StoredBatch> batches) {
-        int size = Math.min(wave, pointers.size());
-        return all(pointers.subList(0, size), pointer -> readBatch(logs, pointer))
-                .thenCompose(found -> {
-                    long left = bytesLeft;
-                    for (Found each : found) {
-                        left -= each.batch().batch().length;
-                        if (left < 0 && !batches.isEmpty()) {
-                            break;
-                        }
-                        batches.add(each.batch());
-                    }
-                    if (left <= 0 || size == pointers.size()) {
-                        return CompletableFuture.completedFuture(batches);
-                    }
-                    long likelyToFit = 1 + left * size / Math.max(1, bytesLeft - left);
-                    int next = (int) Math.min(likelyToFit, Math.min(4 * wave, LARGEST_WAVE));
-                    return readWaves(logs, pointers.subList(size, pointers.size()), next, left, batches);
-                });
+    private List<BatchPlace> placesOf(List<Pointer> batches, long limit) {
+        List<BatchPlace> places = new ArrayList<>(batches.size());
+        for (int i = 0; i < batches.size(); i++) {
+            Pointer batch = batches.get(i);
+            long next = i + 1 < batches.size() ? batches.get(i + 1).offset() : limit;
+            places.add(new BatchPlace(hash, batch.offset(), next - batch.offset(), batch.position()));
+        }
+        return places;
     }
 
     private CompletableFuture<List<Pointer>> childrenOf(LogReader logs, Pointer pointer) {
         if (pointer.level() == 0) {
             return CompletableFuture.completedFuture(List.of(pointer));
         }
-        return readRecord(logs, pointer, RecordKind.INDEX).thenApply(in -> {
-            expect(in.int64() == hash);
+        return logs.readIndexNode(pointer.position()).thenApply(bytes -> {
+            ByteReader in = new ByteReader(bytes);
+            expect(RecordKind.read(in) == RecordKind.INDEX && in.int64() == hash);
             List<Pointer> children = Pointer.readAll(in);
             expect(!children.isEmpty() && children.stream().allMatch(child -> child.level() == pointer.level() - 1));
             return children;
         });
     }
 
-    private CompletableFuture<Found> readBatch(LogReader logs, Pointer pointer) {
-        return readRecord(logs, pointer, RecordKind.APPEND).thenApply(in -> {
-            AppendRecord header = AppendRecord.read(in);
-            expect(header.hash() == hash && header.offset() == pointer.offset());
-            return new Found(header, new StoredBatch(header.offset(), header.records(), in.raw(in.remaining())));
-        });
-    }
-
-    private static CompletableFuture<ByteReader> readRecord(LogReader logs, Pointer pointer, RecordKind kind) {
-        RecordPosition position = pointer.position();
+    private static CompletableFuture<Found> readBatch(LogReader logs, BatchPlace place) {
+        RecordPosition position = place.position();
         return logs.readRecord(position.logId(), position.entry(), position.at())
                 .thenApply(bytes -> {
-                    ByteReader in = new ByteReader(bytes);
-                    expect(RecordKind.read(in) == kind);
-                    return in;
+                    ByteBuffer record = ByteBuffer.wrap(bytes);
+                    AppendRecord header = place.open(record);
+                    return new Found(header, CopiedBatches.copy(header, record));
                 });
     }
 
-    private static void expect(boolean holds) {
+    static void expect(boolean holds) {
         if (!holds) {
             throw new MalformedException("a topic's index points at a record that isn't the one it names");
         }

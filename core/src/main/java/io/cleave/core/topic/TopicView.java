@@ -36,6 +36,14 @@ public interface TopicView {
     CompletableFuture<List<StoredBatch>> read(LogReader logs, long offset, int maxBytes);
 
     /**
+     * Where the batches lie that hold so many records from {@code offset} on, for a {@link BatchPass}. There may be fewer, and
+     * are about {@code maxBatches} at most. If there are none, only {@link #read} can give what is there. It fails as that does.
+     */
+    default CompletableFuture<List<BatchPlace>> locate(LogReader logs, long offset, long records, int maxBatches) {
+        return CompletableFuture.completedFuture(List.of());
+    }
+
+    /**
      * The first batch from the start on by which some record had been stamped at or after {@code timestamp}. That record may be
      * before the start, and then this is the first batch that is left, whatever its timestamps.
      */

@@ -1,0 +1,15 @@
+package io.cleave.core.log;
+
+import java.nio.ByteBuffer;
+
+/**
+ * Hears of each wanted record of a {@link RecordRequest} once, in the request's order. Calls come one at a time, on any
+ * threads, and must not block. Each returns whether to go on.
+ */
+public interface RecordSink {
+    /** The buffer is lent only for this call and must not be written to, so copy what you keep. */
+    boolean accept(int index, ByteBuffer record);
+
+    /** @param cause what {@link LogReader#readRecord} would fail with */
+    boolean failed(int index, Throwable cause);
+}
