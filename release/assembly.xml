@@ -12,6 +12,8 @@
       <excludes>
         <exclude>org.rocksdb:*</exclude>
         <exclude>com.github.luben:*</exclude>
+        <exclude>org.xerial.snappy:*</exclude>
+        <exclude>net.java.dev.jna:*</exclude>
         <!-- TLS is the JDK's. -->
         <exclude>io.netty:netty-tcnative-boringssl-static</exclude>
         <!-- Annotations that only a compiler reads. -->
@@ -24,6 +26,8 @@
       <includes>
         <include>org.rocksdb:*</include>
         <include>com.github.luben:*</include>
+        <include>org.xerial.snappy:*</include>
+        <include>net.java.dev.jna:*</include>
       </includes>
       <unpack>true</unpack>
       <unpackOptions>
@@ -35,6 +39,10 @@
           <include>linux/amd64/*</include>
           <include>linux/aarch64/*</include>
         </includes>
+        <excludes>
+          <exclude>%regex[org/xerial/snappy/native/(?!Linux/(x86_64|aarch64)/).*]</exclude>
+          <exclude>%regex[com/sun/jna/(?!linux-(x86-64|aarch64)/)[^/]*-[^/]*/.*]</exclude>
+        </excludes>
       </unpackOptions>
     </dependencySet>
   </dependencySets>
