@@ -24,8 +24,8 @@
   </modules>
 
   <properties>
-    <!-- One test class at a time for every five cores, and at least one. See journal/build-time.md. -->
-    <forkCount>0.2C</forkCount>
+    <!-- One test class at a time for every four cores, and at least one. See journal/build-time.md. -->
+    <forkCount>0.25C</forkCount>
     <protobuf.version>4.34.0</protobuf.version>
   </properties>
 
@@ -161,11 +161,39 @@
         </configuration>
       </plugin>
       <plugin>
+        <!-- Surefire and Failsafe overwrite the durations with those of whatever they ran, so they get a copy. -->
+        <artifactId>maven-resources-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>durations</id>
+            <phase>process-test-resources</phase>
+            <goals>
+              <goal>copy-resources</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.basedir}/.surefire-order</outputDirectory>
+              <overwrite>true</overwrite>
+              <resources>
+                <resource>
+                  <directory>src/test</directory>
+                  <includes>
+                    <include>*durations.csv</include>
+                  </includes>
+                </resource>
+              </resources>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
+          <!-- The longest classes start first. Surefire reads their durations from ".surefire-" and this name. -->
+          <runOrder>balanced</runOrder>
+          <runOrderStatisticsFileChecksum>order/unit-durations.csv</runOrderStatisticsFileChecksum>
         </configuration>
       </plugin>
     </plugins>
