@@ -39,6 +39,12 @@ public final class Tags {
     public static final int RELAY_TICKET = 10_006;
 
     /**
+     * With {@link #RING_VERSION} in a Produce, Fetch or ListOffsets request, as 8 bytes: the last version of that ring which gave
+     * the owner a route. The owner must have reached this one. Without it, the owner must have reached the ring's own.
+     */
+    public static final int ROUTE_VERSION = 10_007;
+
+    /**
      * In a Metadata request without topics: asks for a page of topics' names from this hash on, as 8 big-endian bytes.
      * In the response: where the next page starts, unless this is the last.
      */

@@ -48,10 +48,14 @@ final class RelayMapper {
                     + USUAL_OVERHEAD_BYTES * request.appends().size();
         }
         ByteWriter out = new ByteWriter(bytes);
+        var proto = RelayProto.RelayedRequests.newBuilder();
+        boolean namesOlderRoutes = false;
         for (Relayed.Request request : message.requests()) {
             pack(request, out);
+            proto.addRouteVersions(request.routeVersion());
+            namesOlderRoutes |= request.routeVersion() != request.ringVersion();
         }
-        return RelayProto.RelayedRequests.newBuilder()
+        return (namesOlderRoutes ? proto : proto.clearRouteVersions())
                 .setSender(message.sender())
                 .setSequence(message.sequence())
                 .setRequests(UnsafeByteOperations.unsafeWrap(out.view()))
@@ -66,7 +70,8 @@ final class RelayMapper {
         }
         List<Relayed.Request> requests = new ArrayList<>();
         for (ByteReader in = new ByteReader(packed); in.remaining() > 0; ) {
-            requests.add(unpack(in, packed));
+            int place = requests.size();
+            requests.add(unpack(in, packed, place < proto.getRouteVersionsCount() ? proto.getRouteVersions(place) : 0));
         }
         return new Relayed.Requests(proto.getSender(), proto.getSequence(), requests);
     }
@@ -96,7 +101,7 @@ final class RelayMapper {
     }
 
     /** The batches point into {@code packed}. */
-    private static Relayed.Request unpack(ByteReader in, byte[] packed) {
+    private static Relayed.Request unpack(ByteReader in, byte[] packed, long routeVersion) {
         long ringVersion = in.varint();
         Relayed.Ticket ticket = new Relayed.Ticket(in.varint(), in.int64());
         int count = in.count();
@@ -112,7 +117,7 @@ final class RelayMapper {
                     in.int64(),
                     batchOf(in, packed)));
         }
-        return new Relayed.Request(ringVersion, ticket, appends);
+        return new Relayed.Request(ringVersion, routeVersion > 0 ? routeVersion : ringVersion, ticket, appends);
     }
 
     private static ByteBuffer batchOf(ByteReader in, byte[] packed) {

@@ -29,8 +29,12 @@ public sealed interface Relayed extends Message {
         }
     }
 
-    /** One client's request. It keeps the client's ring version, so the owner judges it as if it had come directly. */
-    record Request(long ringVersion, Ticket ticket, List<Append> appends) {}
+    /** One client's request. It keeps the versions that the client named, so the owner judges it as if it had come directly. */
+    record Request(long ringVersion, long routeVersion, Ticket ticket, List<Append> appends) {
+        public Request(long ringVersion, Ticket ticket, List<Append> appends) {
+            this(ringVersion, ringVersion, ticket, appends);
+        }
+    }
 
     /**
      * @param sender a random number for this run of the relay's process

@@ -91,7 +91,7 @@ public final class RelayReceiver {
         } else {
             int bytes = Append.bytesOf(appends);
             unansweredBytes += bytes;
-            owner.append(request.ringVersion(), appends, results -> {
+            owner.append(request.routeVersion(), appends, results -> {
                 unansweredBytes -= bytes;
                 answer.accept(results);
             });

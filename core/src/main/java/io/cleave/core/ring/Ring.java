@@ -3,6 +3,7 @@ package io.cleave.core.ring;
 import io.cleave.core.Invariant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -16,11 +17,14 @@ import java.util.TreeMap;
 public final class Ring {
     /** What a client has before it has heard from a node. */
     public static final Ring UNKNOWN =
-            new Ring(0, List.of(new Route(HashRange.ALL, -1, 0)), Collections.emptySortedMap(), 0, List.of());
+            new Ring(0, List.of(new Route(HashRange.ALL, -1, 0)), Collections.emptySortedMap(), Map.of(), 0, List.of());
 
     private final long version;
     private final List<Route> routes;
     private final SortedMap<Integer, Address> endpoints;
+
+    /** By node, the newest version that has given it a route. */
+    private final Map<Integer, Long> routeVersions;
 
     private final long previousVersion;
     /** What the update from the previous version brought. */
@@ -30,10 +34,12 @@ public final class Ring {
             long version,
             List<Route> routes,
             SortedMap<Integer, Address> endpoints,
+            Map<Integer, Long> routeVersions,
             long previousVersion,
             List<Route> updated) {
         this.previousVersion = previousVersion;
         this.updated = updated;
+        this.routeVersions = routeVersions;
         this.version = version;
         this.routes = routes;
         this.endpoints = endpoints;
@@ -41,6 +47,14 @@ public final class Ring {
 
     public long version() {
         return version;
+    }
+
+    /**
+     * The oldest ring on which that node may serve this ring's holder: the last one that gave it a route. It needn't have
+     * heard of what has happened between other nodes since, so their cutover holds up none of its requests.
+     */
+    public long routeVersion(int node) {
+        return routeVersions.getOrDefault(node, version);
     }
 
     public List<Route> routes() {
@@ -81,6 +95,7 @@ public final class Ring {
                 update.version(),
                 overlaidWith(update.routes()),
                 endpointsWith(update.endpoints()),
+                routeVersionsWith(update.routes()),
                 version,
                 update.routes());
     }
@@ -115,6 +130,14 @@ public final class Ring {
         SortedMap<Integer, Address> merged = new TreeMap<>(endpoints);
         named.forEach(endpoint -> merged.put(endpoint.node(), endpoint.address()));
         return Collections.unmodifiableSortedMap(merged);
+    }
+
+    private Map<Integer, Long> routeVersionsWith(List<Route> changes) {
+        Map<Integer, Long> merged = new HashMap<>(routeVersions);
+        for (Route change : changes) {
+            merged.merge(change.node(), change.epoch(), Math::max);
+        }
+        return merged;
     }
 
     private int indexOf(long hash) {

@@ -59,9 +59,13 @@ final class Client {
         return namesItsRing ? ring.version() : Broker.NO_RING;
     }
 
+    private long routeVersion(NodeHost node) {
+        return namesItsRing ? ring.routeVersion(node.id()) : Broker.NO_RING;
+    }
+
     /** The answer doesn't come if the node crashes. */
     void append(NodeHost node, List<Batch> batches, BiConsumer<Batch, Outcome> answer) {
-        append(node, ringVersion(), batches, answer);
+        append(node, routeVersion(node), batches, answer);
     }
 
     void append(NodeHost node, long ringVersion, List<Batch> batches, BiConsumer<Batch, Outcome> answer) {
@@ -106,7 +110,7 @@ final class Client {
     }
 
     void look(NodeHost node, String topic, Consumer<TopicStateResult> answer) {
-        long ringVersion = ringVersion();
+        long ringVersion = routeVersion(node);
         node.call(broker -> {
             long knownEnd = history.knownEnd(topic);
             world.trace(() -> node + " is asked to look at " + topic);
@@ -130,7 +134,7 @@ final class Client {
 
     /** Unlike {@link #look}, it allows the topic to have lost its end. */
     void lookAtGivenUp(NodeHost node, String topic, Consumer<TopicStateResult> answer) {
-        long ringVersion = ringVersion();
+        long ringVersion = routeVersion(node);
         node.call(broker -> broker.readState(
                 ringVersion,
                 node.nanos(),
@@ -161,7 +165,7 @@ final class Client {
     private void requireAllowed(NodeHost node, Batch batch, long ringVersion, long versionAsked) {
         world.require(
                 node.table().ringVersion() >= ringVersion,
-                () -> node + " accepted " + batch + " on an older ring than the client's");
+                () -> node + " accepted " + batch + " on an older ring than the client named");
         long hash = TopicNames.hash(batch.topic());
         boolean allowed = LongStream.rangeClosed(
                         Math.max(1, versionAsked), cluster.store.table().version())

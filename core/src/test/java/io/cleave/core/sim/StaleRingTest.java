@@ -5,6 +5,7 @@ import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.node.state.Broker;
+import io.cleave.core.ring.Ring;
 import io.cleave.core.table.Child;
 import io.cleave.core.table.Phase;
 import io.cleave.core.topic.Outcome;
@@ -30,6 +31,39 @@ class StaleRingTest {
 
             assertThat(s.append(deaf, topic, s.table().ringVersion())).isEqualTo(Outcome.NOT_OWNER);
             assertThat(s.append(deaf, topic, deaf.table().ringVersion())).isEqualTo(Outcome.OK);
+        });
+    }
+
+    @Test
+    void aCutoverNeedsOnlyItsTwoNodesToHaveHeardOfIt() {
+        Scenario.idle(s -> {
+            Ring before = Ring.UNKNOWN.apply(s.table().ringSince(0));
+            s.startSplit(0, false);
+            NodeHost deaf = s.cluster.nodes.stream()
+                    .filter(node -> node != s.source() && node != s.destination())
+                    .findFirst()
+                    .orElseThrow();
+            String topic = s.spareTopicIn(s.table().partitions().get(deaf.id()).range());
+            s.wire.drop(packet -> packet.to().equals(deaf.address()));
+            s.wire.cut(SimulatedNetwork.STORE, deaf.address());
+            s.awaitPhase(Phase.DONE);
+            Ring after = before.apply(s.table().ringSince(before.version()));
+
+            assertThat(s.append(deaf, topic, after.routeVersion(deaf.id()))).isEqualTo(Outcome.OK);
+            assertThat(deaf.table().ringVersion()).isLessThan(after.version());
+            assertThat(after.routeVersion(s.destination().id())).isEqualTo(after.version());
+            for (Ring ring : List.of(before, after)) {
+                assertThat(s.append(
+                                s.source(),
+                                s.movingTopic(),
+                                ring.routeVersion(s.source().id())))
+                        .isEqualTo(Outcome.NOT_OWNER);
+            }
+            NodeHost destination = s.destination();
+            assertThat(s.append(destination, s.movingTopic(), before.routeVersion(destination.id())))
+                    .isEqualTo(Outcome.NOT_OWNER);
+            assertThat(s.append(destination, s.movingTopic(), after.routeVersion(destination.id())))
+                    .isEqualTo(Outcome.OK);
         });
     }
 

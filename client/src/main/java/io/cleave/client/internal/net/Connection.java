@@ -253,6 +253,7 @@ final class Connection {
             quietSinceNanos = System.nanoTime();
         }
         expected.add(new Expected(++correlation, Frames.responseTo(request), timeoutNanos, reply));
+        Frames.nameRoute(request, engine.ring(), node);
         channel.write(
                 Frames.encode(
                         channel.alloc(), correlation, request, engine.ring().version()),

@@ -2,14 +2,20 @@ package io.cleave.client.internal.net;
 
 import io.cleave.client.internal.transport.Guest;
 import io.cleave.common.CustomRequest;
+import io.cleave.common.RelayTags;
 import io.cleave.common.Tags;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.format.Formats;
+import io.cleave.core.protocol.Relayed;
+import io.cleave.core.ring.Ring;
 import io.cleave.core.ring.RingUpdate;
+import io.cleave.core.table.Incarnation;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -27,6 +33,8 @@ import org.apache.kafka.common.protocol.types.RawTaggedField;
 final class Frames {
     private static final Set<ApiKeys> NAME_THE_RING =
             EnumSet.of(ApiKeys.METADATA, ApiKeys.PRODUCE, ApiKeys.FETCH, ApiKeys.LIST_OFFSETS, ApiKeys.CREATE_TOPICS);
+
+    private static final Set<ApiKeys> FOR_OWNERS = EnumSet.of(ApiKeys.PRODUCE, ApiKeys.FETCH, ApiKeys.LIST_OFFSETS);
 
     private static final Set<ApiKeys> CHANGES = EnumSet.of(
             ApiKeys.CREATE_TOPICS,
@@ -76,6 +84,20 @@ final class Frames {
             request.unknownTaggedFields().add(tag(Tags.CLIENT_BACKLOG, guest.backlogNanos()));
         }
         return request;
+    }
+
+    /** Says how much of the ring the owner must know, if the request is for one. That is {@code node}, unless it only relays. */
+    static void nameRoute(ApiMessage request, Ring ring, int node) {
+        if (FOR_OWNERS.contains(ApiKeys.forId(request.apiKey()))) {
+            List<RawTaggedField> tags = request.unknownTaggedFields();
+            Relayed.Ticket ticket = RelayTags.ticketIn(tags);
+            long version = ring.routeVersion(
+                    ticket == null ? node : Incarnation.ofLog(ticket.ownerLog()).node());
+            if (version < ring.version()) {
+                tags.add(tag(Tags.ROUTE_VERSION, version));
+                tags.sort(Comparator.comparingInt(RawTaggedField::tag));
+            }
+        }
     }
 
     private static RawTaggedField tag(int tag, long value) {

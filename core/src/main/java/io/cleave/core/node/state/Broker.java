@@ -18,7 +18,8 @@ import java.util.function.Consumer;
  * node's thread, so a callback must only hand them on. Requests take effect in the order that they were made.
  *
  * <p>A request for a range that is just arriving here, or that names a ring newer than the node's, is held for a moment
- * before it is refused. {@code ringVersion} is the client's, or {@link #NO_RING}. Names must be legal.
+ * before it is refused. {@code ringVersion} is the client's {@link io.cleave.core.ring.Ring#routeVersion} for this node, or
+ * {@link #NO_RING}. Names must be legal.
  */
 public interface Broker {
     long NO_RING = 0;

@@ -121,7 +121,7 @@ public final class ListOffsetsApi {
                 some.add(questions.remove());
             }
             broker.readState(
-                    request.tags().ring(),
+                    request.tags().route(),
                     request.arrivedAtNanos(),
                     some.stream().map(Question::partition).toList(),
                     results -> thread.execute(() -> seen(some, results)));
@@ -154,7 +154,7 @@ public final class ListOffsetsApi {
                 return;
             }
             broker.readState(
-                    request.tags().ring(),
+                    request.tags().route(),
                     clock.nanos(),
                     expired.stream().map(Question::partition).toList(),
                     results -> thread.execute(() -> {

@@ -139,7 +139,7 @@ final class Poll {
         }
         api.broker()
                 .readState(
-                        request.tags().ring(),
+                        request.tags().route(),
                         request.arrivedAtNanos(),
                         topics,
                         results -> thread.execute(() -> seen(cursors, results)));

@@ -206,7 +206,8 @@ public final class ProduceApi {
                         broker, request, withResumptions(checker.accepted()), acks != 0, this::answerOnceCompared);
             } else {
                 relaying.relay(
-                        new Relayed.Request(request.tags().ring(), ticket, checker.accepted()),
+                        new Relayed.Request(
+                                request.tags().ring(), request.tags().route(), ticket, checker.accepted()),
                         answer -> request.onIoThread(() -> answerAsRelay(answer)));
             }
         }

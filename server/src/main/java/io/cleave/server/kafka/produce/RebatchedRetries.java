@@ -81,7 +81,7 @@ final class RebatchedRetries {
         CompletableFuture<Appended> compare(Append append, long offset) {
             CompletableFuture<TopicStateResult> look = new CompletableFuture<>();
             broker.readState(
-                    request.tags().ring(),
+                    request.tags().route(),
                     request.arrivedAtNanos(),
                     List.of(append.partition()),
                     results -> look.complete(results.get(0)));
@@ -109,7 +109,7 @@ final class RebatchedRetries {
             }
             Append rest = checker.accepted().get(0);
             CompletableFuture<Appended> appended = new CompletableFuture<>();
-            broker.append(request.tags().ring(), List.of(rest), results -> appended.complete(results.get(0)));
+            broker.append(request.tags().route(), List.of(rest), results -> appended.complete(results.get(0)));
             // A topic reports an overlap only within a producer's last five batches, so this ends.
             return appended.thenComposeAsync(
                             result -> result.overlaps()

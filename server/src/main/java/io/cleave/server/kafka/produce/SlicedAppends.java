@@ -49,7 +49,7 @@ final class SlicedAppends {
             boolean isAwaited,
             Consumer<List<Appended>> answer) {
         if (!areNeededFor(request)) {
-            broker.append(request.tags().ring(), appends, results -> request.onIoThread(() -> answer.accept(results)));
+            broker.append(request.tags().route(), appends, results -> request.onIoThread(() -> answer.accept(results)));
             return;
         }
         SlicedAppends slices = new SlicedAppends(broker, request, appends, isAwaited);
@@ -65,7 +65,7 @@ final class SlicedAppends {
             bytes += Append.bytesOf(appends.subList(end, end + 1));
         }
         broker.append(
-                request.tags().ring(),
+                request.tags().route(),
                 List.copyOf(appends.subList(results.size(), end)),
                 slice -> request.onIoThread(() -> answered(slice)));
     }

@@ -11,6 +11,7 @@ import org.apache.kafka.common.protocol.types.RawTaggedField;
 /** What Cleave's own client or a gateway says about itself in a request's tagged fields. Known once the request is parsed. */
 public final class RingTags {
     private OptionalLong ringVersion = OptionalLong.empty();
+    private long routeVersion = Broker.NO_RING;
     private boolean forStockProducers;
 
     RingTags() {}
@@ -19,15 +20,19 @@ public final class RingTags {
         for (RawTaggedField field : fields) {
             forStockProducers |= field.tag() == Tags.FOR_STOCK_PRODUCERS;
             if (field.tag() == Tags.RING_VERSION) {
-                long named = field.size() == Long.BYTES
-                        ? ByteBuffer.wrap(field.data()).getLong()
-                        : -1;
-                if (named < 0) {
-                    throw new MalformedException("a ring version must be 8 bytes, and not negative");
-                }
-                ringVersion = OptionalLong.of(named);
+                ringVersion = OptionalLong.of(versionIn(field));
+            } else if (field.tag() == Tags.ROUTE_VERSION) {
+                routeVersion = versionIn(field);
             }
         }
+    }
+
+    private static long versionIn(RawTaggedField field) {
+        long named = field.size() == Long.BYTES ? ByteBuffer.wrap(field.data()).getLong() : -1;
+        if (named < 0) {
+            throw new MalformedException("a ring version must be 8 bytes, and not negative");
+        }
+        return named;
     }
 
     /** Stock clients name none. */
@@ -45,8 +50,13 @@ public final class RingTags {
         return forStockProducers;
     }
 
-    /** The client's ring version, as a {@link Broker} takes it. */
+    /** The client's ring version, or {@link Broker#NO_RING}. */
     public long ring() {
         return ringVersion.orElse(Broker.NO_RING);
+    }
+
+    /** The version by which the client was sent to the owner, as a {@link Broker} takes it. */
+    public long route() {
+        return routeVersion == Broker.NO_RING ? ring() : routeVersion;
     }
 }
