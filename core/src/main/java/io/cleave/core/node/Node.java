@@ -5,6 +5,7 @@ import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
+import io.cleave.core.load.Delivery;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.metrics.NodeStatus;
@@ -227,6 +228,10 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
 
         } else if (message instanceof Directory.Managed answer && current != null) {
             current.topics.driver.receive(answer);
+        } else if (message instanceof Directory.AskUptime question && current != null) {
+            current.uptime.receive(from, question);
+        } else if (message instanceof Directory.Uptime answer && current != null) {
+            current.uptime.receive(answer);
         } else if (message instanceof Directory.ListTopics question) {
             if (current == null) {
                 environment.network().send(from, question.refusal());
@@ -292,6 +297,14 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
             answer.accept(Collections.nCopies(partitions.size(), RequestHandler.REFUSED_LOOK));
         } else {
             handler.readState(ringVersion, askedAtNanos, partitions, answer);
+        }
+    }
+
+    @Override
+    public void delivered(List<Delivery> deliveries) {
+        Owner current = owner();
+        if (current != null) {
+            current.loads.delivered(deliveries);
         }
     }
 

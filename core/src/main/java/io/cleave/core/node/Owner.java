@@ -11,12 +11,15 @@ import io.cleave.core.node.recovery.ReplayCache;
 import io.cleave.core.node.serve.AppendLatencies;
 import io.cleave.core.node.serve.GroupRequestHandler;
 import io.cleave.core.node.serve.HeldRequests;
+import io.cleave.core.node.serve.LoadReporter;
 import io.cleave.core.node.serve.LoadSurveyor;
 import io.cleave.core.node.serve.NameScanner;
 import io.cleave.core.node.serve.RequestHandler;
 import io.cleave.core.node.serve.TopicOrderHandler;
+import io.cleave.core.node.serve.TopicOrdering;
 import io.cleave.core.node.serve.TopicStore;
 import io.cleave.core.node.serve.TopicTrimmer;
+import io.cleave.core.node.state.ClusterUptime;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
@@ -29,17 +32,13 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
-import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 
 /** One incarnation at work: it serves, gives and takes partitions through one log, until it is deposed. */
 public final class Owner implements Logs.Listener {
-    private static final long LOAD_REPORT_NANOS = Duration.ofMillis(950).toNanos();
-    private static final long BRISK_LOAD_REPORT_NANOS = Duration.ofMillis(150).toNanos();
 
     final OwnerState state;
     public final RequestHandler handler;
@@ -49,6 +48,8 @@ public final class Owner implements Logs.Listener {
     final NameScanner names;
     final LogFollower follower;
     final TopicQuotas quotas;
+    final LoadReporter loads;
+    final ClusterUptime uptime;
     private final NodeEnvironment environment;
     private final NodeSettings settings;
     private final Checkpointer checkpointer;
@@ -57,9 +58,7 @@ public final class Owner implements Logs.Listener {
     private final ReplayCache replayCache;
     private final HandoverDestination destination;
     private final Queue<LoadSurveyor> surveyors = new ArrayDeque<>();
-    private long loadReportedAtNanos;
     private int milestonesReported;
-    private boolean loadsWanted;
     private boolean deposed;
 
     public Owner(Incarnation self, NodeEnvironment environment, NodeSettings settings, NodeLatencies totals) {
@@ -79,21 +78,25 @@ public final class Owner implements Logs.Listener {
         quotas = new TopicQuotas(self, state.topics, state::servedRanges, environment.network(), environment.clock());
         TopicStore store = new TopicStore(state, environment, settings.memory(), quotas, checkpointer::cutEntry);
         handler = new RequestHandler(state, environment, settings.memory(), waiting, store, latencies);
-        topics = new TopicOrderHandler(state, environment, handler, store);
+        uptime = new ClusterUptime(state, environment);
+        TopicOrdering ordering = new TopicOrdering(state, store, uptime, environment.clock());
+        topics = new TopicOrderHandler(state, environment, handler, store, ordering);
         groups = new GroupRequestHandler(state, environment, settings.memory(), waiting, checkpointer::cutEntry);
-        trimmer = new TopicTrimmer(state, handler, store, environment.clock());
+        trimmer = new TopicTrimmer(state, handler, store, ordering, environment.clock());
         names = new NameScanner(state, environment, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
         replayCache = new ReplayCache(environment, this::rangesToReplay);
         follower = new LogFollower(state, environment, replayCache);
         destination = new HandoverDestination(
                 state, environment, checkpointer, replayCache, settings.chunkTopics(), totals.handOvers());
-        loadReportedAtNanos = environment.clock().nanos();
+        loads = new LoadReporter(state, environment.clock().nanos());
     }
 
     public void tableChanged(Table table) {
         // A new lease holder may have heirs to choose at once, and knows nobody's load.
-        loadsWanted |= !table.leader().equals(state.table().leader());
+        if (!table.leader().equals(state.table().leader())) {
+            loads.reportAtOnce();
+        }
         state.follow(table, environment.clock().nanos());
         latencies.tableChanged();
         paceCheckpoints();
@@ -126,8 +129,8 @@ public final class Owner implements Logs.Listener {
             surveyors.add(new LoadSurveyor(
                     from,
                     survey,
-                    state.topics,
-                    local.meter.appendsPerSecond(),
+                    state,
+                    local.meter.lastReported(),
                     environment.clock().nanos()));
         }
     }
@@ -135,6 +138,7 @@ public final class Owner implements Logs.Listener {
     /** Does what is due, and returns when to be called again. */
     public long step() {
         long now = environment.clock().nanos();
+        state.sample.tick(now);
         long wakeAt = Math.min(destination.step(handler::reconsiderHeld), handler.serveHeld());
         if (!surveyors.isEmpty() && surveyors.element().step(4 * settings.chunkTopics(), environment.network())) {
             surveyors.remove();
@@ -143,7 +147,7 @@ public final class Owner implements Logs.Listener {
         trimmer.step();
         wakeAt = Math.min(wakeAt, Math.min(groups.step(), topics.step()));
         wakeAt = Math.min(wakeAt, follower.step(now));
-        wakeAt = Math.min(wakeAt, quotas.step());
+        wakeAt = Math.min(wakeAt, Math.min(quotas.step(), uptime.step(now)));
         if (checkpointer.dueAtNanos() <= now) {
             state.log.writeAfter(now);
         }
@@ -167,15 +171,16 @@ public final class Owner implements Logs.Listener {
         milestonesReported = milestones();
         Table table = state.table();
         long now = environment.clock().nanos();
-        boolean loadsDue = loadsWanted
-                || now - loadReportedAtNanos >= (isNearSplitLimit(now) ? BRISK_LOAD_REPORT_NANOS : LOAD_REPORT_NANOS);
+        boolean loadsDue = loads.isDue(now);
+        LoadReporter.Report report = loadsDue ? loads.report(now) : LoadReporter.Report.NONE;
         return new Control.Heartbeat(
                 state.self,
                 table.version(),
                 table.ringVersion(),
                 state.log.hasTakenAWrite(),
                 state.log.stalledNanos() / 1_000_000,
-                loadsDue ? loads(now) : List.of(),
+                report.partitions(),
+                report.heaviest(),
                 loadsDue ? latencies.report() : List.of(),
                 destination.adoptions(),
                 destination.copies(),
@@ -255,23 +260,5 @@ public final class Owner implements Logs.Listener {
 
     private int milestones() {
         return destination.milestones() + (state.log.hasTakenAWrite() ? 1 : 0);
-    }
-
-    /** The policy must hear of a sharp rise while there is still time to split ahead of it. */
-    private boolean isNearSplitLimit(long now) {
-        int limit = state.table().policy().splitAbove();
-        return limit > 0 && state.partitions().stream().anyMatch(local -> local.meter.isSurelyAbove(limit / 2.0, now));
-    }
-
-    private List<Control.PartitionLoad> loads(long now) {
-        loadsWanted = false;
-        loadReportedAtNanos = now;
-        List<Control.PartitionLoad> loads = new ArrayList<>();
-        for (LocalPartition local : state.partitions()) {
-            if (local.isServing()) {
-                loads.add(local.meter.report(local.partition(), state.topics, now));
-            }
-        }
-        return loads;
     }
 }
