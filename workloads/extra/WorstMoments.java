@@ -45,7 +45,10 @@ public final class WorstMoments {
         }
         long end = waits.stream().mapToLong(wait -> wait.sent.dueAt()).max().orElseThrow();
         long start = end - Long.parseLong(args[1]) * 1_000_000;
-        long zero = ringTakenAt.values().stream().filter(at -> at > start).findFirst().orElse(start);
+        long zero = ringTakenAt.values().stream()
+                .filter(at -> at > start)
+                .findFirst()
+                .orElse(start);
         Map<Long, List<Wait>> steps = waits.stream()
                 .filter(wait -> wait.sent.dueAt() > start)
                 .collect(Collectors.groupingBy(wait -> Math.floorDiv(wait.sent.dueAt() - zero, STEP_MICROS)));
