@@ -58,7 +58,8 @@ class ClusterHealthTest {
                 List.of(),
                 new Overview.Reasoning(List.of(), List.of()),
                 List.of(new FormatSupport(1, List.of(0, 1), List.of())),
-                0);
+                0,
+                Overview.Expiry.UNHINDERED);
         return new Views(overview).status().serving();
     }
 

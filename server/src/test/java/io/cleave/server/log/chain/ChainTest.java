@@ -83,9 +83,9 @@ class ChainTest {
     void theFrontOfALedgerGoesOnlyAsFarAsNoReplayNeedsIt() {
         Chain rolled = rolling.switchFrom(oneEndingAt(10)).checkpointed(4);
 
-        assertThat(rolled.dropBelow(7, true).firstKept()).isEqualTo(4);
-        assertThat(rolled.dropBelow(7, false).firstKept()).isEqualTo(7);
-        assertThat(rolled.dropBelow(12, false).firstKept()).isEqualTo(10);
+        assertThat(rolled.dropBelow(7, true, Long.MAX_VALUE).firstKept()).isEqualTo(4);
+        assertThat(rolled.dropBelow(7, false, Long.MAX_VALUE).firstKept()).isEqualTo(7);
+        assertThat(rolled.dropBelow(12, false, Long.MAX_VALUE).firstKept()).isEqualTo(10);
     }
 
     private Ledger oneEndingAt(long end) {
