@@ -25,7 +25,7 @@ public final class GroupListDuty {
 
     private static final int MAX_CLIENTS = 4096;
 
-    private record Visit(long atNanos, boolean gotNothing) {}
+    private record Visit(long atNanos, boolean gotNothing, long askedIncarnation) {}
 
     private final int self;
     private final Clock clock;
@@ -68,10 +68,20 @@ public final class GroupListDuty {
         return promise == Promise.WAS_ASKED || (promise == Promise.IF_ASKED && !mayBeLowestKnown);
     }
 
-    /** For when a client's request ends, and for when the lister takes one. */
-    public synchronized void note(long client, boolean gotNothing) {
+    /**
+     * For when a client's request ends, and for when the lister takes one.
+     *
+     * @param whenAsked the table that this node had when the request came
+     */
+    public synchronized void note(long client, boolean gotNothing, Table whenAsked) {
+        Member asked = whenAsked.member(self);
         visits.remove(client);
-        visits.put(client, new Visit(clock.nanos(), gotNothing));
+        visits.put(
+                client,
+                new Visit(
+                        clock.nanos(),
+                        gotNothing,
+                        asked == null ? 0 : asked.incarnation().joinedAt()));
         if (visits.size() > MAX_CLIENTS) {
             visits.remove(visits.keySet().iterator().next());
         }
@@ -90,7 +100,10 @@ public final class GroupListDuty {
             return Promise.NONE;
         }
         Promise unasked = table.isLive(new Incarnation(self, joinedAt)) ? Promise.IF_ASKED : Promise.NONE;
-        return isRecent ? Promise.WAS_ASKED : unasked;
+        // Since an eviction, the client may have been told of the nodes without this one.
+        return last != null && isRecent && table.isLive(new Incarnation(self, last.askedIncarnation()))
+                ? Promise.WAS_ASKED
+                : unasked;
     }
 
     private boolean isWithin(Duration time, long thenNanos) {

@@ -152,6 +152,7 @@ public final class GroupShares {
         private final BooleanSupplier isAbandoned;
         private final Consumer<Optional<List<Summary>>> answer;
         private final Future<?> deadline = after(PATIENCE, () -> end(Optional.empty(), false));
+        private final Table whenAsked = table();
         private int looks;
         private boolean isOver;
 
@@ -189,7 +190,7 @@ public final class GroupShares {
                 return;
             }
             if (duty.isLister(table)) {
-                duty.note(client, false);
+                duty.note(client, false, whenAsked);
                 otherwise.accept(Promise.NONE);
                 return;
             }
@@ -215,7 +216,7 @@ public final class GroupShares {
             }
             isOver = true;
             deadline.cancel(false);
-            duty.note(client, !isWhole);
+            duty.note(client, !isWhole || isAbandoned.getAsBoolean(), whenAsked);
             answer.accept(share);
         }
     }

@@ -124,6 +124,18 @@ class GroupSharesTest implements Clock {
         assertWhole(share(2), share(1));
     }
 
+    /** The client has since heard of the nodes, while the lister was evicted. */
+    @Test
+    void aCallFromBeforeTheListersShortAbsenceExcusesNobody() {
+        assertWhole(share(0), share(1), share(2));
+        evict(0, 1);
+        GroupShares paused = nodes.get(0);
+        bringBack(0);
+        nodes.put(0, paused);
+
+        assertWhole(share(1), share(2));
+    }
+
     @Test
     void aClientThatKnowsOfTheListersReturnGetsNoGroupTwice() {
         evict(0, 1);
