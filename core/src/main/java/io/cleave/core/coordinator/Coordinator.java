@@ -7,6 +7,7 @@ import io.cleave.core.coordinator.admin.LostRevocations;
 import io.cleave.core.coordinator.admin.PendingRequests;
 import io.cleave.core.coordinator.balance.PolicyRunner;
 import io.cleave.core.coordinator.balance.Rebalancer;
+import io.cleave.core.coordinator.expiry.RoundRunner;
 import io.cleave.core.coordinator.failover.Failover;
 import io.cleave.core.coordinator.failover.FollowerPlanner;
 import io.cleave.core.coordinator.failover.HeirPlanner;
@@ -107,6 +108,7 @@ public final class Coordinator {
     private final Rebalancer rebalancer;
     private final GracefulShutdowns shutdowns;
     private final PolicyRunner policyRunner;
+    private final RoundRunner rounds;
     private final HeatHistory heat;
     private final LatencyHistory latencies;
     private final CommitNotifier notifier;
@@ -163,6 +165,7 @@ public final class Coordinator {
         rebalancer = new Rebalancer(settings, time, failureDetector, loads);
         shutdowns = new GracefulShutdowns(failureDetector, network);
         policyRunner = new PolicyRunner(clock, time, failureDetector, loads, requests);
+        rounds = new RoundRunner(time, failureDetector, loads);
         heat = new HeatHistory(clock, time, loads);
         latencies = new LatencyHistory(clock);
         notifier = new CommitNotifier(hotNodes::shortestTimeoutMs, network, table);
@@ -174,7 +177,7 @@ public final class Coordinator {
         followTable(new TableIndex.Edits(List.of(), List.copyOf(index.unsettled())));
     }
 
-    /** Takes Join, Heartbeat, Leaving, InZone, Surveyed, Standby, Revoked and Symptoms, and ignores the rest. */
+    /** Takes Join, Heartbeat, Leaving, InZone, Surveyed, Standby, Revoked, Swept and Symptoms, and ignores the rest. */
     public void receive(Address from, Control message) {
         Table table = index.table();
         if (message instanceof Control.Join join) {
@@ -207,6 +210,8 @@ public final class Coordinator {
             formats.heard(from, standby);
         } else if (message instanceof Control.Revoked revoked) {
             revocations.heard(revoked);
+        } else if (message instanceof Control.Swept swept) {
+            rounds.heard(swept, table);
         } else if (message instanceof Control.Symptoms symptoms) {
             failureDetector.heard(from, symptoms);
         }
@@ -289,6 +294,7 @@ public final class Coordinator {
                 () -> adoptions.unstick(draft, index),
                 () -> progress.record(draft),
                 () -> sizes.record(draft, index),
+                () -> rounds.step(draft, index.table()),
                 ifNodesChecked(() -> rebalanceUnlessAsked(draft)));
         for (Runnable concern : byUrgency) {
             concern.run();
@@ -352,7 +358,8 @@ public final class Coordinator {
                 waitingFor,
                 policyRunner.reasoning(index.table().policy()),
                 formats.support(index.table()),
-                heirPlanner.falseSuspicions());
+                heirPlanner.falseSuspicions(),
+                rounds.overview(index.table()));
     }
 
     /** Oldest first, and only from this term. */

@@ -48,10 +48,17 @@ final class RelayMapper {
             bytes += Append.bytesOf(request.appends())
                     + USUAL_OVERHEAD_BYTES * request.appends().size();
         }
-        ByteWriter out = new ByteWriter(bytes); BitSet keyed = new BitSet(0); int place = 0; for (Relayed.Request request : message.requests()) { pack(request, out);
+BitSet keyed = new BitSet(0); int place = 0;
+        ByteWriter out = new ByteWriter(bytes);
+        var proto = RelayProto.RelayedRequests.newBuilder();
+        boolean namesOlderRoutes = false;
+        for (Relayed.Request request : message.requests()) {
+            pack(request, out);
+            proto.addRouteVersions(request.routeVersion());
+            namesOlderRoutes |= request.routeVersion() != request.ringVersion();
 for (Append append : request.appends()) { keyed.set(place++, append.hasKeys()); }
         }
-        return RelayProto.RelayedRequests.newBuilder()
+        return (namesOlderRoutes ? proto : proto.clearRouteVersions())
                 .setSender(message.sender())
                 .setSequence(message.sequence())
                 .setRequests(UnsafeByteOperations.unsafeWrap(out.view()))
@@ -66,7 +73,8 @@ for (Append append : request.appends()) { keyed.set(place++, append.hasKeys()); 
         }
         List<Relayed.Request> requests = new ArrayList<>();
         for (ByteReader in = new ByteReader(packed); in.remaining() > 0; ) {
-            requests.add(unpack(in, packed));
+            int place = requests.size();
+            requests.add(unpack(in, packed, place < proto.getRouteVersionsCount() ? proto.getRouteVersions(place) : 0));
         }
         BitSet keyed = BitSet.valueOf(proto.getKeyed().asReadOnlyByteBuffer());
 int[] place = {0};
@@ -99,7 +107,7 @@ return new Relayed.Requests(proto.getSender(), proto.getSequence(), requests);
     }
 
     /** The batches point into {@code packed}. */
-    private static Relayed.Request unpack(ByteReader in, byte[] packed) {
+    private static Relayed.Request unpack(ByteReader in, byte[] packed, long routeVersion) {
         long ringVersion = in.varint();
         Relayed.Ticket ticket = new Relayed.Ticket(in.varint(), in.int64());
         int count = in.count();
@@ -115,7 +123,7 @@ return new Relayed.Requests(proto.getSender(), proto.getSequence(), requests);
                     in.int64(),
                     batchOf(in, packed)));
         }
-        return new Relayed.Request(ringVersion, ticket, appends);
+        return new Relayed.Request(ringVersion, routeVersion > 0 ? routeVersion : ringVersion, ticket, appends);
     }
 
     private static ByteBuffer batchOf(ByteReader in, byte[] packed) {

@@ -27,6 +27,7 @@ import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
+import io.cleave.core.protocol.Sweep;
 import io.cleave.core.quota.TopicQuotas;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
@@ -49,6 +50,7 @@ public final class Owner implements Logs.Listener {
     final NameScanner names;
     final LogFollower follower;
     final TopicQuotas quotas;
+    final SweepReporter sweeps;
     final LoadReporter loads;
     final ClusterUptime uptime;
     private final NodeEnvironment environment;
@@ -84,6 +86,7 @@ private final Keeper keeper;
         TopicOrdering ordering = new TopicOrdering(state, store, uptime, environment.clock());
         topics = new TopicOrderHandler(state, environment, handler, store, ordering);
         groups = new GroupRequestHandler(state, environment, settings.memory(), waiting, checkpointer::cutEntry);
+        sweeps = new SweepReporter(state, environment, this::sweep);
         trimmer = new TopicTrimmer(state, handler, store, ordering, environment.clock());
         keeper = new Keeper(state, environment, settings, store, trimmer);
 sweeps = new SweepReporter(state, environment, keeper::report);
@@ -256,11 +259,20 @@ keeper.tableChanged();
 
     /** On full disks the reserve must last for a whole retention period, in which expiry needs only a few checkpoints. */
     private void paceCheckpoints() {
-        Retention retention = state.table().retention();
+        Retention retention = state.table().logRetention();
         checkpointer.setMaxAge(
                 state.log.isOutOfSpace()
                         ? retention.longestGrain()
                         : Collections.min(List.of(settings.checkpointAge(), retention.grain())));
+    }
+
+    /** No topic outlives the logs, so every settled partition is swept. */
+    private Sweep sweep() {
+        List<HashRange> settled = state.partitions().stream()
+                .filter(local -> local.isServing() && local.partition().isSettled())
+                .map(local -> local.partition().range())
+                .toList();
+        return new Sweep(state.table().rounds().number(), settled, false, "", false, 0, 0);
     }
 
     private int milestones() {

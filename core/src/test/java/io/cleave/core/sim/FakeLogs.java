@@ -3,6 +3,7 @@ package io.cleave.core.sim;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.Expired;
+import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.KnownStarts;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.Logs;
@@ -44,8 +45,10 @@ final class FakeLogs implements LogLayer {
         boolean predatesALoss;
     }
 
-    /** Nothing expires here, so these are only what a test has put in. */
+    /** These are only what a test has put in. */
     final Map<Host, KnownStarts> knownStarts = new HashMap<>();
+
+    final FakeExpiry expiry;
 
     private final World world;
     private final List<Runnable> whenFull = new ArrayList<>();
@@ -59,6 +62,7 @@ final class FakeLogs implements LogLayer {
         this.world = world;
         this.wire = wire;
         this.committed = committed;
+        expiry = new FakeExpiry(world, logId -> log(logId).durable, logId -> log(logId).replayFrom);
     }
 
     @Override
@@ -168,7 +172,17 @@ final class FakeLogs implements LogLayer {
 
             @Override
             public CompletableFuture<Long> firstKept(long logId) {
-                return CompletableFuture.completedFuture(0L);
+                return CompletableFuture.completedFuture(expiry.firstKeptLately(logId));
+            }
+
+            @Override
+            public CompletableFuture<Long> firstKeptAfresh(long logId) {
+                return remotely(host, life, () -> expiry.firstKept(logId));
+            }
+
+            @Override
+            public ExpiryWish expiryWish() {
+                return expiry.wish();
             }
 
             @Override
@@ -195,7 +209,8 @@ final class FakeLogs implements LogLayer {
             @Override
             public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
                 byte[] record = record(logId, entry, position);
-                return remotely(host, life, () -> record);
+                return remotely(host, life, () -> unlessExpired(logId, entry, record))
+                        .thenCompose(read -> read);
             }
         };
     }
@@ -218,6 +233,32 @@ final class FakeLogs implements LogLayer {
                 return CompletableFuture.completedFuture(record(logId, entry, position));
             }
         };
+    }
+
+    /** As {@link #instant}, but without what has expired. */
+    LogReader unexpired() {
+        return new LogReader() {
+            @Override
+            public CompletableFuture<Long> firstKept(long logId) {
+                return CompletableFuture.completedFuture(expiry.firstKept(logId));
+            }
+
+            @Override
+            public CompletableFuture<byte[]> readEntry(long logId, long entry) {
+                return unlessExpired(logId, entry, durableEntry(logId, entry));
+            }
+
+            @Override
+            public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
+                return unlessExpired(logId, entry, record(logId, entry, position));
+            }
+        };
+    }
+
+    private CompletableFuture<byte[]> unlessExpired(long logId, long entry, byte[] bytes) {
+        return entry < expiry.firstKept(logId)
+                ? CompletableFuture.failedFuture(new Expired(logId, entry))
+                : CompletableFuture.completedFuture(bytes);
     }
 
     private Log log(long logId) {
@@ -340,6 +381,7 @@ final class FakeLogs implements LogLayer {
             entry.duplicate().get(bytes);
             if (!log.closed) {
                 log.entries.add(bytes);
+                expiry.appended(logId);
             }
             int count = ++appended;
             world.trace(() ->

@@ -210,6 +210,10 @@ final class LogAudit {
                 () -> "an heir was told that " + name(logId, entries - 1) + " is durable, and it isn't");
     }
 
+    void toldFreshStart(long logId, long first, long whenAsked) {
+        world.require(first >= whenAsked, () -> name(logId, first) + " was called kept after it had gone");
+    }
+
     void closeFailed(Host closer, long logId, Throwable failure) {
         world.trace(() -> closer + " fails to close log " + Incarnation.ofLog(logId) + ": " + failure.getMessage());
         layer.moments.announce(LogMoment.CLOSE_FAILED, List.of(closer));
@@ -269,7 +273,12 @@ final class LogAudit {
             long newest = after.firstKept() - 1;
             Table table = layer.cluster.store.table();
             long ageMs = (world.now() - log(logId).appendedAt.get((int) newest)) / World.MS;
-            if (ageMs < table.retention().ageMs()) {
+            world.require(
+                    !table.rounds().gated()
+                            || (!table.rounds().suspended()
+                                    && newest < table.rounds().released().of(logId)),
+                    () -> "expired, though no round had released it: " + name(logId, newest));
+            if (ageMs < table.logRetention().ageMs()) {
                 world.require(table.retention().limitsSize(), () -> "expired too soon: " + name(logId, newest));
                 sizeRule.dropped(
                         logId,

@@ -1,0 +1,146 @@
+package io.cleave.core.coordinator.expiry;
+
+import io.cleave.core.Units;
+import io.cleave.core.coordinator.membership.FailureDetector;
+import io.cleave.core.coordinator.state.CommitDraft;
+import io.cleave.core.coordinator.state.Overview;
+import io.cleave.core.coordinator.state.PartitionLoads;
+import io.cleave.core.coordinator.state.TermClock;
+import io.cleave.core.protocol.Control;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.HashRanges;
+import io.cleave.core.table.Change;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.Partition;
+import io.cleave.core.table.Rounds;
+import io.cleave.core.table.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Turns the gate on, begins rounds, and releases a round's cut once owners of the whole ring have swept for it. */
+public final class RoundRunner {
+    private static final long LOOK_EVERY_MS = 200;
+
+    /** Every node hears of a round, so while there is room, wishes are gathered for this share of a grain. */
+    private static final int ROUNDS_PER_GRAIN = 4;
+
+    /** A failover holds a round back for a moment, and that is no news. */
+    private static final long WORRYING_HOLD_MS = 10_000;
+
+    private static final long WORRYING_SWEEP_MS = 60_000;
+
+    private final TermClock time;
+    private final SweptRanges swept = new SweptRanges();
+    private final OwnerReports reports;
+    private final RoundPlanner planner;
+    private final EarlyReclaim early;
+    private boolean gateWanted;
+    private long lookedAt;
+    private long begunAt;
+    private long unsweptAt;
+
+    /** When it last wasn't waiting for any owner. */
+    private long contentAt;
+
+    public RoundRunner(TermClock time, FailureDetector nodes, PartitionLoads loads) {
+        this.time = time;
+        reports = new OwnerReports(nodes);
+        planner = new RoundPlanner(reports);
+        early = new EarlyReclaim(time, reports, loads, nodes);
+    }
+
+    public void heard(Control.Swept report, Table table) {
+        if (table.formatLevel() >= FormatLevel.THIRD) {
+            gateWanted |= report.sweep().wantsGate();
+            swept.heard(report, table);
+            reports.heard(report, table);
+        }
+    }
+
+    public void step(CommitDraft draft, Table table) {
+        if (gateWanted && !table.rounds().gated()) {
+            draft.add(new Change.GateExpiry());
+            draft.because("expiry goes in rounds from now on, since a topic's records must outlive the logs");
+        } else if (time.since(lookedAt) >= LOOK_EVERY_MS) {
+            lookedAt = time.now();
+            reports.forgetTheEvicted(table);
+            advance(draft, table);
+            if (draft.isEmpty() && contentAt == time.now() && !reports.all().isEmpty()) {
+                early.adjust(draft, table);
+            }
+        }
+    }
+
+    public Overview.Expiry overview(Table table) {
+        List<String> holdUps = new ArrayList<>();
+        long waitedMs = time.since(contentAt);
+        if (table.rounds().isOpen() && waitedMs >= WORRYING_HOLD_MS) {
+            causesOfWait(table, waitedMs).stream()
+                    .limit(Overview.WAITS_NAMED)
+                    .forEach(cause -> holdUps.add("nothing has expired for %s, so disks may fill: %s"
+                            .formatted(Units.duration(Duration.ofMillis(waitedMs)), cause)));
+        }
+        if (planner.keptRecordsCrowdTheLimit(table.retention()) && planner.waitsForSize(table)) {
+            holdUps.add(
+                    ("the size limit isn't applied, because compacted and long-lived topics hold %s, which is over half"
+                                    + " of what it allows; raise it, add nodes, or delete some of those")
+                            .formatted(Units.bytes(reports.keptBytes())));
+        }
+        return new Overview.Expiry(reports.keptBytes(), table.rounds().isOpen() ? waitedMs : 0, holdUps);
+    }
+
+    private void advance(CommitDraft draft, Table table) {
+        Rounds rounds = table.rounds();
+        if (rounds.isOpen() && !swept.of(table).covers(HashRange.ALL)) {
+            unsweptAt = time.now();
+            planner.shorter(table).ifPresent(round -> begin(round, "a shorter round of expiry begins", draft));
+            return;
+        }
+        contentAt = time.now();
+        long grainMs = table.logRetention().grain().toMillis();
+        if (rounds.isOpen()) {
+            // Until the wait is over, a backup from before the rewriting can still be restored with its records.
+            if (time.since(unsweptAt) >= grainMs || reports.keptBytes() == 0 || planner.isSpaceShort(table)) {
+                draft.add(new Change.ReleaseRound(rounds.number()));
+                draft.because("round " + rounds.number() + " of expiry is released");
+            }
+        } else if (rounds.gated()
+                && (time.since(begunAt) >= grainMs / ROUNDS_PER_GRAIN || planner.isSpaceShort(table))) {
+            planner.next(table).ifPresent(round -> begin(round, "a round of expiry begins", draft));
+        }
+    }
+
+    private void begin(Change.BeginRound round, String why, CommitDraft draft) {
+        draft.add(round);
+        draft.because(why);
+        begunAt = time.now();
+        unsweptAt = time.now();
+    }
+
+    private List<String> causesOfWait(Table table, long waitedMs) {
+        List<String> causes = new ArrayList<>();
+        planner.nodesWithoutRoom(table.rounds())
+                .forEach(node -> causes.add("node " + node
+                        + " has no room to rewrite the records that must live on; add space, or delete such topics"));
+        reports.all().stream()
+                .filter(report -> !report.sweep().heldBy().isEmpty())
+                .forEach(report -> causes.add("on node " + report.from().node() + ", "
+                        + report.sweep().heldBy()));
+        HashRanges done = swept.of(table);
+        boolean slow = waitedMs
+                >= Math.max(WORRYING_SWEEP_MS, table.logRetention().grain().toMillis());
+        for (Partition partition : table.partitions()) {
+            if (causes.size() >= Overview.WAITS_NAMED || done.covers(partition.range())) {
+                continue;
+            }
+            if (!partition.isSettled() || !table.isLive(partition.owner())) {
+                causes.add("partition " + partition.id() + " has no settled owner to say which records it needs");
+            } else if (slow) {
+                causes.add("node %d hasn't finished rewriting the records of partition %d that must live on"
+                        .formatted(partition.owner().node(), partition.id()));
+            }
+        }
+        return causes;
+    }
+}
