@@ -139,7 +139,7 @@ public final class CleaveClient implements AutoCloseable {
 
     /** Like {@link #append(String, byte[])}, for a record with a key, headers, a timestamp or a partition. */
     public CompletableFuture<Long> append(String topic, NewRecord record) {
-        return append(checked(topic, record.partition()), record.value(), RecordFields.of(record));
+        return append(checked(topic, record.partition()), RecordFields.valueOf(record), RecordFields.of(record));
     }
 
     private CompletableFuture<Long> append(PartitionRef partition, byte[] value, RecordFields fields) {
@@ -168,7 +168,7 @@ public final class CleaveClient implements AutoCloseable {
     }
 
     public Optional<CompletableFuture<Long>> tryAppend(String topic, NewRecord record) {
-        return tryAppend(checked(topic, record.partition()), record.value(), RecordFields.of(record));
+        return tryAppend(checked(topic, record.partition()), RecordFields.valueOf(record), RecordFields.of(record));
     }
 
     private Optional<CompletableFuture<Long>> tryAppend(PartitionRef partition, byte[] value, RecordFields fields) {

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param timestamp in milliseconds since 1970. Without one, the record gets the time at which it is first sent.
  */
 public record NewRecord(
-        byte @Nullable [] key, byte[] value, List<Header> headers, OptionalLong timestamp, int partition) {
+        byte @Nullable [] key, byte @Nullable [] value, List<Header> headers, OptionalLong timestamp, int partition) {
     public NewRecord {
         headers = List.copyOf(headers);
         if (timestamp.orElse(0) < 0) {
@@ -23,7 +23,12 @@ public record NewRecord(
         return new NewRecord(null, value, List.of(), OptionalLong.empty(), 0);
     }
 
-    public NewRecord withKey(byte @Nullable [] key) {
+    /** A record without a value, which deletes its key from a compacted topic. */
+public static NewRecord tombstone(byte[] key) {
+return new NewRecord(key, null, List.of(), OptionalLong.empty(), 0);
+}
+
+public NewRecord withKey(byte @Nullable [] key) {
         return new NewRecord(key, value, headers, timestamp, partition);
     }
 

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A record as it was read.
  *
  * @param timestamp the one that its writer gave it, or else when the writer sent it, in milliseconds since 1970
- * @param value empty also if a Kafka client wrote null
+ * @param value null for a tombstone
  * @param life as in {@link Position}
  */
 public record TopicRecord(
@@ -17,7 +17,7 @@ public record TopicRecord(
         long offset,
         long timestamp,
         byte @Nullable [] key,
-        byte[] value,
+        byte @Nullable [] value,
         List<Header> headers,
         long life) {
     /** Of whichever topic has the name. */
@@ -27,7 +27,7 @@ public record TopicRecord(
             long offset,
             long timestamp,
             byte @Nullable [] key,
-            byte[] value,
+            byte @Nullable [] value,
             List<Header> headers) {
         this(topic, partition, offset, timestamp, key, value, headers, TopicId.ANY_LIFE);
     }

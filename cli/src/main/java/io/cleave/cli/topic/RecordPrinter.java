@@ -37,7 +37,7 @@ final class RecordPrinter {
                 addData(record.key());
                 add(keySeparator);
             }
-            addData(record.value());
+            addData(record.value() == null ? "null".getBytes(StandardCharsets.UTF_8) : record.value());
         } else {
             List<HeaderText> headers = Arrays.stream(record.headers().toArray())
                     .map(header -> new HeaderText(header.key(), text(header.value())))

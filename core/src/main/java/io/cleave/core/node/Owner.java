@@ -86,7 +86,6 @@ private final Keeper keeper;
         TopicOrdering ordering = new TopicOrdering(state, store, uptime, environment.clock());
         topics = new TopicOrderHandler(state, environment, handler, store, ordering);
         groups = new GroupRequestHandler(state, environment, settings.memory(), waiting, checkpointer::cutEntry);
-        sweeps = new SweepReporter(state, environment, this::sweep);
         trimmer = new TopicTrimmer(state, handler, store, ordering, environment.clock());
         keeper = new Keeper(state, environment, settings, store, trimmer);
 sweeps = new SweepReporter(state, environment, keeper::report);
@@ -266,14 +265,6 @@ keeper.tableChanged();
                         : Collections.min(List.of(settings.checkpointAge(), retention.grain())));
     }
 
-    /** No topic outlives the logs, so every settled partition is swept. */
-    private Sweep sweep() {
-        List<HashRange> settled = state.partitions().stream()
-                .filter(local -> local.isServing() && local.partition().isSettled())
-                .map(local -> local.partition().range())
-                .toList();
-        return new Sweep(state.table().rounds().number(), settled, false, "", false, 0, 0);
-    }
 
     private int milestones() {
         return destination.milestones() + (state.log.hasTakenAWrite() ? 1 : 0);

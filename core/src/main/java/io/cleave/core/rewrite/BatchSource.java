@@ -21,6 +21,7 @@ import java.util.function.Supplier;
 /**
  * Reads a partition's batches for a rewrite, a little at a time. A read that fails ends the rewrite, unless the records are
  * known to be lost: an operator has given up their disks, or they had expired before a restore brought their pointers back.
+ * Even then a compacted topic doesn't go on without them, since a lost tombstone would bring its key back.
  */
 final class BatchSource {
     /** Compaction goes through the tail twice, and its batches are scattered. So the first reads of it are kept. */
@@ -38,12 +39,14 @@ final class BatchSource {
     private final RewriteSite site;
     private final ArchiveReader<StoredBatch> archive;
     private final boolean isRestored;
+private final boolean isCompacted;
     private final Map<Long, Chunk> remembered = new HashMap<>();
     private volatile boolean hasWrittenOff;
 
     BatchSource(RewritePlan plan, RewriteSite site) {
         this.site = site;
         view = plan.view();
+isCompacted = plan.isCompacted();
         archive = view.archiveIn(site.logs());
         isRestored = plan.standing() == RewritePlan.Standing.RESTORED;
     }
@@ -156,7 +159,10 @@ final class BatchSource {
     }
 
     private <T> List<T> writeOff(long from, long to) {
-        hasWrittenOff = true;
+        if (isCompacted) {
+throw new IllegalStateException("it has lost its records at the offsets %d to %d".formatted(from, to - 1));
+}
+hasWrittenOff = true;
         site.writtenOff(from, to);
         return List.of();
     }

@@ -61,7 +61,7 @@ final class Compaction {
 
     CompletableFuture<Void> survey(List<Extent> segments) {
         return mapKeys(segments).thenCompose(mapped -> Futures.repeatWhile(
-                () -> surveyedTo < pass.to() && markings < MAX_MARKINGS && place <= maxMarks() && !source.hasWrittenOff(),
+                () -> surveyedTo < pass.to() && markings < MAX_MARKINGS && place <= maxMarks() ,
                 () -> mark(segments).thenCompose(marked -> mapFurtherKeys(segments)),
 site.worker())).thenRun(() -> place = 0);
     }
@@ -70,11 +70,7 @@ site.worker())).thenRun(() -> place = 0);
         if (batch.offset() >= surveyedTo) {
             return Optional.of(batch);
         }
-        if (source.hasWrittenOff() && !replaced.isEmpty()) {
-// The places have shifted.
-replaced.clear();
-isIncomplete = true;
-}
+        
         Optional<StoredBatch> left;
         try {
             left = site.format().filter(batch, this::stays);

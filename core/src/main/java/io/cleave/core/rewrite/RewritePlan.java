@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param cut by log id, the first entry that stays. Whatever lies before it is moved
  * @param pass null unless the records are to be compacted
  */
-public record RewritePlan(KeptView view, Standing standing, long tableEpoch, LongUnaryOperator cut, @Nullable Pass pass) {
+public record RewritePlan(KeptView view, Standing standing, long tableEpoch, LongUnaryOperator cut, boolean isCompacted, @Nullable Pass pass) {
     /** What a read of one batch holds while it is under way. This also bounds how many reads there are. */
     private static final int HEAP_BYTES_PER_READ = 32 << 10;
 
@@ -22,7 +22,7 @@ public record RewritePlan(KeptView view, Standing standing, long tableEpoch, Lon
         /** It has just become kept. It starts after whatever has expired by now. */
         NEW,
         SECURED,
-        /** It was secured before a restore, so its pointers may lead to entries that have gone. Those are written off. */
+        /** It was secured before a restore, so its pointers may lead to entries that have gone.  */
         RESTORED;
 
 public static Standing of(Topic topic, long tableEpoch) {

@@ -1,5 +1,7 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.table.LogCut;
+import java.util.function.LongUnaryOperator;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.Expired;
@@ -236,28 +238,33 @@ final class FakeLogs implements LogLayer {
     }
 
     /** As {@link #instant}, but without what has expired. */
-    LogReader unexpired() {
-        return new LogReader() {
+    LogReader unexpired() { return readerFrom(expiry::firstKept); }
+
+/** The same, and without all that has been released by now. */
+LogReader unreleased() {
+LogCut released = committed.get().rounds().released();
+Map<Long, Long> starts = new HashMap<>();
+logs.keySet().forEach(logId -> starts.put(logId, Math.max(expiry.firstKept(logId), released.of(logId))));
+return readerFrom(logId -> starts.getOrDefault(logId, 0L));
+}
+
+private LogReader readerFrom(LongUnaryOperator starts) { return new LogReader() {
             @Override
             public CompletableFuture<Long> firstKept(long logId) {
-                return CompletableFuture.completedFuture(expiry.firstKept(logId));
-            }
+                return CompletableFuture.completedFuture(starts.applyAsLong(logId)); }
 
-            @Override
-            public CompletableFuture<byte[]> readEntry(long logId, long entry) {
-                return unlessExpired(logId, entry, durableEntry(logId, entry));
-            }
+@Override public CompletableFuture<byte[]> readEntry(long logId, long entry) { return unlessBelow(starts, logId, entry, durableEntry(logId, entry)); }
 
-            @Override
-            public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
-                return unlessExpired(logId, entry, record(logId, entry, position));
+@Override public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) { return unlessBelow(starts, logId, entry, record(logId, entry, position));
             }
         };
     }
 
     private CompletableFuture<byte[]> unlessExpired(long logId, long entry, byte[] bytes) {
-        return entry < expiry.firstKept(logId)
-                ? CompletableFuture.failedFuture(new Expired(logId, entry))
+        return unlessBelow(expiry::firstKept, logId, entry, bytes); }
+
+private static CompletableFuture<byte[]> unlessBelow(LongUnaryOperator starts, long logId, long entry, byte[] bytes) {
+return entry < starts.applyAsLong(logId) ? CompletableFuture.failedFuture(new Expired(logId, entry))
                 : CompletableFuture.completedFuture(bytes);
     }
 

@@ -1,5 +1,6 @@
 package io.cleave.lab.traffic;
 
+import java.util.Objects;
 import io.cleave.client.Attempt;
 import io.cleave.client.CleaveException;
 import io.cleave.client.ClientListener;
@@ -50,10 +51,11 @@ final class HistoryRecorder {
             public void onRecord(TopicRecord record) {
                 long at = LabClock.now();
                 int topic = plan.numberOf(record.topic());
-                boolean belongs = payloads.topicOf(record.value()) == topic;
-                long number = belongs ? payloads.numberOf(record.value()) : Entry.Read.FOREIGN;
+                byte[] value = Objects.requireNonNullElse(record.value(), new byte[0]);
+boolean belongs = payloads.topicOf(value) == topic;
+                long number = belongs ? payloads.numberOf(value) : Entry.Read.FOREIGN;
                 history.add(new Entry.Read(
-                        topic, reader, record.offset(), number, belongs && payloads.isIntact(record.value()), at));
+                        topic, reader, record.offset(), number, belongs && payloads.isIntact(value), at));
                 afterEach.run();
             }
 

@@ -1,5 +1,6 @@
 package io.cleave.server.format;
 
+import io.cleave.core.topic.Appended;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Append;
 import java.lang.reflect.Constructor;
@@ -112,7 +113,11 @@ final class Specimens {
                 choices.add(List.of(Append.NO_DIGEST)); // Only Cleave's client uses relays, and it needs none.
                 continue;
             }
-            if (isResumption(component)) {
+            if (type == Appended.class && component.getName().equals("appendTime")) {
+choices.add(List.of(Appended.NO_TIME)); // Cleave's client doesn't report it, so relays don't pass it on.
+continue;
+}
+if (isResumption(component)) {
                 choices.add(List.of(false));
                 continue;
             }

@@ -184,7 +184,7 @@ final class Batch {
         ByteUtils.writeVarlong(delta, out);
         ByteUtils.writeVarint(index, out);
         out.put(fields.key);
-        ByteUtils.writeVarint(value.length, out);
+        ByteUtils.writeVarint(fields.isTombstone ? -1 : value.length, out);
         out.put(value).put(fields.headers);
         return timestamp + delta;
     }

@@ -17,7 +17,7 @@ public final class RecordFields {
     private static final int MAX_VARLONG_BYTES = 10;
 
     /** Shared by all records that have only a value. */
-    public static final RecordFields NONE = new RecordFields(encode(null), new byte[] {0}, WHEN_SENT, 0);
+    public static final RecordFields NONE = new RecordFields(encode(null), new byte[] {0}, WHEN_SENT, 0, false);
 
     /** With its length, as in a batch. */
     final byte[] key;
@@ -25,10 +25,12 @@ public final class RecordFields {
     /** With their count, as in a batch. */
     final byte[] headers;
 
-    private final long timestamp;
+    final boolean isTombstone;
+
+private final long timestamp;
     private final int size;
 
-    private RecordFields(byte[] key, byte[] headers, long timestamp, int size) {
+    private RecordFields(byte[] key, byte[] headers, long timestamp, int size, boolean isTombstone) { this.isTombstone = isTombstone;
         this.key = key;
         this.headers = headers;
         this.timestamp = timestamp;
@@ -39,8 +41,12 @@ public final class RecordFields {
         byte[] key = encode(record.key());
         byte[] headers = encodeHeaders(record.headers());
         return new RecordFields(
-                key, headers, record.timestamp().orElse(WHEN_SENT), key.length + headers.length + MAX_VARLONG_BYTES);
-    }
+                key, headers, record.timestamp().orElse(WHEN_SENT), key.length + headers.length + MAX_VARLONG_BYTES, record.value() == null); }
+
+/** No bytes for a tombstone, whose fields say that it has no value. */
+public static byte[] valueOf(NewRecord record) {
+return record.value() == null ? new byte[0] : record.value();
+}
 
     /** The most that these add to a record in a batch. */
     public int size() {

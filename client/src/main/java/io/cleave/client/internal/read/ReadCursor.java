@@ -29,7 +29,7 @@ public abstract class ReadCursor extends TopicRequest {
     static final int MAX_RESPONSE_BYTES = 4 << 20;
     private static final int MAX_TOPIC_BYTES = 1 << 20;
     private static final long UNTOLD = -1;
-    private static final byte[] EMPTY = {};
+    
 
     long offset;
 
@@ -127,13 +127,14 @@ public abstract class ReadCursor extends TopicRequest {
                         .toList();
     }
 
-    private void deliverNew(RecordBatch batch) {
+    /** A compacted topic has gaps between its offsets. */
+private void deliverNew(RecordBatch batch) {
         batch.ensureValid();
         for (Record record : batch) {
             if (record.offset() >= offset) {
-                Invariant.check(record.offset() == offset, "the node's answer skips records");
+                offset = record.offset();
                 byte[] key = record.hasKey() ? Utils.toArray(record.key()) : null;
-                byte[] value = record.hasValue() ? Utils.toArray(record.value()) : EMPTY;
+                byte[] value = record.hasValue() ? Utils.toArray(record.value()) : null;
                 deliver(new TopicRecord(
                         partition.topic(),
                         partition.index(),
@@ -147,5 +148,6 @@ public abstract class ReadCursor extends TopicRequest {
                 maySkip = false;
             }
         }
+offset = Math.max(offset, batch.nextOffset());
     }
 }

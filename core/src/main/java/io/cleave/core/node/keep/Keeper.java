@@ -17,7 +17,7 @@ import io.cleave.core.topic.settings.TopicSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.List;import io.cleave.core.protocol.Sweep;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +57,7 @@ public final class Keeper {
         this.store = store;
         this.trimmer = trimmer;
         keeping = store.keeping;
+failures = new FailedRewrites(state);
         rewrites = new Rewrites(state, environment, store, settings.rewrites());
         sweep = new RoundSweep(state, environment, keeping, rewrites, settings.chunkTopics());
         patrolledAtNanos = environment.clock().nanos();
@@ -194,7 +195,7 @@ sweep.lookAgain(hash);
 
     private void rewrite(Topic topic, boolean isInCut) {
         Table table = state.table();
-        RewritePlan plan = new RewritePlan(topic.keptView(), standingOf(topic), table.tableEpoch(), table.rounds().cut()::of, passFor(topic, isInCut));
+        RewritePlan plan = new RewritePlan(topic.keptView(), standingOf(topic), table.tableEpoch(), table.rounds().cut()::of, topic.settings().compacts(), passFor(topic, isInCut));
         rewrites.start(topic, plan, this::ended);
     }
 

@@ -17,7 +17,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.List;import io.cleave.core.table.LogCut;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;

@@ -3,7 +3,7 @@ package io.cleave.core.topic.settings;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Append;
 import java.util.EnumSet;
-import java.util.List;
+import java.util.List;import java.util.Optional;import java.util.Arrays;
 import java.util.Set;
 /**
  * Every setting that a topic may have, under Kafka's name for it. Those that only tune Kafka's files are hints, which are

@@ -307,7 +307,7 @@ public final class ProduceApi {
                 Appended result = results.get(i);
                 Refusal refusal = refusalOf(checker.accepted().get(i), kinds.get(i), result);
                 if (refusal == null) {
-                    awaited.get(i).setBaseOffset(result.offset());
+                    awaited.get(i).setBaseOffset(result.offset()).setLogAppendTimeMs(result.appendTime());
                 } else if (kinds.get(i) == ProducerKind.SARAMA && result.outcome() == Outcome.OLD_DUPLICATE) {
                     // It would take the error for a success at offset 0. Counting on from here, it reaches no real
                     // offset.

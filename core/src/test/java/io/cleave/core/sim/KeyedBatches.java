@@ -1,0 +1,78 @@
+package io.cleave.core.sim;
+
+import io.cleave.core.topic.BatchFormat;
+import io.cleave.core.topic.StoredBatch;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+/** Batches whose records have keys, in the simplest of formats. Any other {@link Batch} counts as having none. */
+final class KeyedBatches implements BatchFormat {
+    static final int NO_KEY = -1;
+
+    /** No {@link Batch} has this id. */
+    private static final int MARK = -7;
+
+    private static final int ROW_BYTES = 1 + 4 + 1 + 4 + 8;
+
+    /** @param value different for each record of a topic, also for a tombstone */
+    record Row(long offset, int key, boolean isTombstone, int value, long timestamp) {}
+
+    static byte[] encode(long base, List<Row> rows) {
+        ByteBuffer out = ByteBuffer.allocate(Integer.BYTES + ROW_BYTES * rows.size()).putInt(MARK);
+        rows.forEach(row -> out.put((byte) (row.offset() - base)).putInt(row.key()).put((byte) (row.isTombstone() ? 1 : 0)).putInt(row.value()).putLong(row.timestamp()));
+        return out.array();
+    }
+
+    static List<Row> rowsOf(StoredBatch batch) {
+        List<Row> rows = new ArrayList<>();
+        for (ByteBuffer in = ByteBuffer.wrap(batch.batch()).position(Integer.BYTES); in.hasRemaining(); ) {
+            rows.add(new Row(batch.offset() + in.get(), in.getInt(), in.get() != 0, in.getInt(), in.getLong()));
+        }
+        return rows;
+    }
+
+    @Override
+    public long maxTimestamp(StoredBatch batch) {
+        return Batch.idOf(batch) != MARK ? Batch.idOf(batch) : rowsOf(batch).stream().mapToLong(Row::timestamp).max().orElse(-1);
+    }
+
+    @Override
+    public void scan(StoredBatch batch, Consumer<BatchFormat.Keyed> each) {
+        rowsOf(batch).forEach(row -> each.accept(keyed(row)));
+    }
+
+    /** Now and then it claims that a batch can't be made smaller. */
+    @Override
+    public Optional<StoredBatch> filter(StoredBatch batch, Predicate<BatchFormat.Keyed> stays) {
+        List<Row> rows = rowsOf(batch);
+        List<Row> left = rows.stream().filter(row -> stays.test(keyed(row))).toList();
+        if (left.isEmpty()) {
+            return Optional.empty();
+        }
+        if (left.size() < rows.size() && isStubborn(batch.offset())) {
+            throw new BatchFormat.GrowsTooLarge();
+        }
+        return Optional.of(new StoredBatch(batch.offset(), (int) (left.get(left.size() - 1).offset() + 1 - batch.offset()), encode(batch.offset(), left)));
+    }
+
+    @Override
+    public StoredBatch empty(long offset) {
+        return new StoredBatch(offset, 1, encode(offset, List.of()));
+    }
+
+    @Override
+    public ByteBuffer stamped(ByteBuffer batch, long appendTime) {
+        return batch;
+    }
+
+    static boolean isStubborn(long batchOffset) {
+        return batchOffset == 13;
+    }
+
+    private static BatchFormat.Keyed keyed(Row row) {
+        return new BatchFormat.Keyed(row.offset(), row.key() == NO_KEY ? null : ByteBuffer.allocate(Integer.BYTES).putInt(0, row.key()), row.isTombstone());
+    }
+}
