@@ -25,6 +25,9 @@ import org.junit.jupiter.api.Test;
 class StockSimulationTest {
     private static final long HEALTHY_CLIENT = 3;
 
+    /** Dates are known only to within a message's delay, so the nodes must be older than a connection by more. */
+    private static final long WITNESSES_HEAD_START = 15 * SECOND;
+
     private final Map<ImpatientAdmin.Work, Integer> refusals = new ConcurrentHashMap<>();
 
     @Test
@@ -54,8 +57,7 @@ class StockSimulationTest {
         Cluster cluster = new Cluster(
                 world, ClusterShape.draw(world).foundedAt(atFirstLevel ? FormatLevel.FIRST : FormatLevel.newest()));
         cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
-        // Dates are known only to within a message's delay, so the nodes must be older than a connection by more.
-        world.runFor(15 * SECOND);
+        world.runFor(WITNESSES_HEAD_START);
         List<ImpatientAdmin> admins = new ArrayList<>();
         for (ImpatientAdmin.Work work : ImpatientAdmin.Work.values()) {
             admins.add(new ImpatientAdmin(cluster, work, work + "/" + seed));
@@ -108,7 +110,8 @@ class StockSimulationTest {
                 world.require(
                         isEditOrTrim && witnesses.stream().noneMatch(cluster.store.table()::isLive),
                         () -> "a healthy client was refused");
-                connectHealthily(List.of(), cluster, world, seed);
+                List<Incarnation> newer = running(cluster);
+                world.after(WITNESSES_HEAD_START, () -> connectHealthily(newer, cluster, world, seed));
             } else {
                 world.after(
                         world.between(MS, 300 * MS), () -> stayHealthy(connection, witnesses, cluster, world, seed));
