@@ -251,12 +251,12 @@ private IndexedView indexedView() {
 counters.configure(settings, newSettings);
 }
 settings = newSettings;
-ages = retentionMs(0) == TopicSettings.UNLIMITED ? null : ages;
+
 }
 
 /** Whether its owner may have to look at it now and then, for its retention or for compaction. */
 public boolean needsUpkeep() {
-return archive != null || (settings.version() > 0 && !settings.values().isEmpty());
+return archive != null || ages != null || (settings.version() > 0 && !settings.values().isEmpty());
 }
 
     public boolean hasRecordsToDeleteBefore(long offset) {
@@ -277,7 +277,8 @@ return archive != null || (settings.version() > 0 && !settings.values().isEmpty(
 /** Says whether anything has changed. It must then be written whole. */
 public boolean applyRetention(long defaultMs, long nowNanos, long wallMillis) {
 long retentionMs = retentionMs(defaultMs);
-boolean changed = false;
+boolean changed = ages != null && retentionMs == TopicSettings.UNLIMITED;
+ages = changed ? null : ages;
 if (mayHaveRecords() && retentionMs != TopicSettings.UNLIMITED) {
 RecordAges counted = ages == null ? new RecordAges() : ages;
 ages = counted;

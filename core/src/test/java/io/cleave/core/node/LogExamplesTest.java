@@ -84,7 +84,7 @@ class LogExamplesTest {
     private static final Partitioning PARTITIONING = new Partitioning(3, 5, true, 4);
     private static final TopicSettings SETTINGS = new TopicSettings(
             3,
-            Arrays.stream(TopicSetting.values())
+            TopicSetting.allAt(FormatLevel.FIRST).stream()
                     .collect(Collectors.toMap(
                             setting -> setting, setting -> 1000L + setting.key().length())),
             Map.of(TopicSetting.RETENTION_MS, (5L << 32) + 7));
@@ -113,7 +113,8 @@ class LogExamplesTest {
     @Test
     void everyKindOfRecordHasAnExample() throws IOException {
         Map<String, byte[]> examples = Examples.readBytes(Examples.current(FILE));
-        Set<RecordKind> found = EnumSet.noneOf(RecordKind.class);
+        // ArchiveExamplesTest has these.
+Set<RecordKind> found = EnumSet.of(RecordKind.BLOCK, RecordKind.EXTENTS);
         for (byte[] entry : destinationsEntries(examples)) {
             ByteReader in = new ByteReader(entry);
             EntryHeader.read(in);
@@ -159,9 +160,7 @@ class LogExamplesTest {
         idle.forgetIdleProducers(muchLaterMs, 0);
         assertThat(idle.forgetIdleProducers(muchLaterMs, Duration.ofDays(1).toNanos()))
                 .isTrue();
-        idle.configure(SETTINGS);
-        idle.deleteBefore(1);
-        idle.applyRetention(0, NOW_MS);
+        idle.configure(new TopicSettings(1, Map.of(TopicSetting.RETENTION_MS, 1000L))); idle.deleteBefore(1); idle.applyRetention(TopicSettings.UNLIMITED, 0, NOW_MS); idle.configure(SETTINGS);
         log.flushEntry();
 
         ByteWriter chunk = new ByteWriter(0);

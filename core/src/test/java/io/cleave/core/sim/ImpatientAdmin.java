@@ -1,5 +1,6 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.topic.settings.TopicSettings;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
@@ -198,7 +199,7 @@ final class ImpatientAdmin {
                         if (seen.get(0).isDecided()) {
                             long exists = seen.get(0).outcome() == Outcome.OK ? 1 : 0;
                             done.accept(
-                                    work == Work.EDITS ? seen.get(0).settings().retentionMs() : exists);
+                                    work == Work.EDITS ? seen.get(0).settings().retentionMs(TopicSettings.UNLIMITED) : exists);
                         }
                     }));
             }

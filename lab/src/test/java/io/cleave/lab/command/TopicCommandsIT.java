@@ -72,7 +72,7 @@ class TopicCommandsIT {
         run("topic create orders/eu --partitions 3 --set max.message.bytes=2000" + operator)
                 .succeeded();
         refused(run("topic create orders/eu" + operator), "already exists");
-        refused(run("topic create state --set cleanup.policy=compact" + operator), "cleanup.policy=compact is refused");
+        refused(run("topic create state --set cleanup.policy=shred" + operator), "cleanup.policy=shred is refused");
 
         assertThat(pipe("a:1\na:zwölf\nnone\n", "topic produce orders/eu --partition 2 --key-separator :" + operator)
                         .succeeded()

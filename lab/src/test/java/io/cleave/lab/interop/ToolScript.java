@@ -56,7 +56,7 @@ enum ToolScript implements Script {
         @Override
         public List<Difference> differences() {
             return List.of(
-                    Difference.of(COMPACT, "exit 1: InvalidConfigurationException"),
+                    
                     Difference.of(
                             DESCRIBE,
                             "exit 0: Dynamic configs for topic orders are:\nmax.message.bytes=1000 sensitive=false"

@@ -131,16 +131,11 @@ class TopicAdminIT {
         try (Admin admin = admin(via)) {
             create(admin, topic, Map.of());
             for (String setting : List.of(
-                    "cleanup.policy=compact",
-                    "cleanup.policy=compact,delete",
-                    "retention.ms=-1",
-                    "retention.ms=604800001",
+                    "cleanup.policy=compact,shred", "retention.ms=-2",
                     "retention.ms=soon",
                     "max.message.bytes=2000000",
                     "min.insync.replicas=3",
-                    "retention.bytes=1000",
-                    "message.timestamp.type=LogAppendTime",
-                    "segment.bytes=1000000")) {
+                    "unclean.leader.election.enable=true", "remote.storage.enable=true", "message.timestamp.after.max.ms=1000", "min.cleanable.dirty.ratio=NaN", "segment.bytes=1")) {
                 String[] parts = setting.split("=", -1);
                 for (Future<?> change : List.of(
                         edit(admin, topic, parts[0], parts[1], OpType.SET),
@@ -153,8 +148,8 @@ class TopicAdminIT {
                 }
                 assertThat(replaceSettings(via, topic, parts[0], parts[1])).isEqualTo(Errors.INVALID_CONFIG);
             }
-            fails(edit(admin, topic, "cleanup.policy", "compact", OpType.APPEND), InvalidConfigurationException.class);
-            fails(edit(admin, topic, "cleanup.policy", "delete", OpType.SUBTRACT), InvalidConfigurationException.class);
+            fails(edit(admin, topic, "cleanup.policy", "shred", OpType.APPEND), InvalidConfigurationException.class);
+            fails(edit(admin, topic, RETENTION, "1000", OpType.SUBTRACT), InvalidConfigurationException.class);
 
             assertThat(given(admin, topic)).isEmpty();
             assertThat(admin.listTopics().names().get()).doesNotContain(topic + "-new");

@@ -18,7 +18,10 @@ import java.util.Map;
  */
 public record TopicSettings(
         long version, Map<TopicSetting, Long> values, Map<TopicSetting, Long> tickets, int partitions) {
-    public static final TopicSettings NONE = new TopicSettings(0, Map.of());
+    /** Millions of topics have the same few sets of values. A slot holds the last one that had its hash. */
+private static final AtomicReferenceArray<Map<TopicSetting, Long>> RECENT_VALUES = new AtomicReferenceArray<>(256);
+
+public static final TopicSettings NONE = new TopicSettings(0, Map.of());
     public static final long UNLIMITED = Long.MAX_VALUE;
 
     private static final TopicSetting[] BY_ORDINAL = TopicSetting.values();
@@ -29,8 +32,7 @@ public record TopicSettings(
     /** Set in the byte that says which setting an entry is about, if the entry is its ticket and not its value. */
     private static final int TICKET = 0x40;
 
-    /** Millions of topics have the same few sets of values. A slot holds the last one that had its hash. */
-private static final AtomicReferenceArray<Map<TopicSetting, Long>> RECENT_VALUES = new AtomicReferenceArray<>(256);
+    
 
 public TopicSettings {
         values = shared(copyOf(values));

@@ -1,0 +1,86 @@
+package io.cleave.core.rewrite;
+
+import io.cleave.core.Examples;
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.item.ItemCodec;
+import io.cleave.core.log.Expired;
+import io.cleave.core.node.recovery.Replay;
+import io.cleave.core.ring.HashRanges;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.CompactionState;
+import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.settings.TopicSetting;
+import io.cleave.core.topic.settings.TopicSettings;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+/** Pins a kept topic: its archive and counters, the later settings, and its blocks, directories and catalogue. */
+class ArchiveExamplesTest {
+    private static final String FILE = "archives.txt";
+    private static final int ARCHIVED = 11;
+    private static final TopicSettings SETTINGS = new TopicSettings(
+            3,
+            EnumSet.range(TopicSetting.RETENTION_BYTES, TopicSetting.REMOTE_STORAGE_ENABLE).stream()
+                    .collect(Collectors.toMap(setting -> setting, setting -> 40L + setting.key().length())));
+
+    @BeforeAll
+    static void write() throws IOException {
+        examples().saveIfRegenerating();
+    }
+
+    @Test
+    void theBytesAreThoseCheckedIn() throws IOException {
+        examples().check();
+    }
+
+    @Test
+    void everyVersionIsReadWhole() throws IOException {
+        for (Path file : Examples.everyVersionOf(FILE)) {
+            Map<String, byte[]> examples = Examples.readBytes(file);
+            LoneTopic logs = new LoneTopic();
+            Replay replay = new Replay(LoneTopic.LOG, HashRanges.ALL);
+            for (int entry = 0; examples.containsKey("entry " + entry); entry++) {
+                logs.entries.add(examples.get("entry " + entry));
+                replay.apply(entry, logs.entries.get(entry));
+            }
+            LongStream.range(0, ARCHIVED).forEach(entry -> logs.unreadable.put(entry, new Expired(LoneTopic.LOG, entry)));
+
+            Topic topic = (Topic) ItemCodec.read(new ByteReader(Objects.requireNonNull(examples.get("topic")))).item();
+
+            assertThat(topic.settings()).isEqualTo(SETTINGS);
+            assertThat(LoneTopic.read(topic.view(), logs)).isEqualTo(IntStream.rangeClosed(0, ARCHIVED).boxed().toList());
+            assertThat(topic.keptView().archive().cleaned().to()).isEqualTo(9);
+            assertThat(new CompactionState(topic, topic.keptView().archive()).oldEnoughBefore()).isEqualTo(ARCHIVED);
+        }
+    }
+
+    private static Examples examples() {
+        LoneTopic lone = new LoneTopic();
+        lone.topic.configure(SETTINGS);
+        lone.append(ARCHIVED);
+        lone.rewrite(0, new RewritePlan.Pass(9, 0, TopicSettings.UNLIMITED, 0));
+        CompactionState compaction = new CompactionState(lone.topic, lone.topic.keptView().archive());
+        compaction.countAges(0, 0);
+        lone.append(1);
+        compaction.countAges(Duration.ofSeconds(1).toNanos(), 1000);
+        lone.topic.applyRetention(TopicSettings.UNLIMITED, 0, 0);
+
+        ByteWriter stored = new ByteWriter(0);
+        ItemCodec.write(lone.topic, 5, FormatLevel.THIRD, stored);
+        Examples written = new Examples(FILE).add("topic", stored.toBytes());
+        for (int entry = 0; entry < lone.entries.size(); entry++) {
+            written.add("entry " + entry, lone.entries.get(entry));
+        }
+        return written;
+    }
+}

@@ -1,0 +1,79 @@
+package io.cleave.core.rewrite;
+
+import io.cleave.core.archive.Archive;
+import io.cleave.core.log.Expired;
+import io.cleave.core.log.LostEntryException;
+import io.cleave.core.topic.settings.TopicSetting;
+import io.cleave.core.topic.settings.TopicSettings;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+/** What a rewrite does about records that it can't read. Until the first rewrite, each offset is also its entry. */
+class LostRecordsTest {
+    private static final int RECORDS = 40;
+    private static final long AFTER_A_RESTORE = 1;
+
+    private final LoneTopic lone = new LoneTopic();
+
+    LostRecordsTest() {
+        lone.append(RECORDS);
+    }
+
+    @Test
+    void aFailedReadChangesNothingEvenAfterARestore() {
+        lone.unreadable.put(20L, new IllegalStateException("too few bookies"));
+
+        assertThatThrownBy(() -> lone.rewrite(AFTER_A_RESTORE, null)).hasMessageContaining("too few bookies");
+
+        assertThat(lone.topic.archive()).isEqualTo(Archive.empty(0));
+    }
+
+    @Test
+    void anExpiredEntryStopsARewriteAndIsNoReasonForAReaderToSkip() {
+        lone.unreadable.put(20L, new Expired(LoneTopic.LOG, 20));
+
+        assertThatThrownBy(() -> lone.rewrite(0, null)).hasCauseInstanceOf(Expired.class);
+
+        assertThat(lone.topic.view().start(lone).join()).isZero();
+        assertThatThrownBy(() -> lone.topic.view().read(lone, 20, 1).join()).hasCauseInstanceOf(IOException.class);
+    }
+
+    @Test
+    void afterARestoreOnlyWhatHasGoneIsWrittenOffAndReadersReachTheEnd() {
+        // The entry 31 also has the index node of the offsets from 16 on.
+        List.of(3L, 31L, 39L).forEach(entry -> lone.unreadable.put(entry, new Expired(LoneTopic.LOG, entry)));
+
+        lone.rewrite(AFTER_A_RESTORE, null);
+
+        List<Integer> left = IntStream.range(0, RECORDS - 1).filter(offset -> offset != 3 && offset / 16 != 1).boxed().toList();
+        assertThat(LoneTopic.read(lone.topic.view(), lone)).isEqualTo(left);
+        assertThat(lone.writtenOff).hasSize(RECORDS - left.size());
+    }
+
+    @Test
+    void aLostBlockCostsOnlyItsOwnRecords() {
+        lone.rewrite(0, null);
+        lone.unreadable.put(RECORDS + 1L, new LostEntryException(LoneTopic.LOG, RECORDS + 1));
+
+        lone.rewrite(0, null);
+
+        assertThat(lone.writtenOff).containsExactly(2L, 3L);
+        assertThat(LoneTopic.read(lone.topic.view(), lone)).hasSize(RECORDS - 2).doesNotContain(2, 3);
+    }
+
+    @Test
+    void aCompactedTopicGoesOnOnlyOnceAllUpToTheLossHasBeenDeleted() {
+        lone.topic.configure(new TopicSettings(1, Map.of(TopicSetting.CLEANUP_POLICY, 1L)));
+        lone.unreadable.put(20L, new LostEntryException(LoneTopic.LOG, 20));
+
+        assertThatThrownBy(() -> lone.rewrite(AFTER_A_RESTORE, null)).hasMessageContaining("offsets 20 to 20");
+        lone.topic.deleteBefore(21);
+        lone.rewrite(AFTER_A_RESTORE, null);
+
+        assertThat(LoneTopic.read(lone.topic.view(), lone)).isEqualTo(IntStream.range(21, RECORDS).boxed().toList());
+    }
+}
