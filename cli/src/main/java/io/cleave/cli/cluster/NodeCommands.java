@@ -117,7 +117,7 @@ public final class NodeCommands {
     private static String table(List<NodeView> nodes) {
         return new Columns<NodeView>()
                 .text("NODE", NodeView::id)
-                .text("MACHINE", NodeView::machine)
+                .text("MACHINE", node -> node.zone().isEmpty() ? node.machine() : node.zone() + "/" + node.machine())
                 .text("KAFKA", NodeView::kafka)
                 .text("STATE", NodeCommands::state)
                 .text("VERSION", NodeView::version)

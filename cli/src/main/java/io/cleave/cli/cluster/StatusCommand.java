@@ -3,6 +3,7 @@ package io.cleave.cli.cluster;
 import io.cleave.cli.terminal.Columns;
 import io.cleave.cli.terminal.ExitCodes;
 import io.cleave.cli.terminal.Terminal;
+import io.cleave.core.table.Zones;
 import io.cleave.server.admin.api.NodeView;
 import io.cleave.server.admin.api.StatusView;
 import java.util.List;
@@ -55,6 +56,19 @@ public final class StatusCommand implements Callable<Integer> {
         return machines < MACHINES_FOR_COPIES ? ". With fewer than three machines, losing one can lose records" : "";
     }
 
+    private static String zones(List<NodeView> live) {
+        long zones = live.stream()
+                .map(NodeView::zone)
+                .filter(zone -> !zone.isEmpty())
+                .distinct()
+                .count();
+        if (zones == 0) {
+            return "";
+        }
+        return " in " + zones + (zones == 1 ? " zone" : " zones")
+                + (zones < Zones.TO_SPARE_ONE ? ", too few to lose one" : "");
+    }
+
     private static String describe(StatusView status) {
         List<NodeView> live = status.nodes().stream().filter(NodeView::live).toList();
         return """
@@ -75,7 +89,7 @@ public final class StatusCommand implements Callable<Integer> {
                         live.size(),
                         status.nodes().size(),
                         live.stream().map(NodeView::machine).distinct().count(),
-                        fewMachines(status),
+                        zones(live) + fewMachines(status),
                         status.ringVersion(),
                         live.stream()
                                 .filter(node -> node.ringVersion() >= status.ringVersion())

@@ -181,14 +181,14 @@ public final class Coordinator {
             if (join.info().newestFormatLevel() < table.formatLevel()) {
                 return; // Left without an answer, it reads the store, where it finds why it must stop.
             }
-            isolationDetector.heard(join.info().machine());
+            isolationDetector.heard(join.info());
             hotNodes.askedToJoin(join);
             membership.asked(join, table);
             notifier.remind(from, Incarnation.NONE, table);
         } else if (message instanceof Control.Heartbeat heartbeat) {
             Member member = table.member(heartbeat.from().node());
             if (member != null) {
-                isolationDetector.heard(member.info().machine());
+                isolationDetector.heard(member.info());
                 hotNodes.heard(heartbeat.from(), member.info().machine());
             }
             failureDetector.heard(heartbeat);

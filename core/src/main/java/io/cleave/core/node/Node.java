@@ -412,6 +412,9 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         lastOwn = listed.incarnation();
         if (listed.live()) {
             environment.events().accept("joined as " + listed.incarnation());
+            if (!listed.info().zone().equals(info.zone())) {
+                environment.events().accept("node.zone has no effect until the format level is raised to 3");
+            }
             owner = new Owner(listed.incarnation(), environment, settings, latencies);
         }
     }

@@ -17,6 +17,10 @@ public record TopicMemory(long capacityBytes) {
         return new TopicMemory(heapBytes / 2);
     }
 
+    public static TopicMemory withLimit(long limitBytes) {
+        return new TopicMemory(2 * limitBytes);
+    }
+
     /** From here on a node refuses new topics, and is given partitions only when their owner stops. */
     public long limitBytes() {
         return capacityBytes / 2;

@@ -99,9 +99,13 @@ final class ScriptedCluster implements Clock {
         }
 
         Actor(int id, long disk, String machine) {
+            this(id, disk, machine, "");
+        }
+
+        Actor(int id, long disk, String machine, String zone) {
             run += disk << 32;
             Address address = new Address("host" + disk, id, disk);
-            info = new NodeInfo(id, machine, address, address, address);
+            info = new NodeInfo(id, machine, address, address, address).inZone(zone);
         }
     }
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The shape of a local cluster.
  *
+ * @param zones machines, store members and coordinators are each dealt over them in turn; 0 is none
  * @param storeMembers how many run as processes of their own; with 0, every founding node is a member
  * @param coordinators how many run as processes of their own; with 0, every node is a candidate
  * @param settings given to every process, over the lab's own choices
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterSpec(
         int nodes,
         int machines,
+        int zones,
         int storeMembers,
         int coordinators,
         int partitions,
@@ -31,7 +33,7 @@ public record ClusterSpec(
 
     /** On three machines, with three store members, one coordinator and sixteen partitions. */
     public static ClusterSpec ofNodes(int nodes) {
-        return new ClusterSpec(nodes, 3, 3, 1, 16, Map.of(), null);
+        return new ClusterSpec(nodes, 3, 0, 3, 1, 16, Map.of(), null);
     }
 
     /** The layout of docs/operating/deploying.md: three processes, each a node, a coordinator and a store member. */
@@ -43,6 +45,7 @@ public record ClusterSpec(
         return new ClusterSpec(
                         cluster.nodes(),
                         cluster.machines(),
+                        cluster.zones(),
                         cluster.storeMembers(),
                         cluster.coordinators(),
                         cluster.partitions(),
@@ -53,19 +56,23 @@ public record ClusterSpec(
     }
 
     public ClusterSpec withMachines(int count) {
-        return new ClusterSpec(nodes, count, storeMembers, coordinators, partitions, settings, keys);
+        return new ClusterSpec(nodes, count, zones, storeMembers, coordinators, partitions, settings, keys);
+    }
+
+    public ClusterSpec withZones(int count) {
+        return new ClusterSpec(nodes, machines, count, storeMembers, coordinators, partitions, settings, keys);
     }
 
     public ClusterSpec withStoreMembers(int count) {
-        return new ClusterSpec(nodes, machines, count, coordinators, partitions, settings, keys);
+        return new ClusterSpec(nodes, machines, zones, count, coordinators, partitions, settings, keys);
     }
 
     public ClusterSpec withCoordinators(int count) {
-        return new ClusterSpec(nodes, machines, storeMembers, count, partitions, settings, keys);
+        return new ClusterSpec(nodes, machines, zones, storeMembers, count, partitions, settings, keys);
     }
 
     public ClusterSpec withPartitions(int count) {
-        return new ClusterSpec(nodes, machines, storeMembers, coordinators, count, settings, keys);
+        return new ClusterSpec(nodes, machines, zones, storeMembers, coordinators, count, settings, keys);
     }
 
     /** With the BookKeeper engine the lab also runs bookies and auto-recovery, unless the settings name a cluster of those. */
@@ -84,6 +91,7 @@ public record ClusterSpec(
         return new ClusterSpec(
                 nodes,
                 machines,
+                zones,
                 storeMembers,
                 coordinators,
                 partitions,
@@ -99,12 +107,12 @@ public record ClusterSpec(
         } catch (ConfigException e) {
             throw new LabException(String.valueOf(e.getMessage()));
         }
-        return new ClusterSpec(nodes, machines, storeMembers, coordinators, partitions, Map.copyOf(more), keys);
+        return new ClusterSpec(nodes, machines, zones, storeMembers, coordinators, partitions, Map.copyOf(more), keys);
     }
 
     public ClusterSpec with(Setting setting, String value) {
         Map<Setting, String> more = new HashMap<>(settings);
         more.put(setting, value);
-        return new ClusterSpec(nodes, machines, storeMembers, coordinators, partitions, Map.copyOf(more), keys);
+        return new ClusterSpec(nodes, machines, zones, storeMembers, coordinators, partitions, Map.copyOf(more), keys);
     }
 }

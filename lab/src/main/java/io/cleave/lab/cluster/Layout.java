@@ -61,11 +61,13 @@ final class Layout {
             founders.add(place(
                     "store-" + id,
                     store.get(id - 1),
-                    Map.of(Setting.ROLES, "store", Setting.STORE_ID, Integer.toString(id))));
+                    inZone(id - 1, Map.of(Setting.ROLES, "store", Setting.STORE_ID, Integer.toString(id)))));
         }
         for (int id = 1; id <= spec.coordinators(); id++) {
-            founders.add(
-                    place("coordinator-" + id, hosts.claim("coordinator-" + id), Map.of(Setting.ROLES, "coordinator")));
+            founders.add(place(
+                    "coordinator-" + id,
+                    hosts.claim("coordinator-" + id),
+                    inZone(id - 1, Map.of(Setting.ROLES, "coordinator"))));
         }
         for (int id = 0; id < nodes.size(); id++) {
             founders.add(node(id, nodes.get(id)));
@@ -101,7 +103,15 @@ final class Layout {
             own.put(Setting.STORE_ID, Integer.toString(id + 1));
         }
         own.put(Setting.ROLES, roles);
-        return place("node-" + id, host, own);
+        return place("node-" + id, host, inZone(id % spec.machines(), own));
+    }
+
+    private Map<Setting, String> inZone(int turn, Map<Setting, String> own) {
+        Map<Setting, String> settings = new EnumMap<>(own);
+        if (spec.zones() > 0) {
+            settings.put(Setting.NODE_ZONE, "zone-" + turn % spec.zones());
+        }
+        return settings;
     }
 
     private Place place(String name, Host host, Map<Setting, String> own) {

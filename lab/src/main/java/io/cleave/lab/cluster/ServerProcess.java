@@ -92,6 +92,11 @@ public final class ServerProcess {
         return config.text(Setting.NODE_MACHINE);
     }
 
+    /** Empty if the cluster has none. */
+    public String zone() {
+        return config.text(Setting.NODE_ZONE);
+    }
+
     public boolean has(Role role) {
         return config.roles().contains(role);
     }

@@ -22,6 +22,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a workload's faults ready to strike a local cluster. */
@@ -40,6 +42,7 @@ public final class Faults {
     public static boolean needsSandbox(Action action) {
         return action instanceof Action.Cut
                 || action instanceof Action.Slow
+                || (action instanceof Action.Kill kill && kill.silent())
                 || (action instanceof Action.RestartAll restart && restart.cutFromStore() > 0)
                 || (action instanceof Action.Pause pause && pause.target() == Target.CLIENTS);
     }
@@ -54,7 +57,8 @@ public final class Faults {
                             case STORE, STORE_LEADER, STORE_FOLLOWER -> List.of(Role.STORE);
                             case SOURCE, SOURCE_MACHINE, DESTINATION, NODE, MACHINE, BOOKIE -> List.of(Role.NODE);
                             case COORDINATOR -> List.of(Role.COORDINATOR);
-                            case ALL, CLIENTS -> List.of(Role.values());
+                            case ZONE, SOURCE_ZONE, COORDINATOR_ZONE, STORE_LEADER_ZONE, ALL, CLIENTS ->
+                                List.of(Role.values());
                         });
             }
         }
@@ -74,7 +78,7 @@ public final class Faults {
         } else if (action instanceof Action.Kill kill) {
             Party target = victims.of(kill.target());
             return running(kill.disk() == Action.Disk.KEPT ? target : victims.withTheirBookies(target))
-                    .map(party -> kill(party, kill));
+                    .map(party -> kill.silent() ? silenced(kill(party, kill), party, victims) : kill(party, kill));
         } else if (action instanceof Action.Readdress readdress) {
             return running(victims.of(readdress.target()))
                     .map(party -> readdress(victims.withPartner(party), readdress.length()));
@@ -127,6 +131,34 @@ public final class Faults {
         });
         String detail = party + ", disk " + kill.disk().name().toLowerCase(Locale.ROOT);
         return new Fault(detail, strike, List.of(new Fault.Repair(length, restart)));
+    }
+
+    /** Nobody hears the victims' connections close, or gets a refusal, until they start again. */
+    private Fault silenced(Fault kill, Party party, Victims victims) {
+        VirtualNetwork.Disturbance cut = network().cut(party, victims.of(Target.ALL), false);
+        Runnable strike = () -> {
+            cut.begin().run();
+            kill.strike().run();
+        };
+        return new Fault(
+                kill.detail() + ", silently",
+                strike,
+                kill.repairs().stream()
+                        .flatMap(restart -> Stream.of(
+                                new Fault.Repair(restart.after(), cut.end()),
+                                new Fault.Repair(Duration.ZERO, restart.step())))
+                        .toList());
+    }
+
+    /** From now on, and for the processes that there are now. The clients are in no zone. */
+    public void delayBetweenZones(Duration delay) {
+        Party all = Party.of(cluster.processes());
+        cluster.processes().stream().collect(Collectors.groupingBy(ServerProcess::zone)).values().stream()
+                .map(Party::of)
+                .forEach(zone -> network()
+                        .slow(zone, all.without(zone), delay, 0)
+                        .begin()
+                        .run());
     }
 
     private static Fault readdress(Party party, Duration length) {

@@ -51,6 +51,10 @@ final class Victims {
             case STORE_FOLLOWER -> Party.of(draw(storeMembersIn("follower"), 1));
             case NODE -> Party.of(draw(cluster.nodes(), 1));
             case MACHINE -> nodesBeside(draw(cluster.nodes(), 1));
+            case ZONE -> zoneOf(of(Target.NODE));
+            case SOURCE_ZONE -> zoneOf(of(Target.SOURCE));
+            case COORDINATOR_ZONE -> zoneOf(of(Target.COORDINATOR));
+            case STORE_LEADER_ZONE -> zoneOf(of(Target.STORE_LEADER));
             case BOOKIE -> Party.of(draw(cluster.bookies().isEmpty() ? cluster.nodes() : cluster.bookies(), 1));
             case CLIENTS -> new Party(List.of(), true);
             case ALL -> new Party(cluster.processes(), true);
@@ -87,6 +91,16 @@ final class Victims {
                 .toList();
         drawn.addAll(nodes);
         return withTheirBookies(Party.of(nodes));
+    }
+
+    /** All the processes of these processes' zones, whatever their roles. */
+    private Party zoneOf(Party some) {
+        List<String> zones = some.processes().stream().map(ServerProcess::zone).toList();
+        List<ServerProcess> all = cluster.processes().stream()
+                .filter(process -> zones.contains(process.zone()))
+                .toList();
+        drawn.addAll(all);
+        return Party.of(all);
     }
 
     /** Adds the stock bookies of the same machines, since a node's records are on those and not on its own disk. */

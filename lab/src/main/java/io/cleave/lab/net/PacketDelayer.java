@@ -27,11 +27,12 @@ final class PacketDelayer {
     private static final NativeLong TUNSETIFF = new NativeLong(0x400454ca);
     private static final short TUN_WITHOUT_HEADER = 0x1001;
     private static final int SOURCE_OFFSET = 12;
+    private static final int DESTINATION_OFFSET = 16;
     /** Beyond this it drops packets, as a router with a full buffer does. */
     private static final int MAX_HELD = 200_000;
 
-    /** What happens to the packets from some addresses. */
-    record Hindrance(Set<Integer> sources, Duration delay, double loss) {}
+    /** What happens to the packets from some addresses to others. */
+    record Hindrance(Set<Integer> sources, Set<Integer> destinations, Duration delay, double loss) {}
 
     private record Held(byte[] packet, long dueNanos) implements Delayed {
         @Override
@@ -75,7 +76,7 @@ final class PacketDelayer {
         while (true) {
             int length =
                     Libc.read(tunnel, buffer, new NativeLong(buffer.length)).intValue();
-            if (length > SOURCE_OFFSET) {
+            if (length >= DESTINATION_OFFSET + Integer.BYTES) {
                 hold(Arrays.copyOf(buffer, length));
             }
         }
@@ -83,9 +84,10 @@ final class PacketDelayer {
 
     private void hold(byte[] packet) {
         int source = ByteBuffer.wrap(packet).getInt(SOURCE_OFFSET);
+        int destination = ByteBuffer.wrap(packet).getInt(DESTINATION_OFFSET);
         long due = System.nanoTime();
         for (Hindrance hindrance : hindrances) {
-            if (hindrance.sources().contains(source)) {
+            if (hindrance.sources().contains(source) && hindrance.destinations().contains(destination)) {
                 if (random.nextDouble() < hindrance.loss()) {
                     return;
                 }

@@ -119,12 +119,8 @@ public final class VirtualNetwork implements Hosts {
 
     /** Delays the packets from one party to the other, and loses a share of them. */
     public Disturbance slow(Party from, Party to, Duration delay, double loss) {
-        Set<Integer> sources = Stream.concat(from.addresses().stream(), from.clients() ? Stream.of(HUB) : Stream.of())
-                .map(address -> Arrays.stream(address.split("\\."))
-                        .map(Integer::valueOf)
-                        .reduce(0, (high, low) -> high << 8 | low))
-                .collect(Collectors.toSet());
-        PacketDelayer.Hindrance hindrance = new PacketDelayer.Hindrance(sources, delay, loss);
+        PacketDelayer.Hindrance hindrance =
+                new PacketDelayer.Hindrance(numericAddresses(from), numericAddresses(to), delay, loss);
         PacketDelayer detour = relay();
         Disturbance marking = filtering(rules(from, to, "meta mark set 1"));
         return new Disturbance(
@@ -136,6 +132,14 @@ public final class VirtualNetwork implements Hosts {
                     marking.end().run();
                     detour.remove(hindrance);
                 });
+    }
+
+    private static Set<Integer> numericAddresses(Party party) {
+        return Stream.concat(party.addresses().stream(), party.clients() ? Stream.of(HUB) : Stream.of())
+                .map(address -> Arrays.stream(address.split("\\."))
+                        .map(Integer::valueOf)
+                        .reduce(0, (high, low) -> high << 8 | low))
+                .collect(Collectors.toSet());
     }
 
     private static List<String> rules(Party from, Party to, String verdict) {

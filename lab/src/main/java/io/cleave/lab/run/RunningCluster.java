@@ -29,7 +29,8 @@ public final class RunningCluster implements AutoCloseable {
 
     /** Whether it has to be run inside a {@link Sandbox}. */
     public static boolean needsSandbox(Workload workload) {
-        return workload.events().stream().map(Event::action).anyMatch(Faults::needsSandbox);
+        return !workload.cluster().zoneDelay().isZero()
+                || workload.events().stream().map(Event::action).anyMatch(Faults::needsSandbox);
     }
 
     /** Returns once the cluster serves. */
@@ -38,7 +39,11 @@ public final class RunningCluster implements AutoCloseable {
             return new RunningCluster(LocalCluster.start(folder, spec), null);
         }
         VirtualNetwork network = new VirtualNetwork(workload.seed());
-        return new RunningCluster(LocalCluster.start(folder, spec, network), network);
+        RunningCluster started = new RunningCluster(LocalCluster.start(folder, spec, network), network);
+        if (!workload.cluster().zoneDelay().isZero()) {
+            started.faults.delayBetweenZones(workload.cluster().zoneDelay());
+        }
+        return started;
     }
 
     public static RunningCluster start(Workload workload, Path folder, LoopbackHosts hosts) {

@@ -18,8 +18,11 @@ public sealed interface Action {
 
     record Pause(Target target, Duration length) implements Action {}
 
-    /** @param length null is for good */
-    record Kill(Target target, @Nullable Duration length, Disk disk) implements Action {}
+    /**
+     * @param length null is for good
+     * @param silent whether its machines stop answering too, as in a power loss
+     */
+    record Kill(Target target, @Nullable Duration length, Disk disk, boolean silent) implements Action {}
 
     /** Like a kill, but the processes come back with each other's addresses. */
     record Readdress(Target target, Duration length) implements Action {}

@@ -13,7 +13,13 @@ final class EventParser {
 
     private EventParser() {}
 
-    static Event event(Section in, int hotPartitions) {
+    static Event event(Section in, int hotPartitions, int zones) {
+        for (String key : List.of("target", "from")) {
+            in.check(
+                    zones > 0 || !in.has(key) || !in.text(key).endsWith("zone"),
+                    key,
+                    "no zone, since cluster.zones is 0");
+        }
         return new Event(trigger(in), action(in, hotPartitions));
     }
 
@@ -42,7 +48,8 @@ final class EventParser {
                 new Action.Kill(
                         mortal(in),
                         in.has("for") ? in.duration("for") : null,
-                        in.has("disk") ? in.choice("disk", List.of(Action.Disk.values())) : Action.Disk.KEPT);
+                        in.has("disk") ? in.choice("disk", List.of(Action.Disk.values())) : Action.Disk.KEPT,
+                        in.flag("silent"));
             case "cut" ->
                 new Action.Cut(
                         target(in),

@@ -13,6 +13,10 @@ public enum Target {
     STORE_FOLLOWER,
     NODE,
     MACHINE,
+    ZONE,
+    SOURCE_ZONE,
+    COORDINATOR_ZONE,
+    STORE_LEADER_ZONE,
     BOOKIE,
     CLIENTS,
     ALL;

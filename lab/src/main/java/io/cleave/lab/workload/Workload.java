@@ -24,6 +24,8 @@ public record Workload(
         Map<String, Double> expectAtLeast) {
 
     /**
+     * @param zones 0 is none
+     * @param zoneDelay of each packet from one zone to another
      * @param coordinators how many run as processes of their own, or {@link #ALL}
      * @param coresPerNode 0 leaves the nodes on all cores
      * @param autoSplitAbove 0 leaves the policy off
@@ -31,6 +33,8 @@ public record Workload(
     public record Cluster(
             int nodes,
             int machines,
+            int zones,
+            Duration zoneDelay,
             int storeMembers,
             int coordinators,
             int partitions,

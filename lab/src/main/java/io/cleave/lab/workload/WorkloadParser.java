@@ -40,7 +40,7 @@ final class WorkloadParser {
                 cluster,
                 topics,
                 in.section("traffic", section -> traffic(section, topics.hot().size())),
-                in.list("events", event -> EventParser.event(event, topics.hot().size())),
+                in.list("events", event -> EventParser.event(event, topics.hot().size(), cluster.zones())),
                 in.section("expect", WorkloadParser::limits),
                 in.section("expect_at_least", WorkloadParser::limits));
     }
@@ -49,9 +49,16 @@ final class WorkloadParser {
         int nodes = in.count("nodes", 3, 9);
         boolean allAreMembers = in.text("store_members", "").equals("all");
         in.check(!allAreMembers || nodes == 3 || nodes == 5, "nodes", "3 or 5, since all are store members");
+        int machines = in.count("machines", 1, 3);
+        int zones = in.count("zones", 0, 0);
+        in.check(zones <= Math.min(nodes, machines), "zones", "no more than there are machines");
+        Duration zoneDelay = in.duration("zone_delay", Duration.ZERO);
+        in.check(zoneDelay.isZero() || zones > 1, "zone_delay", "0s, unless there are several zones");
         return new Workload.Cluster(
                 nodes,
-                in.count("machines", 1, 3),
+                machines,
+                zones,
+                zoneDelay,
                 allAreMembers ? Workload.Cluster.ALL : in.count("store_members", 1, 3),
                 in.text("coordinators", "").equals("all") ? Workload.Cluster.ALL : in.count("coordinators", 1, 2),
                 in.count("partitions", 1, 64),

@@ -27,7 +27,8 @@ class WorkloadTest {
         assertThat(workload.cluster().nodes()).isEqualTo(9);
         assertThat(workload.topics().hot()).containsExactly(new Workload.Hot(5, 0.5, 3));
         assertThat(workload.traffic().sizes()).containsExactly(new Workload.Size(200, 1));
-        assertThat(workload.events().get(0).action()).isEqualTo(new Action.Kill(Target.NODE, null, Action.Disk.KEPT));
+        assertThat(workload.events().get(0).action())
+                .isEqualTo(new Action.Kill(Target.NODE, null, Action.Disk.KEPT, false));
     }
 
     @ParameterizedTest

@@ -48,6 +48,7 @@ record ClusterHealth(
                         .orElse(List.of(confirmed ? LeaseHolder.STILL_COUNTING : LeaseHolder.UNCOUNTED)))
                 .withProblems(storeObstacle.stream().toList())
                 .withProblems(MemberHealth.problems(storeMembers))
-                .withProblems(HealthDiagnosis.ofSymptoms(symptoms));
+                .withProblems(HealthDiagnosis.ofSymptoms(symptoms))
+                .withProblems(ZoneDiagnosis.problems(status.nodes(), storeMembers));
     }
 }

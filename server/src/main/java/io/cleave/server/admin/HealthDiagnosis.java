@@ -186,7 +186,7 @@ final class HealthDiagnosis {
         return nodes.stream().filter(condition).map(NodeView::id).toList();
     }
 
-    private static void name(String noun, List<?> ids, String trouble, List<String> problems) {
+    static void name(String noun, List<?> ids, String trouble, List<String> problems) {
         if (!ids.isEmpty()) {
             String first = ids.stream().limit(NAMED).map(String::valueOf).collect(Collectors.joining(", "));
             String rest = ids.size() > NAMED ? " and " + (ids.size() - NAMED) + " more" : "";

@@ -202,6 +202,7 @@ final class Views {
         return new NodeView(
                 member.id(),
                 member.info().machine(),
+                member.info().zone(),
                 member.info().kafka().toString(),
                 member.incarnation().toString(),
                 member.live(),

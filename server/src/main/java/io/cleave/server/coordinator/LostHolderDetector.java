@@ -8,6 +8,8 @@ import io.cleave.core.table.Table;
 import io.cleave.server.peer.Peers;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,10 +29,12 @@ import org.slf4j.LoggerFactory;
  * <p>Two signs are needed: a connection that was open has timed out, and a new one gets no answer while another machine's
  * does. A candidate that never reached the holder has no first sign, so two that are cut off from each other don't take the
  * lease back and forth. A mistake is safe, since the new fence stops the old holder.
+ *
+ * <p>A few machines of each zone are asked, and a zone in which none answers is taken to have gone with the holder.
  */
 final class LostHolderDetector {
     private static final Logger LOG = LoggerFactory.getLogger(LostHolderDetector.class);
-    private static final int WITNESSES = 2;
+    private static final int WITNESSES_IN_A_ZONE = 3;
 
     private record Loss(long fence, List<Address> silentPeers) {}
 
@@ -71,24 +76,50 @@ final class LostHolderDetector {
                 .map(NodeInfo::machine)
                 .collect(Collectors.toSet());
         List<Address> beside = new ArrayList<>(List.of(peer));
-        List<Address> elsewhere = new ArrayList<>();
+        List<NodeInfo> elsewhere = new ArrayList<>();
         for (Member member : table.members()) {
             Address node = member.info().peer();
             if (member.live()
                     && !node.equals(peer)
                     && !node.host().equals(peers.self().host())) {
-                (machines.contains(member.info().machine()) ? beside : elsewhere).add(node);
+                if (machines.contains(member.info().machine())) {
+                    beside.add(node);
+                } else {
+                    elsewhere.add(member.info());
+                }
             }
         }
-        Collections.shuffle(elsewhere);
-        List<Address> witnesses = elsewhere.stream().limit(WITNESSES).toList();
-        var unused = silentAmong(beside).thenAcceptBoth(silentAmong(witnesses), (silent, silentWitnesses) -> {
-            if (silent.contains(peer) && silentWitnesses.size() < witnesses.size() && !isEvicted()) {
-                LOG.info("the machine that held the lease with fence {} doesn't answer", holder.fence());
-                last = new Loss(holder.fence(), silent);
-                ifLost.accept(holder.fence());
-            }
-        });
+        List<NodeInfo> witnesses = witnessesAmong(elsewhere);
+        var unused = silentAmong(beside)
+                .thenAcceptBoth(
+                        silentAmong(witnesses.stream().map(NodeInfo::peer).toList()), (silent, silentWitnesses) -> {
+                            if (silent.contains(peer) && silentWitnesses.size() < witnesses.size() && !isEvicted()) {
+                                LOG.info(
+                                        "the machine that held the lease with fence {} doesn't answer", holder.fence());
+                                Set<String> heardZones = witnesses.stream()
+                                        .filter(witness -> !silentWitnesses.contains(witness.peer()))
+                                        .map(NodeInfo::zone)
+                                        .collect(Collectors.toSet());
+                                Stream<Address> inSilentZones = elsewhere.stream()
+                                        .filter(node -> !node.zone().isEmpty() && !heardZones.contains(node.zone()))
+                                        .map(NodeInfo::peer);
+                                last = new Loss(
+                                        holder.fence(),
+                                        Stream.concat(silent.stream(), inSilentZones)
+                                                .toList());
+                                ifLost.accept(holder.fence());
+                            }
+                        });
+    }
+
+    private static List<NodeInfo> witnessesAmong(List<NodeInfo> nodes) {
+        List<NodeInfo> shuffled = new ArrayList<>(nodes);
+        Collections.shuffle(shuffled);
+        Set<String> machines = new HashSet<>();
+        Map<String, Integer> byZone = new HashMap<>();
+        shuffled.removeIf(node ->
+                !machines.add(node.machine()) || byZone.merge(node.zone(), 1, Integer::sum) > WITNESSES_IN_A_ZONE);
+        return shuffled;
     }
 
     /** If the holder has evicted this process's node meanwhile, the holder is at work and it is this one that is cut off. */

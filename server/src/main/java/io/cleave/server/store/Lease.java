@@ -43,10 +43,14 @@ public final class Lease {
      * Returns true if nobody else holds the lease. Otherwise waits for that to change, up to {@code timeout}, and says.
      */
     public boolean awaitFree(Duration timeout) {
-        return session.call(client -> {
-            changed.drainPermits();
-            return isFree(client) || (changed.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS) && isFree(client));
-        });
+        changed.drainPermits();
+        try {
+            return session.call(this::isFree)
+                    || (changed.tryAcquire(timeout.toNanos(), TimeUnit.NANOSECONDS) && session.call(this::isFree));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new StoreException(e);
+        }
     }
 
     /**

@@ -21,7 +21,21 @@ public record MemberStatus(
         String clusterId,
         Progress table,
         Identity identity,
-        String refusal) {
+        String refusal,
+        String zone) {
+    public MemberStatus(
+            int id,
+            Trust trust,
+            long epoch,
+            long zxid,
+            long promisedEpoch,
+            String clusterId,
+            Progress table,
+            Identity identity,
+            String refusal) {
+        this(id, trust, epoch, zxid, promisedEpoch, clusterId, table, identity, refusal, "");
+    }
+
     public enum Trust {
         /** It has caught up with a leader since it started, so it holds everything that it ever acknowledged. */
         CAUGHT_UP,
@@ -58,6 +72,10 @@ public record MemberStatus(
         public Identity(String storeId, boolean recorded, List<Address> members, long processId) {
             this(storeId, recorded, members, processId, List.of());
         }
+    }
+
+    public MemberStatus inZone(String name) {
+        return new MemberStatus(id, trust, epoch, zxid, promisedEpoch, clusterId, table, identity, refusal, name);
     }
 
     public boolean hasData() {

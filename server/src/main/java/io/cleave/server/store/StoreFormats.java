@@ -51,6 +51,7 @@ public final class StoreFormats {
                         .setMissedVersion(standing.table().missedVersion()))
                 .setIdentity(toProto(standing.identity()))
                 .setRefusal(standing.refusal())
+                .setZone(standing.zone())
                 .build();
     }
 
@@ -67,7 +68,8 @@ public final class StoreFormats {
                         proto.getTable().getVersion(),
                         proto.getTable().getMissedVersion()),
                 fromProto(proto.getIdentity()),
-                proto.getRefusal());
+                proto.getRefusal(),
+                proto.getZone());
     }
 
     private static StoreProto.MemberIdentity toProto(MemberStatus.Identity identity) {

@@ -1,5 +1,6 @@
 package io.cleave.server.store;
 
+import io.cleave.core.ring.Address;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.security.Keys;
@@ -43,6 +44,8 @@ public class StoreSession implements AutoCloseable {
     private final String members;
     private final String root;
     private final int timeoutMs;
+    private final int clusterSize;
+    private final UnansweredCalls unanswered = new UnansweredCalls(this::leaveIfSilent);
     private final Optional<Keys> keys;
     private final ZKClientConfig settings;
     private final Supplier<String> clusterId;
@@ -77,6 +80,7 @@ public class StoreSession implements AutoCloseable {
         this.clusterId = clusterId;
         this.location = location;
         members = location.connectString();
+        clusterSize = config.number(Setting.FOUNDING_NODES);
         keys = config.keys();
         settings = clientSettings(config);
         root = location.root();
@@ -317,6 +321,7 @@ public class StoreSession implements AutoCloseable {
     }
 
     private <T> T callOnce(Operation<T> operation) {
+        unanswered.began();
         try {
             return operation.on(checkedClient());
         } catch (KeeperException e) {
@@ -324,6 +329,34 @@ public class StoreSession implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new StoreException(e);
+        } finally {
+            unanswered.ended();
+        }
+    }
+
+    /** For a call that is made without {@link #call}, so that it doesn't wait for a lost machine either. */
+    public <T> CompletableFuture<T> awaiting(CompletableFuture<T> answer) {
+        unanswered.began();
+        return answer.whenComplete((value, failure) -> unanswered.ended());
+    }
+
+    /** The client would stay for two thirds of the session's timeout. The session goes on at another member. */
+    private void leaveIfSilent() {
+        long attempt = connectionAttempts.get();
+        long answers = unanswered.endedSoFar();
+        InetSocketAddress suspect = member;
+        if (connected
+                && suspect != null
+                && PortProbe.isSilentBeside(
+                        suspect, location.members().stream().map(Address::parse).toList())
+                && attempt == connectionAttempts.get()
+                && answers == unanswered.endedSoFar()) {
+            LOG.info("the machine of the store member at {} doesn't answer", suspect);
+            try {
+                current().getTestable().closeSocket();
+            } catch (IOException e) {
+                LOG.debug("can't hang up on that member", e);
+            }
         }
     }
 
@@ -372,7 +405,7 @@ public class StoreSession implements AutoCloseable {
                     timeoutMs,
                     event -> stateChanged(number, event),
                     false,
-                    new MemberRotation(members, this::trying),
+                    new MemberRotation(members, clusterSize, this::trying),
                     settings);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

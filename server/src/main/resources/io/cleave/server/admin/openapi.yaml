@@ -448,6 +448,7 @@ components:
       properties:
         id: {type: integer}
         machine: {type: string}
+        zone: {type: string, description: empty if it has none}
         kafka: {type: string}
         incarnation: {type: string}
         live: {type: boolean}
@@ -637,6 +638,7 @@ components:
         short_ledgers: {type: integer}
         short_entries: {type: integer}
         fewest_copies: {type: integer}
+        unspread_ledgers: {type: integer, description: "ledgers that have all their copies, but in too few zones"}
         longest_unscrubbed_ms: {type: integer, description: "the longest that any copy has gone without being read back"}
         awaited: {type: array, items: {type: integer}, description: "nodes that are down and hold a copy of a short ledger"}
         draining: {type: object, additionalProperties: {type: integer}, description: "by draining node, the ledgers that still count on it"}

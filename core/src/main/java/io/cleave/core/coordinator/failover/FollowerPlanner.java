@@ -105,7 +105,7 @@ public final class FollowerPlanner {
     private boolean suits(Member follower, Incarnation writer, TableIndex index, Placement placement) {
         long heapBytes =
                 index.ownedBy(writer).stream().mapToLong(loads::heapBytesOf).sum();
-        return !follower.info().machine().equals(index.memberOf(writer).info().machine())
+        return !failureDetector.mayFailTogether(follower.incarnation(), writer)
                 && !failureDetector.isRetiring(follower)
                 && rateOf(follower.incarnation(), index) <= MAX_SHARE_OF_WRITERS_RATE * rateOf(writer, index)
                 && placement.hasRoom(follower, heapBytes)

@@ -136,9 +136,9 @@ public final class HeirPlanner {
         // A machine's nodes are suspected a moment apart, and should no more share heirs than if it were at once.
         warned.keySet().forEach(earlier -> of(earlier, index, placement));
         for (Incarnation suspect : fresh) {
-            String machine = index.memberOf(suspect).info().machine();
+
             List<Member> elsewhere = placement.roomiestFirst().stream()
-                    .filter(member -> !member.info().machine().equals(machine))
+                    .filter(member -> !failureDetector.mayFailTogether(member.incarnation(), suspect))
                     .toList();
             Map<Long, Member> planned = new HashMap<>();
             share(suspect, followerOr(elsewhere, suspect), Map.of(), index, placement)

@@ -8,19 +8,24 @@ import io.cleave.core.protocol.Control.Symptoms;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
+import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
+import io.cleave.core.table.Zones;
 import io.cleave.core.topic.TopicMemory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A wrong eviction is safe and costs a second, so one silent machine gets no benefit of the doubt. Several at once
  * are more likely a restart or this coordinator's own trouble, and moving all their partitions would make that worse.
  * A process that is known to have gone isn't waited for, and one on a machine that is known to be slow is waited for a
- * little longer.
+ * little longer. Where three zones are up, all the machines of one of them count as one.
  */
 public final class FailureDetector {
     /** What is known of one live incarnation. */
@@ -37,6 +42,10 @@ public final class FailureDetector {
         final Incarnation incarnation;
         final String machine;
         final Address peer;
+
+        /** Its zone if the cluster could do without that, and otherwise its machine. */
+        String domain = "";
+
         long heardAt;
         long logWorkedAt;
         long writableAt = NEVER;
@@ -113,17 +122,42 @@ public final class FailureDetector {
                 watches.put(member.id(), fresh);
             }
         }
+        followZones(table);
         byPeer.clear();
         watches.values()
                 .forEach(watch -> byPeer.computeIfAbsent(watch.peer, peer -> new ArrayList<>())
                         .add(watch));
         countUnfit();
-        long machines = machinesWhere(watch -> true);
+        long machines =
+                watches.values().stream().map(watch -> watch.machine).distinct().count();
         severalMachines = Math.max(machines >= MACHINES_THAT_SPARE_TWO ? 3 : 2, machines / 10);
         if (restarts && onSeveralMachines(watch -> isQuiet(watch) || time.since(watch.restartedAt) < 2 * timeoutMs)) {
             grace.lastAtLeast(graceMs);
             openingGrace = false;
         }
+    }
+
+    private void followZones(Table table) {
+        List<NodeInfo> live =
+                table.members().stream().filter(Member::live).map(Member::info).toList();
+        boolean canSpareZone = live.stream()
+                        .map(NodeInfo::zone)
+                        .filter(zone -> !zone.isEmpty())
+                        .distinct()
+                        .count()
+                >= Zones.TO_SPARE_ONE;
+        for (NodeInfo node : live) {
+            Objects.requireNonNull(watches.get(node.id())).domain = Zones.failureDomain(node, canSpareZone);
+        }
+    }
+
+    /** Whether both are live, and one failure that the cluster can bear would take both. */
+    public boolean mayFailTogether(Incarnation one, Incarnation other) {
+        Watch first = watchOf(one);
+        Watch second = watchOf(other);
+        return first != null
+                && second != null
+                && (first.machine.equals(second.machine) || first.domain.equals(second.domain));
     }
 
     /** A sign of life other than a heartbeat, from a node that hasn't yet seen that it was admitted. */
@@ -192,7 +226,7 @@ public final class FailureDetector {
         for (Watch watch : byPeer.getOrDefault(peer, List.of())) {
             if (!watch.leaving && watch.vanishedAt == NEVER) {
                 watch.vanishedAt = time.now();
-                machineHealth.processVanished(watch.machine);
+                machineHealth.processVanished(watch.domain);
             }
         }
     }
@@ -413,10 +447,13 @@ public final class FailureDetector {
         if (!surge.isOn() || watch.vanishedAt != NEVER || !isQuiet(watch)) {
             return false;
         }
-        List<Watch> onItsMachine = watches.values().stream()
-                .filter(other -> other.machine.equals(watch.machine))
-                .toList();
-        return onItsMachine.size() == 1 || !onItsMachine.stream().allMatch(this::isQuiet);
+        return !areSeveralAndAllQuiet(other -> other.machine.equals(watch.machine))
+                && !areSeveralAndAllQuiet(other -> other.domain.equals(watch.domain));
+    }
+
+    private boolean areSeveralAndAllQuiet(Predicate<Watch> among) {
+        List<Watch> those = watches.values().stream().filter(among).toList();
+        return those.size() > 1 && those.stream().allMatch(this::isQuiet);
     }
 
     private String complaint(Watch watch) {
@@ -426,15 +463,17 @@ public final class FailureDetector {
         return silence(watch) > timeoutMs ? "silent for " + silence(watch) + " ms" : "its log is stalled";
     }
 
+    /** The zone with the most such machines counts as one. */
     private boolean onSeveralMachines(Predicate<Watch> condition) {
-        return machinesWhere(condition) >= severalMachines;
-    }
-
-    private long machinesWhere(Predicate<Watch> condition) {
-        return watches.values().stream()
+        IntSummaryStatistics machinesByDomain = watches.values().stream()
                 .filter(condition)
-                .map(watch -> watch.machine)
-                .distinct()
-                .count();
+                .collect(Collectors.groupingBy(
+                        watch -> watch.domain, Collectors.mapping(watch -> watch.machine, Collectors.toSet())))
+                .values()
+                .stream()
+                .mapToInt(Set::size)
+                .summaryStatistics();
+        return machinesByDomain.getCount() > 0
+                && machinesByDomain.getSum() - machinesByDomain.getMax() + 1 >= severalMachines;
     }
 }

@@ -2,7 +2,9 @@ package io.cleave.core.coordinator.membership;
 
 import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.coordinator.state.TermClock;
+import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
+import io.cleave.core.table.Zones;
 
 /**
  * Notices that this coordinator hears too few nodes to repair anything, so that it can make way for one that hears
@@ -15,7 +17,8 @@ public final class IsolationDetector {
     private final TermClock time;
     private final long timeoutMs;
     private final long deadlinesMs;
-    private String lastMachine = "";
+    private String lastDomain = "";
+    private boolean canSpareZone;
     private boolean oneMachineIsEnough;
     private boolean hasMembers;
     private boolean everEnough;
@@ -28,7 +31,7 @@ public final class IsolationDetector {
     }
 
     /**
-     * A log needs two machines where there are three, so the nodes beside a coordinator that is cut off are no help.
+     * A log needs two machines or zones where there are three, so the nodes beside a coordinator that is cut off are no help.
      */
     public void follow(Table table) {
         long machines = table.members().stream()
@@ -38,14 +41,16 @@ public final class IsolationDetector {
                 .count();
         oneMachineIsEnough = machines < 3;
         hasMembers = machines > 0;
+        canSpareZone = Zones.canSpareOne(table);
     }
 
-    public void heard(String machine) {
-        if (oneMachineIsEnough || !(lastMachine.isEmpty() || lastMachine.equals(machine))) {
+    public void heard(NodeInfo node) {
+        String domain = Zones.failureDomain(node, canSpareZone);
+        if (oneMachineIsEnough || !(lastDomain.isEmpty() || lastDomain.equals(domain))) {
             everEnough = true;
             enoughAt = time.now();
         }
-        lastMachine = machine;
+        lastDomain = domain;
     }
 
     public boolean isDeaf(boolean madeWayBefore) {

@@ -19,8 +19,9 @@ final class MachineHealth {
         this.timeoutMs = timeoutMs;
     }
 
-    void processVanished(String machine) {
-        vanishedAt.put(machine, time.now());
+    /** @param domain its machine, or its zone if that counts as one */
+    void processVanished(String domain) {
+        vanishedAt.put(domain, time.now());
     }
 
     /** One of its nodes was suspected, and then turned out to be alive. */

@@ -1,6 +1,7 @@
 package io.cleave.server.admin.api;
 
 import io.cleave.core.log.DiskUsage;
+import java.util.Objects;
 
 /**
  * One member.
@@ -15,6 +16,7 @@ import io.cleave.core.log.DiskUsage;
 public record NodeView(
         int id,
         String machine,
+        String zone,
         String kafka,
         String incarnation,
         boolean live,
@@ -30,4 +32,9 @@ public record NodeView(
         TopicMemoryView topicMemory,
         double appendsPerSecond,
         boolean refusingAppends,
-        DiskUsage disk) {}
+        DiskUsage disk) {
+    /** An older server names no zone. */
+    public NodeView {
+        zone = Objects.requireNonNullElse(zone, "");
+    }
+}

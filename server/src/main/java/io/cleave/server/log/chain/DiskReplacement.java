@@ -2,6 +2,8 @@ package io.cleave.server.log.chain;
 
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
+import io.cleave.core.table.Zones;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -16,6 +18,7 @@ import java.util.stream.Collectors;
  * Decides whether a node may join with another disk than the table lists for it. Records are acknowledged on two disks
  * on two machines, so one machine's disks may be replaced at a time, and the next once repair has made up for those.
  * Anything more is likelier a volume that wasn't mounted than a loss, and must change nothing until somebody has looked.
+ * Once all ledgers are spread over three zones, one zone's disks count as one machine's.
  */
 public final class DiskReplacement {
     private static final int NAMED = 8;
@@ -24,6 +27,7 @@ public final class DiskReplacement {
     private final List<Ledger> ledgers;
     private final List<NodeInfo> applicants;
     private final Set<Integer> awaited;
+    private final boolean zonesAreApart;
 
     /**
      * @param applicants all the nodes that wait to join with another disk
@@ -34,6 +38,7 @@ public final class DiskReplacement {
         this.ledgers = ledgers;
         this.applicants = applicants;
         this.awaited = awaited;
+        zonesAreApart = Zones.canSpareOne(table) && ledgers.stream().allMatch(this::survivesAnyZone);
     }
 
     /** By node, as phrases that follow its name. */
@@ -62,7 +67,7 @@ public final class DiskReplacement {
 
     private Optional<String> notAlone(NodeInfo applicant, List<NodeInfo> losses, Set<Integer> underRepair) {
         List<Integer> others = losses.stream()
-                .filter(other -> other.id() != applicant.id() && !sharesMachine(applicant, other))
+                .filter(other -> other.id() != applicant.id() && !failsWith(applicant, other))
                 .map(NodeInfo::id)
                 .limit(NAMED)
                 .toList();
@@ -70,7 +75,7 @@ public final class DiskReplacement {
             return Optional.of("so have nodes " + others);
         }
         List<Integer> earlier = underRepair.stream()
-                .filter(node -> node != applicant.id() && !sharesMachine(applicant, listed(node)))
+                .filter(node -> node != applicant.id() && !failsWith(applicant, listed(node)))
                 .limit(NAMED)
                 .toList();
         return earlier.isEmpty()
@@ -83,7 +88,7 @@ public final class DiskReplacement {
         List<Integer> away = awaited.stream()
                 .sorted()
                 .filter(node ->
-                        node != applicant.id() && !sharesMachine(applicant, listed(node)) && isCountedOn(listed(node)))
+                        node != applicant.id() && !failsWith(applicant, listed(node)) && isCountedOn(listed(node)))
                 .limit(NAMED)
                 .toList();
         return away.isEmpty()
@@ -135,12 +140,22 @@ public final class DiskReplacement {
     }
 
     /** A node that is started on a new machine has yet to be listed there, so either the old or the new one counts. */
-    private boolean sharesMachine(NodeInfo applicant, NodeInfo other) {
+    private boolean failsWith(NodeInfo applicant, NodeInfo other) {
         return Placement.hasMachineForEachCopy(table)
                 && (applicant.machine().equals(other.machine())
                         || listed(applicant.id())
                                 .machine()
-                                .equals(listed(other.id()).machine()));
+                                .equals(listed(other.id()).machine())
+                        || (zonesAreApart && listed(applicant.id()).failsWith(listed(other.id()))));
+    }
+
+    /** Whether it would keep two copies without any one zone. */
+    private boolean survivesAnyZone(Ledger ledger) {
+        List<String> zones = ledger.nodes().stream()
+                .map(table::zoneOf)
+                .filter(zone -> !zone.isEmpty())
+                .toList();
+        return zones.stream().allMatch(zone -> ledger.copies().size() - Collections.frequency(zones, zone) >= 2);
     }
 
     private NodeInfo listed(int node) {

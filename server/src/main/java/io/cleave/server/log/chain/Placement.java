@@ -2,6 +2,7 @@ package io.cleave.server.log.chain;
 
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
+import io.cleave.core.table.Zones;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -10,12 +11,13 @@ import java.util.Random;
 import java.util.function.IntFunction;
 
 /**
- * Chooses the bookies for a ledger: the healthiest, one to a machine.
+ * Chooses the bookies for a ledger: the healthiest, one to a machine and one to a zone.
  *
  * <p>In a cluster of three machines or more, two copies never share a machine. If only two machines are up, the third
  * place goes to a bookie that is down and the ledger is written on two of three, because two acknowledgements from one
  * machine would be worth one. A smaller cluster has to double up, and spreads its copies as well as it can.
- */
+ *
+ * <p>The same goes for zones, so that every acknowledged entry is in two of them even while the third is down. */
 public final class Placement {
     /** What a writer has seen of a bookie, which is news sooner than the table is. */
     public enum Health {
@@ -43,16 +45,22 @@ public final class Placement {
     private static final int BESIDE_WRITER = 1;
     private static final int SHARING_BY_NEED = 1;
     private static final int SHARING_BY_CHOICE = 100;
+
+    /** More than a bookie that is down, and less than one that is draining. */
+    private static final int SHARING_A_ZONE_BY_CHOICE = 30;
+
     private static final int MISSING = 1_000;
 
     private final Table table;
     private final IntFunction<Health> health;
     private final int sharing;
+    private final int zones;
 
     public Placement(Table table, IntFunction<Health> health) {
         this.table = table;
         this.health = health;
         this.sharing = hasMachineForEachCopy(table) ? SHARING_BY_CHOICE : SHARING_BY_NEED;
+        this.zones = Zones.usable(table);
     }
 
     public static boolean hasMachineForEachCopy(Table table) {
@@ -113,10 +121,20 @@ public final class Placement {
 
     private int costOfAdding(Member member, List<Member> chosen) {
         int cost = (member.live() ? health.apply(member.id()).cost : DOWN) + (member.draining() ? DRAINING : 0);
+        String zone = member.info().zone();
+        int inItsZone = 0;
         for (Member other : chosen) {
             cost += sameMachine(member, other) ? sharing : 0;
+            inItsZone += !zone.isEmpty() && zone.equals(other.info().zone()) ? 1 : 0;
         }
-        return cost;
+        return cost + costOfJoiningZone(inItsZone);
+    }
+
+    private int costOfJoiningZone(int copiesThere) {
+        if (zones == Ledger.COPIES) {
+            return copiesThere * SHARING_A_ZONE_BY_CHOICE;
+        }
+        return zones == 2 && copiesThere == 2 ? SHARING_BY_NEED : 0;
     }
 
     private static boolean isRetired(Member member) {

@@ -150,7 +150,7 @@ final class ZooKeeperZnodes implements Znodes {
                     }
                     CompletableFuture<T> answer = new CompletableFuture<>();
                     request.accept(session, answer);
-                    return answer;
+                    return store.awaiting(answer);
                 });
     }
 }

@@ -2,6 +2,7 @@ package io.cleave.server.log.retention;
 
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
+import io.cleave.core.table.Zones;
 import io.cleave.server.log.builtin.repair.RepairPlan;
 import io.cleave.server.log.chain.Ledger;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
  * @param awaited the nodes that are down and hold a copy of a short ledger
  * @param draining for each draining node, how many ledgers still count on it. At 0 it can be switched off
  * @param storageProblems what an engine with storage outside the cluster has to say of it, short ledgers included
+ * @param unspreadLedgers how many others have their copies in fewer zones than they could be in
  */
 public record CopyReport(
         int ledgers,
@@ -30,7 +32,8 @@ public record CopyReport(
         long longestUnscrubbedMs,
         List<Integer> awaited,
         Map<Integer, Integer> draining,
-        List<String> storageProblems) {
+        List<String> storageProblems,
+        int unspreadLedgers) {
     /** An older server's report has no storage problems. */
     public CopyReport {
         storageProblems = Objects.requireNonNullElse(storageProblems, List.of());
@@ -41,6 +44,13 @@ public record CopyReport(
         List<Ledger> lacking = ledgers.stream()
                 .filter(ledger -> RepairPlan.soundCopies(ledger, table) < wanted)
                 .toList();
+        int zones = Zones.usable(table);
+        int unspread = zones < 2
+                ? 0
+                : (int) ledgers.stream()
+                        .filter(ledger -> RepairPlan.soundCopies(ledger, table) >= wanted
+                                && RepairPlan.soundZones(ledger, table) < zones)
+                        .count();
         List<Integer> awaited = lacking.stream()
                 .flatMap(ledger -> ledger.nodes().stream())
                 .distinct()
@@ -70,7 +80,8 @@ public record CopyReport(
                 longestUnscrubbedMs(ledgers, table),
                 awaited,
                 draining,
-                List.of());
+                List.of(),
+                unspread);
     }
 
     /** Of reports that {@link #of} has made of different ledgers, with the same members. There must be at least one. */
@@ -89,7 +100,8 @@ public record CopyReport(
                         .sorted()
                         .toList(),
                 draining,
-                List.of());
+                List.of(),
+                parts.stream().mapToInt(CopyReport::unspreadLedgers).sum());
     }
 
     /** In plain words, and empty if all is well. */
@@ -106,6 +118,11 @@ public record CopyReport(
                                             ? "repair is restoring them, on disks that have room"
                                             : "nodes " + awaited
                                                     + " are down, and after repair.delay their copies are made again if another machine is free"));
+        }
+        if (unspreadLedgers > 0) {
+            problems.add(
+                    "%d of %d ledgers have several copies in one zone; repair moves them when another zone is up and has room"
+                            .formatted(unspreadLedgers, ledgers));
         }
         draining.forEach((node, held) -> {
             if (held > 0) {

@@ -3,6 +3,7 @@ package io.cleave.server.store.health;
 import io.cleave.core.ring.Address;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What one store member said when it was last asked.
@@ -10,12 +11,14 @@ import java.util.List;
  * @param id its place in {@code store.members}, from 1
  * @param roundTripMs the quickest of the last few connections to it, or 0 if that isn't known
  * @param refusal why it stays out of the store, or empty if it doesn't or couldn't be asked
+ * @param zone its {@code node.zone}, which may be an empty name, once it has told this lease holder
  */
-public record MemberHealth(int id, Address address, State state, long roundTripMs, String refusal) {
+public record MemberHealth(
+        int id, Address address, State state, long roundTripMs, String refusal, Optional<String> zone) {
     private static final long SLOW_MS = 200;
 
     public MemberHealth(int id, Address address, State state) {
-        this(id, address, state, 0, "");
+        this(id, address, state, 0, "", Optional.empty());
     }
 
     public enum State {

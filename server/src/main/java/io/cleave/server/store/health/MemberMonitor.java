@@ -5,6 +5,7 @@ import io.cleave.core.ring.Address;
 import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.process.FailStop;
+import io.cleave.server.store.MemberStatus;
 import io.cleave.server.store.ServerReport;
 import io.cleave.server.store.StoreSession;
 import io.cleave.server.store.member.EmbeddedStore;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -37,6 +39,7 @@ public final class MemberMonitor implements AutoCloseable {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
     private static final int TIMEOUT_MS = 2000;
     private static final int ROUND_TRIPS_KEPT = 3;
+    private static final int POLLS_FOR_EACH_ZONE_QUESTION = 30;
 
     private final Config config;
     private final ZKClientConfig settings;
@@ -89,6 +92,8 @@ public final class MemberMonitor implements AutoCloseable {
         private final AtomicReference<@Nullable CompletableFuture<MemberHealth>> wanted = new AtomicReference<>();
 
         private long connections;
+        private long polls;
+        private Optional<String> zone = Optional.empty();
 
         Probe(int id, Address address) {
             this.id = id;
@@ -122,9 +127,15 @@ public final class MemberMonitor implements AutoCloseable {
         public synchronized void run() {
             CompletableFuture<MemberHealth> awaited = wanted.getAndSet(null);
             MemberHealth.State state = ask();
-            String refusal = state != MemberHealth.State.SERVING ? EmbeddedStore.refusalOf(address, config) : "";
+            boolean serving = state == MemberHealth.State.SERVING;
+            Optional<MemberStatus> status = !serving || polls++ % POLLS_FOR_EACH_ZONE_QUESTION == 0
+                    ? EmbeddedStore.statusOf(address, config)
+                    : Optional.empty();
+            polls = serving ? polls : 0;
+            status.ifPresent(said -> zone = Optional.of(said.zone()));
+            String refusal = serving ? "" : status.map(MemberStatus::refusal).orElse("");
             MemberHealth now = new MemberHealth(
-                    id, address, state, Arrays.stream(connectMs).min().orElseThrow(), refusal);
+                    id, address, state, Arrays.stream(connectMs).min().orElseThrow(), refusal, zone);
             if (state != latest.getNow(now).state()) {
                 LOG.info("store member {} at {} is now {}", id, address, now.state());
             }

@@ -2,6 +2,7 @@ package io.cleave.server.store.member;
 
 import io.cleave.core.ring.Address;
 import io.cleave.server.config.Config;
+import io.cleave.server.config.Setting;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Monitored;
 import io.cleave.server.metrics.Samples;
@@ -62,6 +63,7 @@ public final class EmbeddedStore implements Monitored, AutoCloseable {
     private final Ensemble ensemble;
     private final MemberDisk disk;
     private final boolean founding;
+    private final String zone;
     private final Refusal refusal;
     private final ConfigGate gate;
 
@@ -79,6 +81,7 @@ public final class EmbeddedStore implements Monitored, AutoCloseable {
     private EmbeddedStore(Config config, Ensemble ensemble, boolean founding) throws IOException {
         this.ensemble = ensemble;
         this.founding = founding;
+        zone = config.text(Setting.NODE_ZONE);
         disk = new MemberDisk(config.dataDir());
         refusal = new Refusal(ensemble.self());
         gate = new ConfigGate(config, ensemble, refusal);
@@ -108,11 +111,9 @@ public final class EmbeddedStore implements Monitored, AutoCloseable {
         }
     }
 
-    /** Asks an embedded member why it refuses to take part. Empty if it doesn't refuse, or doesn't answer. */
-    public static String refusalOf(Address member, Config config) {
-        return StatusExchange.fetch(member, config.keys())
-                .map(MemberStatus::refusal)
-                .orElse("");
+    /** What an embedded member says of itself, such as why it refuses to take part. Empty if it doesn't answer. */
+    public static Optional<MemberStatus> statusOf(Address member, Config config) {
+        return StatusExchange.fetch(member, config.keys());
     }
 
     /** Whether this member is part of a working quorum. */
@@ -191,6 +192,15 @@ public final class EmbeddedStore implements Monitored, AutoCloseable {
         chores.scheduleWithFixedDelay(
                 FailStop.guarded(disk.probe()), PROBE_EVERY_SECONDS, PROBE_EVERY_SECONDS, TimeUnit.SECONDS);
         chores.scheduleWithFixedDelay(FailStop.guarded(this::watchDisk), 1, 1, TimeUnit.SECONDS);
+        chores.scheduleWithFixedDelay(FailStop.guarded(this::watchLeader), TICK_MS, TICK_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private void watchLeader() {
+        try {
+            Objects.requireNonNull(peer).leaveIfLeadersMachineIsSilent();
+        } catch (IOException e) {
+            LOG.debug("can't hang up on the leader yet", e);
+        }
     }
 
     private void watchDisk() {
@@ -205,7 +215,8 @@ public final class EmbeddedStore implements Monitored, AutoCloseable {
         if (roll != null) {
             roll.answerWith(() -> {
                 VerifyingPeer running = peer;
-                return running == null ? Optional.of(gate.status()) : running.standing();
+                return (running == null ? Optional.of(gate.status()) : running.standing())
+                        .map(status -> status.inZone(zone));
             });
         }
     }

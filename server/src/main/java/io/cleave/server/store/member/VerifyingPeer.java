@@ -1,10 +1,12 @@
 package io.cleave.server.store.member;
 
+import io.cleave.common.HostNames;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ring.Address;
 import io.cleave.server.process.FailStop;
 import io.cleave.server.store.Layout;
 import io.cleave.server.store.MemberStatus;
+import io.cleave.server.store.PortProbe;
 import io.cleave.server.store.StoreRecord;
 import io.cleave.server.store.ports.ClientPort;
 import io.cleave.server.store.ports.ElectionPort;
@@ -57,6 +59,7 @@ import org.slf4j.LoggerFactory;
 final class VerifyingPeer extends QuorumPeer {
     private static final Logger LOG = LoggerFactory.getLogger(VerifyingPeer.class);
     private static final Duration HUNG_AFTER = Duration.ofSeconds(5);
+    private static final Duration MISSED_PINGS = Duration.ofMillis(250);
 
     private final MemberDatabase database;
     private final MemberDisk disk;
@@ -71,6 +74,7 @@ final class VerifyingPeer extends QuorumPeer {
     private final IntervalLimiter hangComplaints = new IntervalLimiter(Duration.ofSeconds(10));
     private final CatchUpLimit catchUpLimit = new CatchUpLimit();
     private volatile boolean caughtUp;
+    private volatile long heardFromLeaderNanos;
     private @Nullable NettyServerCnxnFactory secureClients;
 
     VerifyingPeer(StatusExchange roll, MemberDisk disk, Refusal refusal, boolean founding) throws IOException {
@@ -132,6 +136,36 @@ final class VerifyingPeer extends QuorumPeer {
         dropLeaderIf(any -> true);
         if (hangComplaints.isDue()) {
             LOG.warn("store member {} stays out of the quorum, since {}", getMyId(), problem.get());
+        }
+    }
+
+    /** A follower's thread asks this after every packet from its leader, and ZooKeeper gives no other sign of those. */
+    @Override
+    public boolean isRunning() {
+        if (equals(Thread.currentThread())) {
+            heardFromLeaderNanos = System.nanoTime();
+        }
+        return super.isRunning();
+    }
+
+    /** A frozen leader's machine still accepts connections, so that one keeps its two seconds. It may block briefly. */
+    void leaveIfLeadersMachineIsSilent() throws IOException {
+        long heardAt = heardFromLeaderNanos;
+        if (follower == null
+                || getZabState() != ZabState.BROADCAST
+                || System.nanoTime() - heardAt < MISSED_PINGS.toNanos()) {
+            return;
+        }
+        int leaderId = (int) getCurrentVote().getId();
+        if (PortProbe.isSilentBeside(
+                        HostNames.SYSTEM.resolve(addressOf(leaderId)),
+                        addresses.keySet().stream()
+                                .filter(id -> id != getMyId() && id != leaderId)
+                                .map(this::addressOf)
+                                .toList())
+                && heardAt == heardFromLeaderNanos) {
+            LOG.info("the machine of the store's leader, member {}, doesn't answer", leaderId);
+            dropLeaderIf(id -> id == leaderId);
         }
     }
 

@@ -9,6 +9,7 @@ import io.cleave.core.log.LogReader;
 import io.cleave.core.sim.BackgroundFaults;
 import io.cleave.core.sim.Cluster;
 import io.cleave.core.sim.ClusterShape;
+import io.cleave.core.sim.Host;
 import io.cleave.core.sim.Operator;
 import io.cleave.core.sim.World;
 import io.cleave.core.table.Member;
@@ -52,7 +53,18 @@ final class LogSimulation {
     }
 
     static Reach run(long seed, @Nullable Consumer<String> trace) {
+        return run(new LogSimulation(new World(seed, trace)));
+    }
+
+    static Reach runInZones(long seed, @Nullable Consumer<String> trace) {
         LogSimulation simulation = new LogSimulation(new World(seed, trace));
+        simulation.logs.configureZones();
+        simulation.cluster.nodes.forEach(Host::crash);
+        simulation.cluster.nodes.forEach(Host::start);
+        return run(simulation);
+    }
+
+    private static Reach run(LogSimulation simulation) {
 
         simulation.await("the ring is dealt out", simulation.cluster::isAtRest);
         // Once repair is done the next disk may fail, which shows whether the copies were really made.
@@ -136,8 +148,8 @@ final class LogSimulation {
     }
 
     private boolean isFullyReplicated() {
-        return CopyReport.of(logs.audit.allLedgers(), cluster.store.table()).shortLedgers() == 0
-                && !logs.health.isDamageLeft();
+        CopyReport report = CopyReport.of(logs.audit.allLedgers(), cluster.store.table());
+        return report.shortLedgers() == 0 && report.unspreadLedgers() == 0 && !logs.health.isDamageLeft();
     }
 
     /** The audit checks the bytes of each, and any claim that one has expired. */

@@ -4,34 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.sim.Seeds;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.PrintStream;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Runs the log's simulation for many {@link Seeds}. */
+@ExtendWith(QuietSimulation.class)
 class LogSimulationTest {
-    private final PrintStream standardError = System.err;
-
-    /** The simulated processes would log millions of lines. A replay is worth hearing. */
-    @BeforeEach
-    void silenceLogging() {
-        if (!Seeds.isReplay()) {
-            System.setErr(new PrintStream(OutputStream.nullOutputStream(), false, StandardCharsets.UTF_8));
-        }
-    }
-
-    @AfterEach
-    void restoreLogging() {
-        System.setErr(standardError);
-    }
-
     @Test
     void everySeedKeepsEveryPromise() throws IOException {
         Tally tally = new Tally();

@@ -52,6 +52,7 @@ final class RealLogs implements LogLayer {
     private final Map<Host, SimulatedProcess> terms = new HashMap<>();
     private final Map<Host, Logs> newestLogs = new HashMap<>();
     private Consumer<Host> onAppend = writer -> {};
+    private boolean zoned;
 
     private RealLogs(Cluster cluster, Setup setup) {
         this.cluster = cluster;
@@ -132,12 +133,23 @@ final class RealLogs implements LogLayer {
         health.started(host.id());
         machine.bookie.store.onDamageSeen(frames -> health.sawDamage(host.id(), zooKeeper.mishapsOf(host), frames));
         world.trace(() -> host + " has its bookie at " + address + ", on " + machine.disk);
+        String place = Objects.requireNonNullElse(machine.movedTo, configured.machine());
         return new NodeInfo(
-                configured.id(),
-                Objects.requireNonNullElse(machine.movedTo, configured.machine()),
-                configured.kafka(),
-                configured.peer().onDisk(address.disk()),
-                address);
+                        configured.id(),
+                        place,
+                        configured.kafka(),
+                        configured.peer().onDisk(address.disk()),
+                        address)
+                .inZone(zoned ? zoneOf(place) : "");
+    }
+
+    /** Deals the machines over three zones. Each node learns its own when it next starts. */
+    void configureZones() {
+        zoned = true;
+    }
+
+    static String zoneOf(String machine) {
+        return "zone" + Integer.parseInt(machine.substring("machine".length())) % 3;
     }
 
     @Override

@@ -1,0 +1,125 @@
+package io.cleave.server.log.sim;
+
+import io.cleave.core.coordinator.state.CoordinatorSettings;
+import io.cleave.core.node.state.NodeSettings;
+import io.cleave.core.sim.Cluster;
+import io.cleave.core.sim.ClusterShape;
+import io.cleave.core.sim.Host;
+import io.cleave.core.sim.Operator;
+import io.cleave.core.sim.World;
+import io.cleave.core.table.Retention;
+import io.cleave.core.table.Table;
+import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.log.retention.CopyReport;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** One run: a cluster with records is given zones, loses one under traffic and splits, and gets it back with its disks or without. */
+final class ZoneLoss {
+    private static final long BOUND = 90 * World.SECOND;
+
+    private final World world;
+    private final RealLogs logs;
+    private final Cluster cluster;
+
+    ZoneLoss(long seed, @Nullable Consumer<String> trace) {
+        world = new World(seed, trace);
+        int nodes = world.random.nextInt(6, 10);
+        ClusterShape shape = new ClusterShape(
+                nodes,
+                world.random.nextInt(6, nodes + 1),
+                2,
+                nodes,
+                20,
+                Duration.ZERO,
+                new NodeSettings(Duration.ofMillis(1), 16 << 10, Duration.ofSeconds(3), 16),
+                new CoordinatorSettings(Duration.ofSeconds(1), Duration.ofSeconds(10), Duration.ofSeconds(30), nodes));
+        logs = RealLogs.underNewCluster(
+                world, shape, new Setup(Retention.DEFAULT, Duration.ofSeconds(5), 1 << 30, false));
+        cluster = logs.cluster;
+    }
+
+    void run() {
+        await("the ring is dealt out", cluster::isAtRest);
+        cluster.traffic.touchAll();
+        await("the first appends are acknowledged", cluster.traffic::isDrained);
+        logs.configureZones();
+        cluster.restartEverything();
+        cluster.audit.expectCalmFrom(Long.MAX_VALUE);
+        await("the old ledgers are spread", this::isSpread);
+
+        List<Machine> zone = machinesOf("zone" + world.random.nextInt(3));
+        loseUnderTraffic(zone);
+        cluster.settleAndReadBack();
+        await(
+                "ended ledgers have three copies in the two zones",
+                () -> report(ledger -> !ledger.isOpen()).shortLedgers() == 0);
+
+        boolean keptDisks = world.chance(0.5);
+        for (Machine machine : zone) {
+            if (!keptDisks) {
+                machine.beforeNextStart(() -> machine.disk = logs.newDisk());
+            }
+            machine.host.start();
+        }
+        await("the zone has its copies back", this::isSpread);
+        cluster.settleAndReadBack();
+    }
+
+    private void loseUnderTraffic(List<Machine> zone) {
+        cluster.traffic.start(100 * World.MS, 0);
+        Operator operator = new Operator(cluster, cluster.traffic.topics(), World.SECOND);
+        world.runFor(world.between(3 * World.SECOND, 5 * World.SECOND));
+        operator.stop();
+        await("the operator's drains and restarts are over", this::isSpread);
+        zone.forEach(machine -> machine.host.crash());
+        world.after(
+                3 * World.SECOND,
+                () -> world.require(
+                        zone.stream().noneMatch(this::ownsAnything), () -> "partitions still wait for the zone"));
+        world.runFor(4 * World.SECOND);
+    }
+
+    private boolean ownsAnything(Machine machine) {
+        return cluster.store.table().partitions().stream()
+                .anyMatch(partition -> partition.owner().node() == machine.host.id());
+    }
+
+    private List<Machine> machinesOf(String zone) {
+        return logs.machines().stream()
+                .filter(machine -> RealLogs.zoneOf(machine.host.machine()).equals(zone))
+                .toList();
+    }
+
+    private boolean isSpread() {
+        Table table = cluster.store.table();
+        return table.members().stream()
+                        .allMatch(member -> member.live()
+                                && !member.draining()
+                                && !member.info().zone().isEmpty())
+                && cluster.nodes.stream().allMatch(Host::isRunning)
+                && report(ledger -> true).problems().isEmpty()
+                && logs.audit.allLedgers().stream()
+                        .allMatch(ledger -> ledger.copies().size() == Ledger.COPIES
+                                && ledger.nodes().stream()
+                                                .map(table::zoneOf)
+                                                .distinct()
+                                                .count()
+                                        == Ledger.COPIES);
+    }
+
+    private CopyReport report(Predicate<Ledger> which) {
+        return CopyReport.of(logs.audit.allLedgers().stream().filter(which).toList(), cluster.store.table());
+    }
+
+    private void await(String what, BooleanSupplier condition) {
+        for (long end = world.now() + BOUND; !condition.getAsBoolean(); world.runFor(100 * World.MS)) {
+            world.require(
+                    world.now() < end, () -> "stuck: waited until %s, with %s".formatted(what, report(ledger -> true)));
+        }
+    }
+}
