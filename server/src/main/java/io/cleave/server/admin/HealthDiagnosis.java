@@ -52,6 +52,7 @@ final class HealthDiagnosis {
         name("node", withDisk(DiskUsage.Level.FULL), "disk full, so it takes no new copies" + DISK_REMEDY, problems);
         name("node", withDisk(DiskUsage.Level.LOW), "disk nearly full" + DISK_REMEDY, problems);
         overview.waitingFor().stream().limit(Overview.WAITS_NAMED).forEach(problems::add);
+        problems.addAll(overview.expiry().holdUps());
         name(
                 "node",
                 nodes(node -> !node.live() && !node.draining()),

@@ -22,12 +22,22 @@ public record Overview(
         List<String> waitingFor,
         Reasoning policy,
         List<FormatSupport> formats,
-        long falseSuspicions) {
+        long falseSuspicions,
+        Expiry expiry) {
     /** People are shown no more of {@code waitingFor} than this. */
     public static final int WAITS_NAMED = 8;
 
     /** What the policy made of the cluster when it last looked, and, oldest first, what it has done in this term. */
     public record Reasoning(List<String> reasons, List<Deed> deeds) {}
+
+    /**
+     * @param keptBytes about how many live bytes owners keep beyond their logs' lives, each counted once
+     * @param waitedMs for how long a round has been waiting for owners
+     * @param holdUps in plain words, what holds expiry back
+     */
+    public record Expiry(long keptBytes, long waitedMs, List<String> holdUps) {
+        public static final Expiry UNHINDERED = new Expiry(0, 0, List.of());
+    }
 
     public record Deed(long atMs, String what) {}
 

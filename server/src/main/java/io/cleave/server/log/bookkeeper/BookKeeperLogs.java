@@ -1,6 +1,7 @@
 package io.cleave.server.log.bookkeeper;
 
 import io.cleave.core.log.DiskUsage;
+import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.KnownStarts;
 import io.cleave.core.log.Logs;
 import io.cleave.core.table.Table;
@@ -157,6 +158,11 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
     }
 
     @Override
+    public CompletableFuture<Long> firstKeptAfresh(long logId) {
+        return starts.firstKeptAfresh(logId);
+    }
+
+    @Override
     public KnownStarts knownStarts() {
         return starts.known();
     }
@@ -173,7 +179,7 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
 
     @Override
     public CompletableFuture<ExpiryForecast> forecastExpiry(Duration age) {
-        return allLedgers().thenApply(all -> ExpiryForecast.of(all, tables.get().retention(), age));
+        return allLedgers().thenApply(all -> ExpiryForecast.of(all, tables.get().logRetention(), age));
     }
 
     /** Touches the memory that the log's tail will take, so that a first burst doesn't wait for it. */
@@ -192,6 +198,12 @@ public final class BookKeeperLogs implements Logs, CoordinatorLogs {
                 scheduler);
         started.start();
         retentionWorker = started;
+    }
+
+    @Override
+    public ExpiryWish expiryWish() {
+        RetentionWorker worker = retentionWorker;
+        return worker == null ? ExpiryWish.NONE : worker.wish();
     }
 
     public boolean expiryFails() {

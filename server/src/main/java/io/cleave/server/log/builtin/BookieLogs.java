@@ -2,6 +2,7 @@ package io.cleave.server.log.builtin;
 
 import com.google.common.collect.Sets;
 import io.cleave.core.log.DiskUsage;
+import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.KnownStarts;
 import io.cleave.core.log.Logs;
 import io.cleave.core.metrics.LatencyTotal;
@@ -185,6 +186,11 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     }
 
     @Override
+    public CompletableFuture<Long> firstKeptAfresh(long logId) {
+        return starts.firstKeptAfresh(logId);
+    }
+
+    @Override
     public KnownStarts knownStarts() {
         return starts.known();
     }
@@ -269,6 +275,12 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         retentionWorker = started;
     }
 
+    @Override
+    public ExpiryWish expiryWish() {
+        RetentionWorker worker = retentionWorker;
+        return worker == null ? ExpiryWish.NONE : worker.wish();
+    }
+
     public boolean expiryFails() {
         RetentionWorker worker = retentionWorker;
         return worker != null && worker.keepsFailing();
@@ -314,7 +326,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     @Override
     public CompletableFuture<ExpiryForecast> forecastExpiry(Duration age) {
-        return allLedgers().thenApply(all -> ExpiryForecast.of(all, tables.get().retention(), age));
+        return allLedgers().thenApply(all -> ExpiryForecast.of(all, tables.get().logRetention(), age));
     }
 
     @Override

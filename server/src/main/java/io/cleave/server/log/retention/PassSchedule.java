@@ -1,6 +1,7 @@
 package io.cleave.server.log.retention;
 
 import io.cleave.core.table.Retention;
+import io.cleave.core.table.Rounds;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ final class PassSchedule {
     private long recordBytes;
     private long leastBytesSincePass;
     private boolean wasFull;
+    private long releasedRound;
     private long passedAtNanos;
     private long pauseNanos = PAUSE_AFTER_START.toNanos();
 
@@ -50,6 +52,14 @@ final class PassSchedule {
             pauseNanos = Math.min(pauseNanos, PAUSE_AFTER_CHANGE.toNanos());
         }
         wasFull = full;
+    }
+
+    /** A disk that is short of room shouldn't wait for what a round has released. */
+    void noteRounds(Rounds rounds, boolean pressing) {
+        if (!rounds.isOpen() && rounds.number() != releasedRound) {
+            releasedRound = rounds.number();
+            pauseNanos = pressing ? Math.min(pauseNanos, PAUSE_AFTER_CHANGE.toNanos()) : pauseNanos;
+        }
     }
 
     /** The status reports passes that keep failing, so their end must show soon. */

@@ -1,6 +1,7 @@
 package io.cleave.server.log.retention;
 
 import io.cleave.core.log.DiskUsage;
+import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.time.Scheduler;
 import java.io.IOException;
@@ -30,6 +31,7 @@ public final class RetentionWorker implements AutoCloseable {
     private boolean failing;
     private long failingSinceNanos;
     private volatile boolean keepsFailing;
+    private volatile ExpiryWish wish = ExpiryWish.NONE;
 
     public RetentionWorker(
             Supplier<Table> tables, Supplier<DiskUsage> disk, Expirer expirer, Sweeper sweeper, Scheduler scheduler) {
@@ -50,6 +52,11 @@ public final class RetentionWorker implements AutoCloseable {
         return keepsFailing;
     }
 
+    /** Any thread may ask. */
+    public ExpiryWish wish() {
+        return wish;
+    }
+
     /** Waits, so that nothing is deleted once the bookie has let go of its folder. */
     @Override
     public void close() {
@@ -64,7 +71,10 @@ public final class RetentionWorker implements AutoCloseable {
         }
         DiskUsage usage = disk.get();
         schedule.noteDisk(table.retention(), usage.level() == DiskUsage.Level.FULL);
-        long waitNanos = schedule.nanosUntilDue(table.retention(), usage.recordBytes(), scheduler.nanos());
+        schedule.noteRounds(
+                table.rounds(),
+                usage.level() != DiskUsage.Level.OK || table.retention().isExceededBy(usage.recordBytes()));
+        long waitNanos = schedule.nanosUntilDue(table.logRetention(), usage.recordBytes(), scheduler.nanos());
         if (waitNanos > 0) {
             return Duration.ofNanos(Math.min(waitNanos, CHECK_INTERVAL.toNanos()));
         }
@@ -90,5 +100,6 @@ public final class RetentionWorker implements AutoCloseable {
             failingSinceNanos = failing ? failingSinceNanos : scheduler.nanos();
             failing = true;
         }
+        wish = expirer.wish(sweeper.wantedForSize());
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.server.log.retention;
 
+import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Table;
 import java.io.IOException;
 import java.util.List;
@@ -11,4 +12,9 @@ public interface Sweeper {
     /** Blocks. {@code logIds} are the logs that the store had at the start of this pass. */
     void sweep(Table table, List<Long> logIds)
             throws IOException, InterruptedException, ExecutionException, TimeoutException;
+
+    /** What the last sweep would have dropped for the size limit, had it been released. */
+    default LogCut wantedForSize() {
+        return LogCut.NONE;
+    }
 }

@@ -104,7 +104,7 @@ class LogStartsTest {
                 .join(first)
                 .join(Ledger.on(2, List.of(0, 1, 2)))
                 .switchFrom(first.startingAt(0).endingAt(10, place -> 10))
-                .dropBelow(entry, false);
+                .dropBelow(entry, false, Long.MAX_VALUE);
         return CompletableFuture.completedFuture(
                 Optional.of(new Znodes.Data(ChainFormats.CHAIN.encode(trimmed), (int) entry, entry)));
     }

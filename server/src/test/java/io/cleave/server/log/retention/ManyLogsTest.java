@@ -129,7 +129,7 @@ class ManyLogsTest {
     private void expireFirst(int logs) {
         for (long logId : logIds.subList(0, logs)) {
             cluster.chains
-                    .update(logId, chain -> chain.expire(ledger -> true, false))
+                    .update(logId, chain -> chain.expire(ledger -> true, false, Long.MAX_VALUE))
                     .join();
         }
     }

@@ -1,5 +1,7 @@
 package io.cleave.server.log.builtin.bookie;
 
+import static io.cleave.core.log.DiskUsage.MIN_FREE_BYTES;
+
 import io.cleave.core.log.DiskUsage;
 import java.util.function.LongSupplier;
 
@@ -16,15 +18,9 @@ import java.util.function.LongSupplier;
  * don't make a large disk look full.
  */
 public final class DiskSpace {
-    private static final long MIB = 1 << 20;
-    private static final long MIN_FREE_BYTES = 16 * MIB;
-    private static final long USUAL_MIN_RESERVE_BYTES = 1024 * MIB;
-    private static final long MAX_RESERVE_BYTES = 32 * 1024 * MIB;
-    private static final double RESERVED_SHARE = 0.05;
     private static final double WARNING_SHARE = 0.15;
 
     private final long totalBytes;
-    private final long minReserveBytes;
     private final LongSupplier freeBytes;
     private volatile long recordBytes;
     private volatile boolean full;
@@ -32,7 +28,6 @@ public final class DiskSpace {
     public DiskSpace(long totalBytes, LongSupplier freeBytes) {
         this.totalBytes = totalBytes;
         this.freeBytes = freeBytes;
-        minReserveBytes = Math.max(2 * MIN_FREE_BYTES, Math.min(USUAL_MIN_RESERVE_BYTES, totalBytes / 4));
     }
 
     public void setRecordBytes(long bytes) {
@@ -69,6 +64,6 @@ public final class DiskSpace {
     }
 
     private long reserveBytes(long free) {
-        return Math.max(minReserveBytes, Math.min(MAX_RESERVE_BYTES, (long) (RESERVED_SHARE * (recordBytes + free))));
+        return DiskUsage.reserveOf(totalBytes, recordBytes + free);
     }
 }
