@@ -15,7 +15,8 @@ final class CiWorkloads {
     static void assertKeepsEveryPromise(String name, Path folder) throws Exception {
         Path file = Path.of("../workloads/ci", name + ".yaml");
         Workload workload = Workload.read(file);
-        if (workload.events().stream().anyMatch(event -> event.action() instanceof Action.Slow)) {
+        if (!workload.cluster().zoneDelay().isZero()
+                || workload.events().stream().anyMatch(event -> event.action() instanceof Action.Slow)) {
             Needs.tunnels();
         } else if (RunningCluster.needsSandbox(workload)) {
             Needs.namespaces();
