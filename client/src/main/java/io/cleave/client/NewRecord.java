@@ -24,11 +24,11 @@ public record NewRecord(
     }
 
     /** A record without a value, which deletes its key from a compacted topic. */
-public static NewRecord tombstone(byte[] key) {
-return new NewRecord(key, null, List.of(), OptionalLong.empty(), 0);
-}
+    public static NewRecord tombstone(byte[] key) {
+        return new NewRecord(key, null, List.of(), OptionalLong.empty(), 0);
+    }
 
-public NewRecord withKey(byte @Nullable [] key) {
+    public NewRecord withKey(byte @Nullable [] key) {
         return new NewRecord(key, value, headers, timestamp, partition);
     }
 

@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
+
 /** Ways to combine futures that the JDK lacks. */
 public final class Futures {
     private Futures() {}
@@ -18,12 +19,15 @@ public final class Futures {
     }
 
     /** The same, with the results joined into one list. */
-    public static <I, R> CompletableFuture<List<R>> allJoined(List<I> inputs, Function<I, CompletableFuture<List<R>>> work) {
-        return all(inputs, work).thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+    public static <I, R> CompletableFuture<List<R>> allJoined(
+            List<I> inputs, Function<I, CompletableFuture<List<R>>> work) {
+        return all(inputs, work)
+                .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
     }
 
     /** Runs one step after another. All but the first begin as tasks of the executor, so the stack doesn't grow. */
-    public static CompletableFuture<Void> repeatWhile(BooleanSupplier more, Supplier<CompletableFuture<?>> step, Executor executor) {
+    public static CompletableFuture<Void> repeatWhile(
+            BooleanSupplier more, Supplier<CompletableFuture<?>> step, Executor executor) {
         CompletableFuture<Void> done = new CompletableFuture<>();
         new Runnable() {
             @Override

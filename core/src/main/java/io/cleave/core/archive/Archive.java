@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a kept partition's metadata says of its rewritten records. Segments serve the offsets before {@code archivedTo}, and
  * the partition's index serves the rest, which is its tail. A partition that has an archive, even an empty one, is secured:
@@ -20,7 +21,12 @@ import org.jspecify.annotations.Nullable;
  * @param needs the first entry that it uses of each log, so that a round can check it without a read
  */
 public record Archive(
-        long securedIn, long archivedTo, long appendedBefore, Cleaned cleaned, @Nullable Extent root, List<Need> needs) {
+        long securedIn,
+        long archivedTo,
+        long appendedBefore,
+        Cleaned cleaned,
+        @Nullable Extent root,
+        List<Need> needs) {
     private static final Archive EMPTY = new Archive(0, 0, 0, Cleaned.NOTHING, null, List.of());
     private static final int BASE_HEAP_BYTES = 240;
     private static final int HEAP_BYTES_PER_NEED = 40;
@@ -36,7 +42,9 @@ public record Archive(
         Map<Long, Long> firstEntries = new TreeMap<>();
         Stream.concat(Stream.ofNullable(root), segments.stream())
                 .forEach(each -> firstEntries.merge(each.position().logId(), each.firstEntry(), Math::min));
-        return firstEntries.entrySet().stream().map(each -> new Need(each.getKey(), each.getValue())).toList();
+        return firstEntries.entrySet().stream()
+                .map(each -> new Need(each.getKey(), each.getValue()))
+                .toList();
     }
 
     public static Archive read(ByteReader in) {
@@ -49,7 +57,13 @@ public record Archive(
         Cleaned cleaned = Cleaned.read(in);
         Need[] needs = new Need[in.count()];
         Arrays.setAll(needs, index -> new Need(in.varint(), in.varint()));
-        return new Archive(securedIn, archivedTo, appendedBefore, cleaned, needs.length == 0 ? null : Extent.read(in), List.of(needs));
+        return new Archive(
+                securedIn,
+                archivedTo,
+                appendedBefore,
+                cleaned,
+                needs.length == 0 ? null : Extent.read(in),
+                List.of(needs));
     }
 
     public void writeTo(ByteWriter out) {
@@ -72,16 +86,20 @@ public record Archive(
 
     /** Once all of them are before the partition's start. */
     public Archive withoutSegments() {
-        return root == null ? this : new Archive(securedIn, archivedTo, appendedBefore, Cleaned.NOTHING, null, List.of());
+        return root == null
+                ? this
+                : new Archive(securedIn, archivedTo, appendedBefore, Cleaned.NOTHING, null, List.of());
     }
 
     /** The size of the tail's batches from an offset on, if its records are all of one size. */
-public long tailBytesFrom(long offset, long end, long bytesAppended) {
-    long records = end - Math.max(offset, archivedTo);
-    return records <= 0 ? 0 : (long) Math.ceil((double) records / (end - archivedTo) * (bytesAppended - appendedBefore));
-}
+    public long tailBytesFrom(long offset, long end, long bytesAppended) {
+        long records = end - Math.max(offset, archivedTo);
+        return records <= 0
+                ? 0
+                : (long) Math.ceil((double) records / (end - archivedTo) * (bytesAppended - appendedBefore));
+    }
 
-public long bytes() {
+    public long bytes() {
         return root == null ? 0 : root.bytes();
     }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+
 /** Reads one partition's archive, from any of its extents down. */
 public record ArchiveReader<B>(LogReader logs, ArchiveRecords records, ArchiveRecords.BatchFactory<B> factory) {
     /** What a directory or a part of the catalogue lists. */
@@ -42,7 +43,11 @@ public record ArchiveReader<B>(LogReader logs, ArchiveRecords records, ArchiveRe
         if (needed.stream().allMatch(extent -> extent.level() == Extent.BLOCK)) {
             return CompletableFuture.completedFuture(needed);
         }
-        return Futures.allJoined(needed, extent -> extent.level() == Extent.BLOCK ? CompletableFuture.completedFuture(List.of(extent)) : partsOf(extent))
+        return Futures.allJoined(
+                        needed,
+                        extent -> extent.level() == Extent.BLOCK
+                                ? CompletableFuture.completedFuture(List.of(extent))
+                                : partsOf(extent))
                 .thenCompose(parts -> blocksFrom(parts, offset, maxBytes));
     }
 
@@ -56,7 +61,9 @@ public record ArchiveReader<B>(LogReader logs, ArchiveRecords records, ArchiveRe
                         ? CompletableFuture.completedFuture(Optional.of(extent))
                         : partsOf(extent)
                                 .thenCompose(parts -> firstBlockStamped(parts, offset, timestamp))
-                                .thenCompose(found -> found.isPresent() ? CompletableFuture.completedFuture(found) : firstBlockStamped(later, offset, timestamp));
+                                .thenCompose(found -> found.isPresent()
+                                        ? CompletableFuture.completedFuture(found)
+                                        : firstBlockStamped(later, offset, timestamp));
             }
         }
         return CompletableFuture.completedFuture(Optional.empty());

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.CRC32C;
+
 /**
  * The bodies of one partition's blocks, directories and catalogue. Each names the partition and ends in a checksum, so that
  * it could also be kept outside a log.

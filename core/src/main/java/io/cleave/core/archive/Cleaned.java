@@ -2,6 +2,7 @@ package io.cleave.core.archive;
 
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
+
 /**
  * How far compaction has come.
  *
@@ -20,11 +21,16 @@ public record Cleaned(long to, long thinnedTo, long dirtyBytes, long firstTombst
     }
 
     void writeTo(ByteWriter out) {
-        out.varint(to).varint(thinnedTo).varint(dirtyBytes).signedVarint(firstTombstone).signedVarint(lastTombstone);
+        out.varint(to)
+                .varint(thinnedTo)
+                .varint(dirtyBytes)
+                .signedVarint(firstTombstone)
+                .signedVarint(lastTombstone);
     }
 
     /** After a rewrite that hasn't finished a pass. */
-public Cleaned unfinished(long filteredTo, long bytes) { return new Cleaned(to, Math.max(thinnedTo, filteredTo), bytes, firstTombstone, lastTombstone);
+    public Cleaned unfinished(long filteredTo, long bytes) {
+        return new Cleaned(to, Math.max(thinnedTo, filteredTo), bytes, firstTombstone, lastTombstone);
     }
 
     public boolean hasTombstoneBefore(long offset) {

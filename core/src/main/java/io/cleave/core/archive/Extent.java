@@ -5,6 +5,7 @@ import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.log.RecordPosition;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
+
 /**
  * Leads to a run of an archive's batches.
  *
@@ -44,7 +45,10 @@ public record Extent(int level, RecordPosition position, long firstEntry, long e
 
     void writeTo(ByteWriter out) {
         out.int8(level).varint(position.logId()).varint(position.entry()).varint(position.at());
-        out.varint(position.entry() - firstEntry).varint(end).signedVarint(maxTimestamp).varint(bytes);
+        out.varint(position.entry() - firstEntry)
+                .varint(end)
+                .signedVarint(maxTimestamp)
+                .varint(bytes);
     }
 
     boolean isSegment() {

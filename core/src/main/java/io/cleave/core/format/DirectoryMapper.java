@@ -357,7 +357,7 @@ final class DirectoryMapper {
             case NOT_OWNER -> DirectoryProto.Outcome.OUTCOME_NOT_OWNER;
             case DISK_FULL -> DirectoryProto.Outcome.OUTCOME_DISK_FULL;
             case KEY_MISSING -> DirectoryProto.Outcome.OUTCOME_KEY_MISSING;
-case TOO_LARGE -> DirectoryProto.Outcome.OUTCOME_TOO_LARGE;
+            case TOO_LARGE -> DirectoryProto.Outcome.OUTCOME_TOO_LARGE;
             case TOPIC_QUOTA_EXCEEDED -> DirectoryProto.Outcome.OUTCOME_TOPIC_QUOTA_EXCEEDED;
             case LATE -> DirectoryProto.Outcome.OUTCOME_LATE;
             case UNKNOWN -> DirectoryProto.Outcome.OUTCOME_UNKNOWN;
@@ -382,7 +382,7 @@ case TOO_LARGE -> DirectoryProto.Outcome.OUTCOME_TOO_LARGE;
             case OUTCOME_NOT_OWNER -> Outcome.NOT_OWNER;
             case OUTCOME_DISK_FULL -> Outcome.DISK_FULL;
             case OUTCOME_KEY_MISSING -> Outcome.KEY_MISSING;
-case OUTCOME_TOO_LARGE -> Outcome.TOO_LARGE;
+            case OUTCOME_TOO_LARGE -> Outcome.TOO_LARGE;
             case OUTCOME_TOPIC_QUOTA_EXCEEDED -> Outcome.TOPIC_QUOTA_EXCEEDED;
             case OUTCOME_LATE -> Outcome.LATE;
             case OUTCOME_UNKNOWN -> Outcome.UNKNOWN;

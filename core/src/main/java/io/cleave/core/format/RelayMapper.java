@@ -1,6 +1,5 @@
 package io.cleave.core.format;
 
-import java.util.BitSet;
 import static io.cleave.core.format.Format.map;
 
 import com.google.protobuf.UnsafeByteOperations;
@@ -15,6 +14,7 @@ import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -48,7 +48,8 @@ final class RelayMapper {
             bytes += Append.bytesOf(request.appends())
                     + USUAL_OVERHEAD_BYTES * request.appends().size();
         }
-BitSet keyed = new BitSet(0); int place = 0;
+        BitSet keyed = new BitSet(0);
+        int place = 0;
         ByteWriter out = new ByteWriter(bytes);
         var proto = RelayProto.RelayedRequests.newBuilder();
         boolean namesOlderRoutes = false;
@@ -56,13 +57,16 @@ BitSet keyed = new BitSet(0); int place = 0;
             pack(request, out);
             proto.addRouteVersions(request.routeVersion());
             namesOlderRoutes |= request.routeVersion() != request.ringVersion();
-for (Append append : request.appends()) { keyed.set(place++, append.hasKeys()); }
+            for (Append append : request.appends()) {
+                keyed.set(place++, append.hasKeys());
+            }
         }
         return (namesOlderRoutes ? proto : proto.clearRouteVersions())
                 .setSender(message.sender())
                 .setSequence(message.sequence())
                 .setRequests(UnsafeByteOperations.unsafeWrap(out.view()))
-                .setChecksum(checksumOf(out.view())).setKeyed(UnsafeByteOperations.unsafeWrap(keyed.toByteArray()))
+                .setChecksum(checksumOf(out.view()))
+                .setKeyed(UnsafeByteOperations.unsafeWrap(keyed.toByteArray()))
                 .build();
     }
 
@@ -77,9 +81,10 @@ for (Append append : request.appends()) { keyed.set(place++, append.hasKeys()); 
             requests.add(unpack(in, packed, place < proto.getRouteVersionsCount() ? proto.getRouteVersions(place) : 0));
         }
         BitSet keyed = BitSet.valueOf(proto.getKeyed().asReadOnlyByteBuffer());
-int[] place = {0};
-requests.forEach(request -> request.appends().replaceAll(append -> keyed.get(place[0]++) ? append.withKeys() : append));
-return new Relayed.Requests(proto.getSender(), proto.getSequence(), requests);
+        int[] place = {0};
+        requests.forEach(
+                request -> request.appends().replaceAll(append -> keyed.get(place[0]++) ? append.withKeys() : append));
+        return new Relayed.Requests(proto.getSender(), proto.getSequence(), requests);
     }
 
     private static int checksumOf(ByteBuffer bytes) {

@@ -1,11 +1,11 @@
 package io.cleave.core.node;
 
-import io.cleave.core.node.keep.Keeper;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.node.handover.HandoverDestination;
 import io.cleave.core.node.handover.HandoverSource;
+import io.cleave.core.node.keep.Keeper;
 import io.cleave.core.node.recovery.Checkpointer;
 import io.cleave.core.node.recovery.LogFollower;
 import io.cleave.core.node.recovery.ReplayCache;
@@ -27,7 +27,6 @@ import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
-import io.cleave.core.protocol.Sweep;
 import io.cleave.core.quota.TopicQuotas;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
@@ -56,7 +55,7 @@ public final class Owner implements Logs.Listener {
     private final NodeEnvironment environment;
     private final NodeSettings settings;
     private final Checkpointer checkpointer;
-private final Keeper keeper;
+    private final Keeper keeper;
     private final AppendLatencies latencies;
     private final HandoverSource source;
     private final ReplayCache replayCache;
@@ -88,8 +87,8 @@ private final Keeper keeper;
         groups = new GroupRequestHandler(state, environment, settings.memory(), waiting, checkpointer::cutEntry);
         trimmer = new TopicTrimmer(state, handler, store, ordering, environment.clock());
         keeper = new Keeper(state, environment, settings, store, trimmer);
-sweeps = new SweepReporter(state, environment, keeper::report);
-names = new NameScanner(state, environment, 4 * settings.chunkTopics());
+        sweeps = new SweepReporter(state, environment, keeper::report);
+        names = new NameScanner(state, environment, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
         replayCache = new ReplayCache(environment, this::rangesToReplay);
         follower = new LogFollower(state, environment, replayCache);
@@ -108,7 +107,7 @@ names = new NameScanner(state, environment, 4 * settings.chunkTopics());
         paceCheckpoints();
         destination.tableChanged();
         source.tableChanged();
-keeper.tableChanged();
+        keeper.tableChanged();
         quotas.tableChanged(table);
         handler.reconsiderHeld();
     }
@@ -264,7 +263,6 @@ keeper.tableChanged();
                         ? retention.longestGrain()
                         : Collections.min(List.of(settings.checkpointAge(), retention.grain())));
     }
-
 
     private int milestones() {
         return destination.milestones() + (state.log.hasTakenAWrite() ? 1 : 0);

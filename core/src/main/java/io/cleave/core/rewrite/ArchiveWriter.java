@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+
 /** Packs batches into blocks and blocks into segments, and lists the segments. Its caller awaits each call before the next. */
 final class ArchiveWriter {
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
@@ -20,8 +21,9 @@ final class ArchiveWriter {
     private final ArchiveRecords records;
     private final RewriteSite site;
     private final List<Extent> segments = new ArrayList<>();
-    private final List<Extent> blocks = new ArrayList<>();
+    private final List<CompletableFuture<Extent>> blocks = new ArrayList<>();
     private ByteWriter block;
+    private int blockBatches;
     private long blockBytes;
     private long blockTimestamp = Long.MIN_VALUE;
     private long segmentBytes;
@@ -61,17 +63,26 @@ final class ArchiveWriter {
         });
     }
 
+    /** It completes when the blocks that the batches have filled are in the log. */
     CompletableFuture<Void> add(List<StoredBatch> batches) {
         Queue<StoredBatch> left = new ArrayDeque<>(batches);
-        return Futures.repeatWhile(() -> !fillBlock(left), () -> segmentBytes >= site.limits().segmentBytes() ? closeSegment() : closeBlock(), site.worker());
+        return Futures.repeatWhile(() -> !fillSegment(left), this::closeSegment, site.worker())
+                .thenCompose(
+                        filled -> blocks.isEmpty() ? DONE : CompletableFuture.allOf(blocks.get(blocks.size() - 1)));
     }
 
     CompletableFuture<Void> closeSegment() {
-        return segmentBytes == 0 ? DONE : closeBlock().thenCompose(closed -> list(blocks, Extent.DIRECTORY)).thenAccept(segment -> {
-            segments.add(segment);
-            blocks.clear();
-            segmentBytes = 0;
-        });
+        if (blockBatches == 0) {
+            return DONE;
+        }
+        closeBlock();
+        return Futures.all(blocks, written -> written)
+                .thenCompose(all -> list(all, Extent.DIRECTORY))
+                .thenAccept(segment -> {
+                    segments.add(segment);
+                    blocks.clear();
+                    segmentBytes = 0;
+                });
     }
 
     /** Writes a catalogue of the segments if there are several, and gives the archive's root. */
@@ -91,11 +102,16 @@ final class ArchiveWriter {
     }
 
     /** Says whether all of them went in. */
-    private boolean fillBlock(Queue<StoredBatch> batches) {
-        while (!batches.isEmpty() && (blockBytes == 0 || blockBytes + batches.element().batch().length <= site.limits().blockBytes())) {
+    private boolean fillSegment(Queue<StoredBatch> batches) {
+        while (!batches.isEmpty() && segmentBytes < site.limits().segmentBytes()) {
             StoredBatch batch = batches.remove();
             Invariant.check(batch.offset() >= end, "a rewrite's batches are out of order");
+            if (blockBatches > 0
+                    && blockBytes + batch.batch().length > site.limits().blockBytes()) {
+                closeBlock();
+            }
             ArchiveRecords.addBatch(block, batch.offset(), batch.records(), batch.batch());
+            blockBatches++;
             blockBytes += batch.batch().length;
             segmentBytes += batch.batch().length;
             bytesAdded += batch.batch().length;
@@ -105,13 +121,17 @@ final class ArchiveWriter {
         return batches.isEmpty();
     }
 
-    private CompletableFuture<Void> closeBlock() {
-        return blockBytes == 0 ? DONE : site.write(RecordKind.BLOCK, ArchiveRecords.finish(block)).thenAccept(position -> {
-            blocks.add(new Extent(Extent.BLOCK, position, position.entry(), end, blockTimestamp, blockBytes));
-            block = records.begin();
-            blockBytes = 0;
-            blockTimestamp = Long.MIN_VALUE;
-        });
+    private void closeBlock() {
+        long blockEnd = end;
+        long timestamp = blockTimestamp;
+        long bytes = blockBytes;
+        blocks.add(site.write(RecordKind.BLOCK, ArchiveRecords.finish(block))
+                .thenApply(
+                        position -> new Extent(Extent.BLOCK, position, position.entry(), blockEnd, timestamp, bytes)));
+        block = records.begin();
+        blockBatches = 0;
+        blockBytes = 0;
+        blockTimestamp = Long.MIN_VALUE;
     }
 
     private CompletableFuture<Extent> list(List<Extent> parts, int level) {
@@ -119,6 +139,7 @@ final class ArchiveWriter {
     }
 
     private CompletableFuture<Extent> writeList(List<Extent> parts, int level) {
-        return site.write(RecordKind.EXTENTS, records.listOf(parts)).thenApply(position -> Extent.over(parts, level, position));
+        return site.write(RecordKind.EXTENTS, records.listOf(parts))
+                .thenApply(position -> Extent.over(parts, level, position));
     }
 }

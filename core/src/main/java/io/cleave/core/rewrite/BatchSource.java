@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+
 /**
  * Reads a partition's batches for a rewrite, a little at a time. A read that fails ends the rewrite, unless the records are
  * known to be lost: an operator has given up their disks, or they had expired before a restore brought their pointers back.
@@ -39,14 +40,14 @@ final class BatchSource {
     private final RewriteSite site;
     private final ArchiveReader<StoredBatch> archive;
     private final boolean isRestored;
-private final boolean isCompacted;
+    private final boolean isCompacted;
     private final Map<Long, Chunk> remembered = new HashMap<>();
     private volatile boolean hasWrittenOff;
 
     BatchSource(RewritePlan plan, RewriteSite site) {
         this.site = site;
         view = plan.view();
-isCompacted = plan.isCompacted();
+        isCompacted = plan.isCompacted();
         archive = view.archiveIn(site.logs());
         isRestored = plan.standing() == RewritePlan.Standing.RESTORED;
     }
@@ -61,7 +62,9 @@ isCompacted = plan.isCompacted();
         return root == null
                 ? CompletableFuture.completedFuture(List.of())
                 : unlessLost(archive.segmentsOf(root), view.deletedBefore(), root.end())
-                        .thenApply(all -> all.stream().filter(segment -> segment.end() > view.deletedBefore()).toList());
+                        .thenApply(all -> all.stream()
+                                .filter(segment -> segment.end() > view.deletedBefore())
+                                .toList());
     }
 
     /** Goes through the segments and then the tail, for as long as the offset that comes next is wanted. */
@@ -81,24 +84,35 @@ isCompacted = plan.isCompacted();
 
     CompletableFuture<Void> readSegment(Extent segment, long from, LongPredicate isWanted, Sink sink) {
         return unlessLost(archive.blocksFrom(List.of(segment), from, Long.MAX_VALUE), from, segment.end())
-                .thenComposeAsync(blocks -> {
-                    Queue<Extent> left = new ArrayDeque<>(blocks);
-                    return read(from, next -> !left.isEmpty() && isWanted.test(next), next -> nextOf(left, next), sink);
-                }, site.worker());
+                .thenComposeAsync(
+                        blocks -> {
+                            Queue<Extent> left = new ArrayDeque<>(blocks);
+                            return read(
+                                    from,
+                                    next -> !left.isEmpty() && isWanted.test(next),
+                                    next -> nextOf(left, next),
+                                    sink);
+                        },
+                        site.worker());
     }
 
     CompletableFuture<Void> readTail(long from, LongPredicate isWanted, Sink sink) {
         return read(from, next -> next < view.end() && isWanted.test(next), this::tailFrom, sink);
     }
 
-    private CompletableFuture<Void> read(long from, LongPredicate hasMore, LongFunction<CompletableFuture<Chunk>> chunkFrom, Sink sink) {
+    private CompletableFuture<Void> read(
+            long from, LongPredicate hasMore, LongFunction<CompletableFuture<Chunk>> chunkFrom, Sink sink) {
         long[] next = {from};
         return Futures.repeatWhile(
                 () -> hasMore.test(next[0]),
-                () -> chunkFrom.apply(next[0]).thenComposeAsync(chunk -> {
-                    next[0] = chunk.end();
-                    return sink.take(chunk);
-                }, site.worker()),
+                () -> chunkFrom
+                        .apply(next[0])
+                        .thenComposeAsync(
+                                chunk -> {
+                                    next[0] = chunk.end();
+                                    return sink.take(chunk);
+                                },
+                                site.worker()),
                 site.worker());
     }
 
@@ -120,13 +134,17 @@ isCompacted = plan.isCompacted();
         if (known != null) {
             return CompletableFuture.completedFuture(known);
         }
-        CompletableFuture<Chunk> read = ifLost(tailFrom(offset, site.limits().readBytes()), () -> ifLost(tailFrom(offset, 1), () -> skipLossAt(offset)));
-        return read.thenApplyAsync(chunk -> {
-            if (remembered.size() < READS_REMEMBERED) {
-                remembered.put(offset, chunk);
-            }
-            return chunk;
-        }, site.worker());
+        CompletableFuture<Chunk> read = ifLost(
+                tailFrom(offset, site.limits().readBytes()),
+                () -> ifLost(tailFrom(offset, 1), () -> skipLossAt(offset)));
+        return read.thenApplyAsync(
+                chunk -> {
+                    if (remembered.size() < READS_REMEMBERED) {
+                        remembered.put(offset, chunk);
+                    }
+                    return chunk;
+                },
+                site.worker());
     }
 
     /** The tail has no gaps, so a read that leaves one mustn't become an archive without those records. */
@@ -143,7 +161,8 @@ isCompacted = plan.isCompacted();
     }
 
     private CompletableFuture<Chunk> skipLossAt(long offset) {
-        return view.endOfLoss(site.logs(), offset, this::isLoss).thenApply(end -> new Chunk(writeOff(offset, end), end));
+        return view.endOfLoss(site.logs(), offset, this::isLoss)
+                .thenApply(end -> new Chunk(writeOff(offset, end), end));
     }
 
     private <T> CompletableFuture<List<T>> unlessLost(CompletableFuture<List<T>> read, long from, long to) {
@@ -151,7 +170,8 @@ isCompacted = plan.isCompacted();
     }
 
     private <T> CompletableFuture<T> ifLost(CompletableFuture<T> read, Supplier<CompletableFuture<T>> instead) {
-        return read.exceptionallyCompose(failure -> isLoss(failure) ? instead.get() : CompletableFuture.failedFuture(failure));
+        return read.exceptionallyCompose(
+                failure -> isLoss(failure) ? instead.get() : CompletableFuture.failedFuture(failure));
     }
 
     private boolean isLoss(Throwable failure) {
@@ -160,9 +180,9 @@ isCompacted = plan.isCompacted();
 
     private <T> List<T> writeOff(long from, long to) {
         if (isCompacted) {
-throw new IllegalStateException("it has lost its records at the offsets %d to %d".formatted(from, to - 1));
-}
-hasWrittenOff = true;
+            throw new IllegalStateException("it has lost its records at the offsets %d to %d".formatted(from, to - 1));
+        }
+        hasWrittenOff = true;
         site.writtenOff(from, to);
         return List.of();
     }

@@ -1,7 +1,6 @@
 package io.cleave.core.rewrite;
 
 import io.cleave.core.Futures;
-import io.cleave.core.Invariant;
 import io.cleave.core.archive.Cleaned;
 import io.cleave.core.archive.Extent;
 import io.cleave.core.topic.BatchFormat;
@@ -11,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+
 /**
  * One pass of compaction. It first {@linkplain #survey surveys} the new records for each key's latest offset, and then
  * {@linkplain #filter filters} every batch from the start, oldest first.
@@ -60,17 +60,19 @@ final class Compaction {
     }
 
     CompletableFuture<Void> survey(List<Extent> segments) {
-        return mapKeys(segments).thenCompose(mapped -> Futures.repeatWhile(
-                () -> surveyedTo < pass.to() && markings < MAX_MARKINGS && place <= maxMarks() ,
-                () -> mark(segments).thenCompose(marked -> mapFurtherKeys(segments)),
-site.worker())).thenRun(() -> place = 0);
+        return mapKeys(segments)
+                .thenCompose(mapped -> Futures.repeatWhile(
+                        () -> surveyedTo < pass.to() && markings < MAX_MARKINGS && place <= maxMarks(),
+                        () -> mark(segments).thenCompose(marked -> mapFurtherKeys(segments)),
+                        site.worker()))
+                .thenRun(() -> place = 0);
     }
 
     Optional<StoredBatch> filter(StoredBatch batch) {
         if (batch.offset() >= surveyedTo) {
             return Optional.of(batch);
         }
-        
+
         Optional<StoredBatch> left;
         try {
             left = site.format().filter(batch, this::stays);
@@ -79,7 +81,9 @@ site.worker())).thenRun(() -> place = 0);
             left = Optional.of(batch);
         }
         // It is empty only if it stands for a last record that was lost.
-        left = left.isEmpty() && batch.end() == view.end() ? Optional.of(site.format().empty(view.end() - 1)) : left;
+        left = left.isEmpty() && batch.end() == view.end()
+                ? Optional.of(site.format().empty(view.end() - 1))
+                : left;
         cleanBytes += left.map(each -> each.batch().length).orElse(0);
         return left;
     }
@@ -87,7 +91,12 @@ site.worker())).thenRun(() -> place = 0);
     /** An incomplete pass may have left values that a tombstone hides, so no further tombstone may begin to age. */
     Cleaned result(long archivedBytes) {
         long to = isIncomplete ? view.archive().cleaned().to() : surveyedTo;
-        return new Cleaned(to, Math.max(surveyedTo, view.archive().cleaned().thinnedTo()), Math.max(0, archivedBytes - cleanBytes), firstTombstone, lastTombstone);
+        return new Cleaned(
+                to,
+                Math.max(surveyedTo, view.archive().cleaned().thinnedTo()),
+                Math.max(0, archivedBytes - cleanBytes),
+                firstTombstone,
+                lastTombstone);
     }
 
     private CompletableFuture<Void> mapKeys(List<Extent> segments) {
@@ -126,7 +135,7 @@ site.worker())).thenRun(() -> place = 0);
 
     /** The keys may be forgotten only if the marks say all that they do. */
     private CompletableFuture<Void> mapFurtherKeys(List<Extent> segments) {
-        
+
         if (place > maxMarks()) {
             return DONE;
         }
@@ -161,6 +170,7 @@ site.worker())).thenRun(() -> place = 0);
     }
 
     private long maxMarks() {
-        return Math.min(Integer.MAX_VALUE, (long) MAX_MARKS_PER_KEY * site.limits().maxKeys());
+        return Math.min(
+                Integer.MAX_VALUE, (long) MAX_MARKS_PER_KEY * site.limits().maxKeys());
     }
 }

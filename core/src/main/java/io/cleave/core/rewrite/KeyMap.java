@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+
 /** The latest offset of each key. It knows a key by 128 bits of a salted SHA-256, so no writer can make two collide. */
 final class KeyMap {
     /** At worst, which is while it grows. */

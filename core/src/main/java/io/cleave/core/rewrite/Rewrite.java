@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Carries out one {@link RewritePlan}. It goes through a partition's segments and then its tail, copies those that must
  * move or be compacted, and publishes an archive that lists the copies in their place. Only publishing changes anything,
@@ -73,7 +74,9 @@ public final class Rewrite {
                         ? view.tailStartUnder(site.logs(), site::firstKept).thenAccept(found -> start = found)
                         : DONE,
                 view.tailStartUnder(site.logs(), this::cutOf).thenAccept(found -> tailMovesTo = found),
-                Futures.all(view.archive().needs(), need -> cutOf(need.logId()).thenAccept(cut -> cuts.put(need.logId(), cut))),
+                Futures.all(
+                        view.archive().needs(),
+                        need -> cutOf(need.logId()).thenAccept(cut -> cuts.put(need.logId(), cut))),
                 source.segments().thenAccept(ahead::addAll));
     }
 
@@ -94,7 +97,8 @@ public final class Rewrite {
         if (!isToBeCopied(segment)) {
             return writer.keep(segment);
         }
-        return source.readSegment(segment, Math.max(start, writer.end()), next -> true, this::copy).thenCompose(copied -> publishIfDue());
+        return source.readSegment(segment, Math.max(start, writer.end()), next -> true, this::copy)
+                .thenCompose(copied -> publishIfDue());
     }
 
     private boolean isToBeCopied(Extent segment) {
@@ -119,7 +123,12 @@ public final class Rewrite {
 
     private CompletableFuture<Void> copy(BatchSource.Chunk chunk) {
         Compaction pass = compaction;
-        return writer.add(pass == null ? chunk.batches() : chunk.batches().stream().flatMap(batch -> pass.filter(batch).stream()).toList());
+        return writer.add(
+                pass == null
+                        ? chunk.batches()
+                        : chunk.batches().stream()
+                                .flatMap(batch -> pass.filter(batch).stream())
+                                .toList());
     }
 
     /** Readers would otherwise wait for ever for a last record that has been written off. */
@@ -131,25 +140,33 @@ public final class Rewrite {
 
     /** An archive says that its partition is secured, which one that is being secured is only at the end. */
     private CompletableFuture<Void> publishIfDue() {
-        boolean due = writer.bytesAdded() - bytesPublished >= (long) SEGMENTS_PER_PUBLICATION * site.limits().segmentBytes();
-        return due && plan.standing() == RewritePlan.Standing.SECURED && !source.hasWrittenOff() ? publish(false) : DONE;
+        boolean due = writer.bytesAdded() - bytesPublished
+                >= (long) SEGMENTS_PER_PUBLICATION * site.limits().segmentBytes();
+        return due && plan.standing() == RewritePlan.Standing.SECURED && !source.hasWrittenOff()
+                ? publish(false)
+                : DONE;
     }
 
     private CompletableFuture<Void> publish(boolean isFinished) {
         bytesPublished = writer.bytesAdded();
         return writer.closeSegment().thenCompose(closed -> {
-            List<Extent> all = Stream.concat(writer.segments().stream(), ahead.stream()).toList();
-            List<Extent> segments = isFinished && plan.pass() != null ? trimmedTo(plan.pass().maxBytes(), all) : all;
+            List<Extent> all =
+                    Stream.concat(writer.segments().stream(), ahead.stream()).toList();
+            List<Extent> segments =
+                    isFinished && plan.pass() != null ? trimmedTo(plan.pass().maxBytes(), all) : all;
             return segments.isEmpty()
                     ? site.publish(archiveOf(null, segments, isFinished), start)
-                    : writer.rootOver(segments).thenCompose(root -> site.publish(archiveOf(root, segments, isFinished), start));
+                    : writer.rootOver(segments)
+                            .thenCompose(root -> site.publish(archiveOf(root, segments, isFinished), start));
         });
     }
 
     /** Moves the start past the oldest segments, for as long as the others have that many bytes without them. */
     private List<Extent> trimmedTo(long maxBytes, List<Extent> segments) {
         int first = 0;
-        for (long bytes = Extent.bytesOf(segments); first < segments.size() && bytes - segments.get(first).bytes() >= maxBytes; first++) {
+        for (long bytes = Extent.bytesOf(segments);
+                first < segments.size() && bytes - segments.get(first).bytes() >= maxBytes;
+                first++) {
             bytes -= segments.get(first).bytes();
             start = segments.get(first).end();
         }
@@ -166,7 +183,11 @@ public final class Rewrite {
                 plan.tableEpoch(),
                 archivedTo,
                 view.bytesAppended() - view.tailBytesFrom(archivedTo),
-                isFinished && compaction != null ? compaction.result(bytes) : before.unfinished(compaction == null ? 0 : compaction.end(), Math.min(bytes, before.dirtyBytes() + bytesFromTail)),
+                isFinished && compaction != null
+                        ? compaction.result(bytes)
+                        : before.unfinished(
+                                compaction == null ? 0 : compaction.end(),
+                                Math.min(bytes, before.dirtyBytes() + bytesFromTail)),
                 root,
                 Archive.needsOf(root, segments));
     }

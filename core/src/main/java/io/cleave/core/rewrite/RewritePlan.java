@@ -1,17 +1,24 @@
 package io.cleave.core.rewrite;
 
 import io.cleave.core.archive.Archive;
-import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.KeptView;
+import io.cleave.core.topic.Topic;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What one rewrite is to do.
  *
  * @param cut by log id, the first entry that stays. Whatever lies before it is moved
  * @param pass null unless the records are to be compacted
  */
-public record RewritePlan(KeptView view, Standing standing, long tableEpoch, LongUnaryOperator cut, boolean isCompacted, @Nullable Pass pass) {
+public record RewritePlan(
+        KeptView view,
+        Standing standing,
+        long tableEpoch,
+        LongUnaryOperator cut,
+        boolean isCompacted,
+        @Nullable Pass pass) {
     /** What a read of one batch holds while it is under way. This also bounds how many reads there are. */
     private static final int HEAP_BYTES_PER_READ = 32 << 10;
 
@@ -25,11 +32,11 @@ public record RewritePlan(KeptView view, Standing standing, long tableEpoch, Lon
         /** It was secured before a restore, so its pointers may lead to entries that have gone.  */
         RESTORED;
 
-public static Standing of(Topic topic, long tableEpoch) {
-Archive archive = topic.archive();
-return archive == null ? NEW : archive.securedIn() >= tableEpoch ? SECURED : RESTORED;
-}
-}
+        public static Standing of(Topic topic, long tableEpoch) {
+            Archive archive = topic.archive();
+            return archive == null ? NEW : archive.securedIn() >= tableEpoch ? SECURED : RESTORED;
+        }
+    }
 
     /**
      * @param to records from this offset on are too young to be compacted, or to replace others
@@ -40,9 +47,17 @@ return archive == null ? NEW : archive.securedIn() >= tableEpoch ? SECURED : RES
 
     /** About the most that it will hold. Two of the largest fit into the node's memory for rewrites. */
     public long heapBytes(RewriteLimits limits) {
-        long keys = pass == null ? 0 : Math.min(limits.maxKeys(), Math.max(0, pass.to() - view.archive().cleaned().to()));
-        long batches = Math.min(view.estimatedBytesFrom(view.deletedBefore()), (BatchSource.READS_REMEMBERED + 2L) * limits.readBytes());
+        long keys = pass == null
+                ? 0
+                : Math.min(
+                        limits.maxKeys(),
+                        Math.max(0, pass.to() - view.archive().cleaned().to()));
+        long batches = Math.min(
+                view.estimatedBytesFrom(view.deletedBefore()),
+                (BatchSource.READS_REMEMBERED + 2L) * limits.readBytes());
         long reads = Math.min(view.end() - view.tailStart(), MAX_READS_AT_ONCE);
-        return Math.min(limits.memoryBytes() / 2, LEAST_HEAP_BYTES + keys * KeyMap.HEAP_BYTES_PER_KEY + batches + reads * HEAP_BYTES_PER_READ);
+        return Math.min(
+                limits.memoryBytes() / 2,
+                LEAST_HEAP_BYTES + keys * KeyMap.HEAP_BYTES_PER_KEY + batches + reads * HEAP_BYTES_PER_READ);
     }
 }

@@ -7,6 +7,7 @@ import io.cleave.core.log.RecordPosition;
 import io.cleave.core.topic.BatchFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+
 /** What a {@link Rewrite} needs of the partition's owner. Any thread may call it, and its futures complete as tasks of {@link #worker}. */
 public interface RewriteSite {
     LogReader logs();

@@ -14,8 +14,8 @@ public final class ItemFlags {
     /** One of a topic's several partitions. */
     public static final int PARTITIONED = 0x0004;
 
-/** A kept topic. */
-public static final int HAS_ARCHIVE = 0x0008;
+    /** A kept topic. */
+    public static final int HAS_ARCHIVE = 0x0008;
 
     /** A topic with settings, or with a start that has been moved. */
     public static final int HAS_SETTINGS = 0x0040;
@@ -23,8 +23,8 @@ public static final int HAS_ARCHIVE = 0x0008;
     /** An item with a record of who has lately asked for changes to it. */
     public static final int HAS_CHANGES = 0x0100;
 
-/** A topic that counts towards compaction or towards its {@code retention.bytes}. */
-public static final int HAS_COUNTERS = 0x0200;
+    /** A topic that counts towards compaction or towards its {@code retention.bytes}. */
+    public static final int HAS_COUNTERS = 0x0200;
 
     /** One of several partitions that knows how many its topic has. */
     public static final int HAS_COUNT = 0x0400;

@@ -27,7 +27,8 @@ public record Append(
         int records,
         long maxTimestamp,
         int digest,
-        boolean resumes, boolean hasKeys,
+        boolean resumes,
+        boolean hasKeys,
         ByteBuffer batch) {
     public static final long NO_PRODUCER = -1;
     public static final int NO_DIGEST = 0;
@@ -50,7 +51,18 @@ public record Append(
             long maxTimestamp,
             int digest,
             ByteBuffer batch) {
-        this(partition, createsTopic, producer, producerEpoch, sequence, records, maxTimestamp, digest, false, false, batch);
+        this(
+                partition,
+                createsTopic,
+                producer,
+                producerEpoch,
+                sequence,
+                records,
+                maxTimestamp,
+                digest,
+                false,
+                false,
+                batch);
     }
 
     /** Without a digest. */
@@ -89,15 +101,48 @@ public record Append(
 
     public Append resuming() {
         return new Append(
-                partition, createsTopic, producer, producerEpoch, sequence, records, maxTimestamp, digest, true, hasKeys, batch); }
+                partition,
+                createsTopic,
+                producer,
+                producerEpoch,
+                sequence,
+                records,
+                maxTimestamp,
+                digest,
+                true,
+                hasKeys,
+                batch);
+    }
 
-public Append withKeys() {
-return new Append(partition, createsTopic, producer, producerEpoch, sequence, records, maxTimestamp, digest, resumes, true, batch);
-}
+    public Append withKeys() {
+        return new Append(
+                partition,
+                createsTopic,
+                producer,
+                producerEpoch,
+                sequence,
+                records,
+                maxTimestamp,
+                digest,
+                resumes,
+                true,
+                batch);
+    }
 
-public Append stamped(long time, BatchFormat format) {
-return new Append(partition, createsTopic, producer, producerEpoch, sequence, records, time, digest, resumes, hasKeys, format.stamped(batch, time));
-}
+    public Append stamped(long time, BatchFormat format) {
+        return new Append(
+                partition,
+                createsTopic,
+                producer,
+                producerEpoch,
+                sequence,
+                records,
+                time,
+                digest,
+                resumes,
+                hasKeys,
+                format.stamped(batch, time));
+    }
 
     public long hash() {
         return partition.hash();

@@ -7,11 +7,11 @@ package io.cleave.core.topic;
  * @param appendTime what its records have just been stamped with, or {@link #NO_TIME}
  */
 public record Appended(Outcome outcome, long offset, String twin, long appendTime) {
-public static final long NO_TIME = -1;
+    public static final long NO_TIME = -1;
 
-public Appended(Outcome outcome, long offset, String twin) {
-this(outcome, offset, twin, NO_TIME);
-}
+    public Appended(Outcome outcome, long offset, String twin) {
+        this(outcome, offset, twin, NO_TIME);
+    }
 
     public Appended(Outcome outcome, long offset) {
         this(outcome, offset, "");

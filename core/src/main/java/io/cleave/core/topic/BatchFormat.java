@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+
 /** What an owner needs to know of the batches that it stores. Any thread may call it. */
 public interface BatchFormat {
     /** For batches that are nothing but bytes. Their records have no keys, so compaction keeps them all. */

@@ -5,6 +5,7 @@ import io.cleave.core.archive.Cleaned;
 import io.cleave.core.topic.settings.TopicSetting;
 import java.util.Map;
 import java.util.Objects;
+
 /** What compaction may remove from a compacted topic now, and whether that is worth a pass. */
 public record CompactionState(Topic topic, Archive archive) {
     /** A pass leaves a copy of the topic on disk until its ledgers go. So those that only a time asks for are kept this rare. */
@@ -30,14 +31,17 @@ public record CompactionState(Topic topic, Archive archive) {
         boolean changed = lagMs > 0 && topic.counters().lag.count(topic.end, lagMs, nowNanos, wallMillis);
         Cleaned cleaned = archive.cleaned();
         if (cleaned.lastTombstone() >= tombstonesGoBefore()) {
-            changed |= topic.counters().tombstones.count(cleaned.to(), setting(TopicSetting.DELETE_RETENTION_MS), nowNanos, wallMillis);
+            changed |= topic.counters()
+                    .tombstones
+                    .count(cleaned.to(), setting(TopicSetting.DELETE_RETENTION_MS), nowNanos, wallMillis);
         }
         return changed;
     }
 
     /** Whether a pass might remove anything. */
     public boolean hasWork() {
-        return oldEnoughBefore() > dirtyFrom() || archive.cleaned().hasTombstoneBefore(Math.min(tombstonesGoBefore(), topic.end - 1));
+        return oldEnoughBefore() > dirtyFrom()
+                || archive.cleaned().hasTombstoneBefore(Math.min(tombstonesGoBefore(), topic.end - 1));
     }
 
     /** @param leastDirtyBytes fewer are worth a pass only if {@code segment.bytes} or a time limit says so */
@@ -52,10 +56,12 @@ public record CompactionState(Topic topic, Archive archive) {
     }
 
     private boolean hasDoubled(long leastDirtyBytes) {
-        long dirtyBytes = archive.cleaned().dirtyBytes() + archive.tailBytesFrom(topic.deletedBefore, topic.end, topic.bytesAppended);
+        long dirtyBytes = archive.cleaned().dirtyBytes()
+                + archive.tailBytesFrom(topic.deletedBefore, topic.end, topic.bytesAppended);
         double shareOldEnough = (double) (oldEnoughBefore() - dirtyFrom()) / Math.max(1, topic.end - dirtyFrom());
         long cleanBytes = archive.bytes() - archive.cleaned().dirtyBytes();
-        return shareOldEnough * dirtyBytes >= Math.max(cleanBytes, Math.min(leastDirtyBytes, setting(TopicSetting.SEGMENT_BYTES)));
+        return shareOldEnough * dirtyBytes
+                >= Math.max(cleanBytes, Math.min(leastDirtyBytes, setting(TopicSetting.SEGMENT_BYTES)));
     }
 
     private boolean hasWaitedTooLong(long nowNanos) {
@@ -66,7 +72,8 @@ public record CompactionState(Topic topic, Archive archive) {
         long since = Objects.requireNonNullElse(topic.counters().dirtySinceNanos, nowNanos);
         topic.counters().dirtySinceNanos = since;
         long askedMs = Math.min(setting(TopicSetting.MAX_COMPACTION_LAG_MS), setting(TopicSetting.SEGMENT_MS));
-        return (nowNanos - since) / 1_000_000 >= Math.max(askedMs, Math.max(LEAST_WAIT_MS, archive.bytes() / TIMED_BYTES_PER_MS));
+        return (nowNanos - since) / 1_000_000
+                >= Math.max(askedMs, Math.max(LEAST_WAIT_MS, archive.bytes() / TIMED_BYTES_PER_MS));
     }
 
     private long dirtyFrom() {

@@ -1,6 +1,5 @@
 package io.cleave.core.topic;
 
-import java.util.function.LongFunction;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.log.Expired;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /** Finds a topic's batches by walking down from a copy of its index's right edge. */
 record IndexedView(
@@ -37,14 +37,14 @@ record IndexedView(
             return CompletableFuture.completedFuture(end);
         }
         return startUnder(logs, logs::firstKept, deletedBefore);
-}
+    }
 
-/** Where it would start, at {@code from} or later, if each log began at the given entry. */
-CompletableFuture<Long> startUnder(LogReader logs, LongFunction<CompletableFuture<Long>> firstKept, long from) {
-return new StartFinder(firstKept, from, pointer -> childrenOf(logs, pointer))
-.find(Pointer.readAll(new ByteReader(edge)), end)
-.thenApply(kept -> Math.max(kept, from));
-}
+    /** Where it would start, at {@code from} or later, if each log began at the given entry. */
+    CompletableFuture<Long> startUnder(LogReader logs, LongFunction<CompletableFuture<Long>> firstKept, long from) {
+        return new StartFinder(firstKept, from, pointer -> childrenOf(logs, pointer))
+                .find(Pointer.readAll(new ByteReader(edge)), end)
+                .thenApply(kept -> Math.max(kept, from));
+    }
 
     @Override
     public CompletableFuture<List<StoredBatch>> read(LogReader logs, long offset, int maxBytes) {

@@ -13,8 +13,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
-import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
+
 /** A kept topic, whose archive has the older records and whose index has the tail. No read mixes the two. */
 public final class KeptView implements TopicView {
     private final IndexedView tail;
@@ -99,11 +99,13 @@ public final class KeptView implements TopicView {
         if (root.maxTimestamp() >= timestamp) {
             return neverExpiring(firstOfArchive(logs, root, timestamp));
         }
-        // If the tail begins at that time, the record has gone. The archive's latest may then be the latest that is left.
+        // If the tail begins at that time, the record has gone. The archive's latest may then be the latest that is
+        // left.
         return neverExpiring(firstOfTail(logs, timestamp)
-                .thenCompose(found -> found.filter(batch -> batch.offset() > tailStart()).isPresent()
-                        ? CompletableFuture.completedFuture(found)
-                        : firstOfArchive(logs, root, root.maxTimestamp())));
+                .thenCompose(found ->
+                        found.filter(batch -> batch.offset() > tailStart()).isPresent()
+                                ? CompletableFuture.completedFuture(found)
+                                : firstOfArchive(logs, root, root.maxTimestamp())));
     }
 
     public long tailStart() {
@@ -125,7 +127,8 @@ public final class KeptView implements TopicView {
         return endOfLoss(logs, Pointer.readAll(new ByteReader(tail.edge())), end(), offset, isLoss);
     }
 
-    private CompletableFuture<Long> endOfLoss(LogReader logs, List<Pointer> pointers, long end, long offset, Predicate<Throwable> isLoss) {
+    private CompletableFuture<Long> endOfLoss(
+            LogReader logs, List<Pointer> pointers, long end, long offset, Predicate<Throwable> isLoss) {
         Pointer last = pointers.get(pointers.size() - 1);
         if (last.offset() > offset) {
             return endOfLoss(logs, pointers.subList(0, pointers.size() - 1), last.offset(), offset, isLoss);
@@ -134,7 +137,9 @@ public final class KeptView implements TopicView {
                 ? CompletableFuture.completedFuture(end)
                 : tail.childrenOf(logs, last)
                         .thenCompose(children -> endOfLoss(logs, children, end, offset, isLoss))
-                        .exceptionallyCompose(failure -> isLoss.test(failure) ? CompletableFuture.completedFuture(end) : CompletableFuture.failedFuture(failure));
+                        .exceptionallyCompose(failure -> isLoss.test(failure)
+                                ? CompletableFuture.completedFuture(end)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<Optional<StoredBatch>> firstOfTail(LogReader logs, long timestamp) {
@@ -146,7 +151,9 @@ public final class KeptView implements TopicView {
     private CompletableFuture<Optional<StoredBatch>> firstOfArchive(LogReader logs, Extent root, long timestamp) {
         ArchiveReader<StoredBatch> reader = archiveIn(logs);
         return reader.firstBlockStamped(List.of(root), deletedBefore(), timestamp)
-                .thenCompose(block -> block.isPresent() ? reader.batchesOf(block.get(), deletedBefore()) : read(logs, deletedBefore(), 1))
+                .thenCompose(block -> block.isPresent()
+                        ? reader.batchesOf(block.get(), deletedBefore())
+                        : read(logs, deletedBefore(), 1))
                 .thenApply(batches -> batches.stream().findFirst());
     }
 
@@ -164,6 +171,8 @@ public final class KeptView implements TopicView {
     /** The records have been rewritten since this view was taken. A reader must look again, and mustn't skip them. */
     private static <T> CompletableFuture<T> neverExpiring(CompletableFuture<T> read) {
         return read.exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                Expired.caused(failure) ? new IOException("a kept record isn't where it was: " + failure.getMessage()) : failure));
+                Expired.caused(failure)
+                        ? new IOException("a kept record isn't where it was: " + failure.getMessage())
+                        : failure));
     }
 }

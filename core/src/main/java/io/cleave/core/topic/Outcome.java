@@ -11,8 +11,8 @@ public enum Outcome {
     DISK_FULL,
     /** The batch is larger than its topic's max.message.bytes. This attempt stored nothing. */
     TOO_LARGE,
-/** The topic is compacted, and a record has no key. Nothing was stored. */
-KEY_MISSING,
+    /** The topic is compacted, and a record has no key. Nothing was stored. */
+    KEY_MISSING,
     NO_SUCH_TOPIC,
     ALREADY_EXISTS,
     /** The topic's partitions are being created or deleted. That will finish without further orders, so ask again. */

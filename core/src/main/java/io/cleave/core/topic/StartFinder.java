@@ -1,12 +1,11 @@
 package io.cleave.core.topic;
 
-import java.util.function.LongFunction;
 import io.cleave.core.log.Expired;
-import io.cleave.core.log.LogReader;
 import io.cleave.core.log.RecordPosition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 
 /**
  * Finds where a topic starts: just after its last expired batch. Each log loses its oldest entries in its own time, so
@@ -19,16 +18,19 @@ final class StartFinder {
     private static final CompletableFuture<Long> NONE_EXPIRED = CompletableFuture.completedFuture(0L);
 
     private final LongFunction<CompletableFuture<Long>> firstKeptOf;
-private final long from;
+    private final long from;
     private final Function<Pointer, CompletableFuture<List<Pointer>>> childrenOf;
 
     /**
- * @param firstKeptOf by log id
- * @param from batches that end at or before this offset don't matter
- */
-StartFinder(LongFunction<CompletableFuture<Long>> firstKeptOf, long from, Function<Pointer, CompletableFuture<List<Pointer>>> childrenOf) {
+     * @param firstKeptOf by log id
+     * @param from batches that end at or before this offset don't matter
+     */
+    StartFinder(
+            LongFunction<CompletableFuture<Long>> firstKeptOf,
+            long from,
+            Function<Pointer, CompletableFuture<List<Pointer>>> childrenOf) {
         this.firstKeptOf = firstKeptOf;
-this.from = from;
+        this.from = from;
         this.childrenOf = childrenOf;
     }
 
@@ -39,7 +41,8 @@ this.from = from;
         }
         Pointer last = pointers.get(pointers.size() - 1);
         List<Pointer> before = pointers.subList(0, pointers.size() - 1);
-        return firstKeptOf.apply(last.position().logId())
+        return firstKeptOf
+                .apply(last.position().logId())
                 .thenCompose(firstKept -> under(last, before, firstKept, end))
                 .thenCompose(
                         start -> start > 0 ? CompletableFuture.completedFuture(start) : find(before, last.offset()));

@@ -1,7 +1,7 @@
 package io.cleave.core.topic;
 
-import io.cleave.core.archive.Archive;
 import io.cleave.core.Invariant;
+import io.cleave.core.archive.Archive;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.log.OwnLog;
@@ -57,10 +57,12 @@ public final class Topic implements RingItem {
     @Nullable
     RecordAges ages;
 
-/** Null unless the topic is kept, so that expiry takes none of its records. */
-@Nullable Archive archive;
+    /** Null unless the topic is kept, so that expiry takes none of its records. */
+    @Nullable
+    Archive archive;
 
-@Nullable TopicCounters counters;
+    @Nullable
+    TopicCounters counters;
 
     /** When the last write of any forgotten producer was, or -1 if there is none. */
     long forgottenThroughSeconds = -1;
@@ -154,7 +156,9 @@ public final class Topic implements RingItem {
         int contents = Math.max(MIN_INDEX_HEAP_BYTES, index.heapBytes())
                 + Math.max(1, producers.length) * (HEAP_BYTES_PER_PRODUCER + (hasDigests ? LastBatches.HEAP_BYTES : 0))
                 + settings.heapBytes()
-                + (ages == null ? 0 : ages.heapBytes()) + (archive == null ? 0 : archive.heapBytes()) + (counters == null ? 0 : counters.heapBytes());
+                + (ages == null ? 0 : ages.heapBytes())
+                + (archive == null ? 0 : archive.heapBytes())
+                + (counters == null ? 0 : counters.heapBytes());
         int record = changes == null ? 0 : changes.heapBytes();
         return BASE_HEAP_BYTES
                 + name.length()
@@ -200,44 +204,44 @@ public final class Topic implements RingItem {
     }
 
     public TopicView view() {
-return archive == null ? indexedView() : keptView();
-}
+        return archive == null ? indexedView() : keptView();
+    }
 
-/** As it is kept, or as it would be if it were kept from now on. */
-public KeptView keptView() {
-return new KeptView(indexedView(), archive == null ? Archive.empty(0) : archive);
-}
+    /** As it is kept, or as it would be if it were kept from now on. */
+    public KeptView keptView() {
+        return new KeptView(indexedView(), archive == null ? Archive.empty(0) : archive);
+    }
 
-public @Nullable Archive archive() {
-return archive;
-}
+    public @Nullable Archive archive() {
+        return archive;
+    }
 
-/** The topic must then be written whole. */
-public void keepWith(@Nullable Archive changed) {
-archive = changed != null && changed.archivedTo() <= deletedBefore ? changed.withoutSegments() : changed;
-}
+    /** The topic must then be written whole. */
+    public void keepWith(@Nullable Archive changed) {
+        archive = changed != null && changed.archivedTo() <= deletedBefore ? changed.withoutSegments() : changed;
+    }
 
-/** Whether its index leads to every record that it has. */
-public boolean canDoWithoutArchive() {
-return archive == null || archive.archivedTo() <= deletedBefore;
-}
+    /** Whether its index leads to every record that it has. */
+    public boolean canDoWithoutArchive() {
+        return archive == null || archive.archivedTo() <= deletedBefore;
+    }
 
-/** Where deletions and its own retention have put its start. */
-public long start() {
-return deletedBefore;
-}
+    /** Where deletions and its own retention have put its start. */
+    public long start() {
+        return deletedBefore;
+    }
 
-/** It may also have none that haven't expired. */
-public boolean mayHaveRecords() {
-return end > deletedBefore;
-}
+    /** It may also have none that haven't expired. */
+    public boolean mayHaveRecords() {
+        return end > deletedBefore;
+    }
 
-/** About how many bytes it keeps from expiry. */
-public long keptBytes() {
-return archive == null ? 0 : archive.bytes() + archive.tailBytesFrom(deletedBefore, end, bytesAppended);
-}
+    /** About how many bytes it keeps from expiry. */
+    public long keptBytes() {
+        return archive == null ? 0 : archive.bytes() + archive.tailBytesFrom(deletedBefore, end, bytesAppended);
+    }
 
-private IndexedView indexedView() {
+    private IndexedView indexedView() {
         return new IndexedView(hash, life, deletedBefore, end, bytesAppended, maxTimestamp, index.copyOfPointers());
     }
 
@@ -248,16 +252,17 @@ private IndexedView indexedView() {
     /** The topic must then be written whole. */
     public void configure(TopicSettings newSettings) {
         if (counters != null) {
-counters.configure(settings, newSettings);
-}
-settings = newSettings;
+            counters.configure(settings, newSettings);
+        }
+        settings = newSettings;
+    }
 
-}
-
-/** Whether its owner may have to look at it now and then, for its retention or for compaction. */
-public boolean needsUpkeep() {
-return archive != null || ages != null || (settings.version() > 0 && !settings.values().isEmpty());
-}
+    /** Whether its owner may have to look at it now and then, for its retention or for compaction. */
+    public boolean needsUpkeep() {
+        return archive != null
+                || ages != null
+                || (settings.version() > 0 && !settings.values().isEmpty());
+    }
 
     public boolean hasRecordsToDeleteBefore(long offset) {
         return offset == RecordDeletion.END ? end > deletedBefore : offset > deletedBefore && offset <= end;
@@ -274,36 +279,36 @@ return archive != null || ages != null || (settings.version() > 0 && !settings.v
         return true;
     }
 
-/** Says whether anything has changed. It must then be written whole. */
-public boolean applyRetention(long defaultMs, long nowNanos, long wallMillis) {
-long retentionMs = retentionMs(defaultMs);
-boolean changed = ages != null && retentionMs == TopicSettings.UNLIMITED;
-ages = changed ? null : ages;
-if (mayHaveRecords() && retentionMs != TopicSettings.UNLIMITED) {
-RecordAges counted = ages == null ? new RecordAges() : ages;
-ages = counted;
-changed = counted.count(end, retentionMs, nowNanos, wallMillis);
-changed |= deleteBefore(counted.expire(retentionMs));
-}
-long maxBytes = settings.retentionBytes();
-if (mayHaveRecords() && maxBytes != TopicSettings.UNLIMITED) {
-changed |= counters().sizes.count(end, bytesAppended, maxBytes);
-long start = counters().sizes.expire(bytesAppended, maxBytes);
-// Less may be left of what was appended after a compacted offset.
-changed |= (archive == null || start >= archive.cleaned().thinnedTo()) && deleteBefore(start);
-}
-return changed;
-}
+    /** Says whether anything has changed. It must then be written whole. */
+    public boolean applyRetention(long defaultMs, long nowNanos, long wallMillis) {
+        long retentionMs = retentionMs(defaultMs);
+        boolean changed = ages != null && retentionMs == TopicSettings.UNLIMITED;
+        ages = changed ? null : ages;
+        if (mayHaveRecords() && retentionMs != TopicSettings.UNLIMITED) {
+            RecordAges counted = ages == null ? new RecordAges() : ages;
+            ages = counted;
+            changed = counted.count(end, retentionMs, nowNanos, wallMillis);
+            changed |= deleteBefore(counted.expire(retentionMs));
+        }
+        long maxBytes = settings.retentionBytes();
+        if (mayHaveRecords() && maxBytes != TopicSettings.UNLIMITED) {
+            changed |= counters().sizes.count(end, bytesAppended, maxBytes);
+            long start = counters().sizes.expire(bytesAppended, maxBytes);
+            // Less may be left of what was appended after a compacted offset.
+            changed |= (archive == null || start >= archive.cleaned().thinnedTo()) && deleteBefore(start);
+        }
+        return changed;
+    }
 
-/** Expiry applies the cluster's retention to a topic that isn't kept. */
-private long retentionMs(long defaultMs) {
-return settings.retentionMs(archive == null ? TopicSettings.UNLIMITED : defaultMs);
-}
+    /** Expiry applies the cluster's retention to a topic that isn't kept. */
+    private long retentionMs(long defaultMs) {
+        return settings.retentionMs(archive == null ? TopicSettings.UNLIMITED : defaultMs);
+    }
 
-TopicCounters counters() {
-counters = counters == null ? new TopicCounters() : counters;
-return counters;
-}
+    TopicCounters counters() {
+        counters = counters == null ? new TopicCounters() : counters;
+        return counters;
+    }
 
     /** Null if the batch should be stored; otherwise the answer that it gets instead. */
     public @Nullable Appended answerWithoutStoring(Append append) {

@@ -1,15 +1,15 @@
 package io.cleave.core.topic;
 
-import io.cleave.core.archive.Archive;
 import static io.cleave.core.ring.ItemFlags.DELETED;
-import static io.cleave.core.ring.ItemFlags.HAS_CHANGES;
 import static io.cleave.core.ring.ItemFlags.HAS_ARCHIVE;
-import static io.cleave.core.ring.ItemFlags.HAS_COUNTERS;
+import static io.cleave.core.ring.ItemFlags.HAS_CHANGES;
 import static io.cleave.core.ring.ItemFlags.HAS_COUNT;
+import static io.cleave.core.ring.ItemFlags.HAS_COUNTERS;
 import static io.cleave.core.ring.ItemFlags.HAS_FORGOTTEN;
 import static io.cleave.core.ring.ItemFlags.HAS_SETTINGS;
 import static io.cleave.core.ring.ItemFlags.PARTITIONED;
 
+import io.cleave.core.archive.Archive;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
@@ -56,8 +56,8 @@ public final class TopicCodec {
             topic.changes = ChangeRecord.read(in);
         }
         topic.archive = (flags & HAS_ARCHIVE) != 0 ? Archive.read(in) : null;
-topic.counters = (flags & HAS_COUNTERS) != 0 ? TopicCounters.read(in) : null;
-topic.end = in.varint();
+        topic.counters = (flags & HAS_COUNTERS) != 0 ? TopicCounters.read(in) : null;
+        topic.end = in.varint();
         topic.bytesAppended = in.varint();
         topic.maxTimestamp = in.signedVarint();
         topic.producers = new ProducerState[in.count()];
@@ -78,8 +78,8 @@ topic.end = in.varint();
                 | (topic.changes != null && formatLevel >= FormatLevel.SECOND ? HAS_CHANGES : 0)
                 | (topic.settings.partitions() > 0 && formatLevel >= FormatLevel.SECOND ? HAS_COUNT : 0)
                 | (topic.archive != null ? HAS_ARCHIVE : 0)
-| (topic.counters != null && formatLevel >= FormatLevel.THIRD ? HAS_COUNTERS : 0)
-| (topic.hasForgotten() ? HAS_FORGOTTEN : 0);
+                | (topic.counters != null && formatLevel >= FormatLevel.THIRD ? HAS_COUNTERS : 0)
+                | (topic.hasForgotten() ? HAS_FORGOTTEN : 0);
     }
 
     static void writeBody(Topic topic, ByteWriter out, int flags) {
@@ -108,12 +108,12 @@ topic.end = in.varint();
             Objects.requireNonNull(topic.changes).writeTo(out);
         }
         if ((flags & HAS_ARCHIVE) != 0) {
-Objects.requireNonNull(topic.archive).writeTo(out);
-}
-if ((flags & HAS_COUNTERS) != 0) {
-topic.counters().writeTo(out);
-}
-out.varint(topic.end)
+            Objects.requireNonNull(topic.archive).writeTo(out);
+        }
+        if ((flags & HAS_COUNTERS) != 0) {
+            topic.counters().writeTo(out);
+        }
+        out.varint(topic.end)
                 .varint(topic.bytesAppended)
                 .signedVarint(topic.maxTimestamp)
                 .varint(topic.producers.length);

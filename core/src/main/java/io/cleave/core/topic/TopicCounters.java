@@ -7,6 +7,7 @@ import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import io.cleave.core.topic.settings.WaitingPeriod;
 import org.jspecify.annotations.Nullable;
+
 /** What a topic counts for compaction and for its {@code retention.bytes}. Most topics have none of this. */
 final class TopicCounters {
     private static final int BASE_HEAP_BYTES = 56;
@@ -20,7 +21,8 @@ final class TopicCounters {
     RecordSizes sizes = new RecordSizes();
 
     /** Since when this owner has known of something to compact. It only delays a pass, so it isn't stored. */
-    @Nullable Long dirtySinceNanos;
+    @Nullable
+    Long dirtySinceNanos;
 
     static TopicCounters read(ByteReader in) {
         TopicCounters counters = new TopicCounters();

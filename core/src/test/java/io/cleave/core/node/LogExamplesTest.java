@@ -45,7 +45,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
@@ -114,7 +113,7 @@ class LogExamplesTest {
     void everyKindOfRecordHasAnExample() throws IOException {
         Map<String, byte[]> examples = Examples.readBytes(Examples.current(FILE));
         // ArchiveExamplesTest has these.
-Set<RecordKind> found = EnumSet.of(RecordKind.BLOCK, RecordKind.EXTENTS);
+        Set<RecordKind> found = EnumSet.of(RecordKind.BLOCK, RecordKind.EXTENTS);
         for (byte[] entry : destinationsEntries(examples)) {
             ByteReader in = new ByteReader(entry);
             EntryHeader.read(in);
@@ -160,7 +159,10 @@ Set<RecordKind> found = EnumSet.of(RecordKind.BLOCK, RecordKind.EXTENTS);
         idle.forgetIdleProducers(muchLaterMs, 0);
         assertThat(idle.forgetIdleProducers(muchLaterMs, Duration.ofDays(1).toNanos()))
                 .isTrue();
-        idle.configure(new TopicSettings(1, Map.of(TopicSetting.RETENTION_MS, 1000L))); idle.deleteBefore(1); idle.applyRetention(TopicSettings.UNLIMITED, 0, NOW_MS); idle.configure(SETTINGS);
+        idle.configure(new TopicSettings(1, Map.of(TopicSetting.RETENTION_MS, 1000L)));
+        idle.deleteBefore(1);
+        idle.applyRetention(TopicSettings.UNLIMITED, 0, NOW_MS);
+        idle.configure(SETTINGS);
         log.flushEntry();
 
         ByteWriter chunk = new ByteWriter(0);

@@ -1,5 +1,7 @@
 package io.cleave.core.rewrite;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cleave.core.Examples;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
@@ -23,7 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Pins a kept topic: its archive and counters, the later settings, and its blocks, directories and catalogue. */
 class ArchiveExamplesTest {
     private static final String FILE = "archives.txt";
@@ -31,7 +33,8 @@ class ArchiveExamplesTest {
     private static final TopicSettings SETTINGS = new TopicSettings(
             3,
             EnumSet.range(TopicSetting.RETENTION_BYTES, TopicSetting.REMOTE_STORAGE_ENABLE).stream()
-                    .collect(Collectors.toMap(setting -> setting, setting -> 40L + setting.key().length())));
+                    .collect(Collectors.toMap(
+                            setting -> setting, setting -> 40L + setting.key().length())));
 
     @BeforeAll
     static void write() throws IOException {
@@ -53,14 +56,18 @@ class ArchiveExamplesTest {
                 logs.entries.add(examples.get("entry " + entry));
                 replay.apply(entry, logs.entries.get(entry));
             }
-            LongStream.range(0, ARCHIVED).forEach(entry -> logs.unreadable.put(entry, new Expired(LoneTopic.LOG, entry)));
+            LongStream.range(0, ARCHIVED)
+                    .forEach(entry -> logs.unreadable.put(entry, new Expired(LoneTopic.LOG, entry)));
 
-            Topic topic = (Topic) ItemCodec.read(new ByteReader(Objects.requireNonNull(examples.get("topic")))).item();
+            Topic topic = (Topic) ItemCodec.read(new ByteReader(Objects.requireNonNull(examples.get("topic"))))
+                    .item();
 
             assertThat(topic.settings()).isEqualTo(SETTINGS);
-            assertThat(LoneTopic.read(topic.view(), logs)).isEqualTo(IntStream.rangeClosed(0, ARCHIVED).boxed().toList());
+            assertThat(LoneTopic.read(topic.view(), logs))
+                    .isEqualTo(IntStream.rangeClosed(0, ARCHIVED).boxed().toList());
             assertThat(topic.keptView().archive().cleaned().to()).isEqualTo(9);
-            assertThat(new CompactionState(topic, topic.keptView().archive()).oldEnoughBefore()).isEqualTo(ARCHIVED);
+            assertThat(new CompactionState(topic, topic.keptView().archive()).oldEnoughBefore())
+                    .isEqualTo(ARCHIVED);
         }
     }
 
@@ -69,7 +76,8 @@ class ArchiveExamplesTest {
         lone.topic.configure(SETTINGS);
         lone.append(ARCHIVED);
         lone.rewrite(0, new RewritePlan.Pass(9, 0, TopicSettings.UNLIMITED, 0));
-        CompactionState compaction = new CompactionState(lone.topic, lone.topic.keptView().archive());
+        CompactionState compaction =
+                new CompactionState(lone.topic, lone.topic.keptView().archive());
         compaction.countAges(0, 0);
         lone.append(1);
         compaction.countAges(Duration.ofSeconds(1).toNanos(), 1000);

@@ -1,5 +1,7 @@
 package io.cleave.core.rewrite;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.cleave.core.archive.Archive;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.log.LogReader;
@@ -28,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** One topic and its log, with no node around them. Each batch is one byte, which is its offset, in an entry of its own. */
 final class LoneTopic implements RewriteSite, WholeEntries {
     static final long LOG = new Incarnation(1, 2).logId();
@@ -60,7 +62,13 @@ final class LoneTopic implements RewriteSite, WholeEntries {
     /** Moves all that has been written so far. */
     void rewrite(long tableEpoch, RewritePlan.@Nullable Pass pass) {
         long cut = entries.size();
-        RewritePlan plan = new RewritePlan(topic.keptView(), RewritePlan.Standing.of(topic, tableEpoch), tableEpoch, logId -> cut, topic.settings().compacts(), pass);
+        RewritePlan plan = new RewritePlan(
+                topic.keptView(),
+                RewritePlan.Standing.of(topic, tableEpoch),
+                tableEpoch,
+                logId -> cut,
+                topic.settings().compacts(),
+                pass);
         CompletableFuture<Void> done = new Rewrite(plan, this).run();
         while (!done.isDone()) {
             tasks.remove().run();
@@ -85,7 +93,9 @@ final class LoneTopic implements RewriteSite, WholeEntries {
     @Override
     public CompletableFuture<byte[]> readEntry(long logId, long entry) {
         RuntimeException failure = unreadable.get(entry);
-        return failure == null ? CompletableFuture.completedFuture(entries.get((int) entry)) : CompletableFuture.failedFuture(failure);
+        return failure == null
+                ? CompletableFuture.completedFuture(entries.get((int) entry))
+                : CompletableFuture.failedFuture(failure);
     }
 
     @Override
@@ -105,7 +115,7 @@ final class LoneTopic implements RewriteSite, WholeEntries {
 
     @Override
     public RewriteLimits limits() {
-        return new RewriteLimits(2, 1, 4, 2, 1000, 1, 1, 1);
+        return new RewriteLimits(2, 1, 1, 4, 2, 1000, 1, 1, 1);
     }
 
     @Override

@@ -1,5 +1,8 @@
 package io.cleave.core.rewrite;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.cleave.core.archive.Archive;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
@@ -10,8 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 /** What a rewrite does about records that it can't read. Until the first rewrite, each offset is also its entry. */
 class LostRecordsTest {
     private static final int RECORDS = 40;
@@ -49,7 +51,10 @@ class LostRecordsTest {
 
         lone.rewrite(AFTER_A_RESTORE, null);
 
-        List<Integer> left = IntStream.range(0, RECORDS - 1).filter(offset -> offset != 3 && offset / 16 != 1).boxed().toList();
+        List<Integer> left = IntStream.range(0, RECORDS - 1)
+                .filter(offset -> offset != 3 && offset / 16 != 1)
+                .boxed()
+                .toList();
         assertThat(LoneTopic.read(lone.topic.view(), lone)).isEqualTo(left);
         assertThat(lone.writtenOff).hasSize(RECORDS - left.size());
     }
@@ -74,6 +79,7 @@ class LostRecordsTest {
         lone.topic.deleteBefore(21);
         lone.rewrite(AFTER_A_RESTORE, null);
 
-        assertThat(LoneTopic.read(lone.topic.view(), lone)).isEqualTo(IntStream.range(21, RECORDS).boxed().toList());
+        assertThat(LoneTopic.read(lone.topic.view(), lone))
+                .isEqualTo(IntStream.range(21, RECORDS).boxed().toList());
     }
 }

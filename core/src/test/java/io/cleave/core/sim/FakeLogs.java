@@ -1,7 +1,5 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.table.LogCut;
-import java.util.function.LongUnaryOperator;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.Expired;
@@ -12,6 +10,7 @@ import io.cleave.core.log.Logs;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.state.Transfer;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Table;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -24,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /**
@@ -238,33 +238,45 @@ final class FakeLogs implements LogLayer {
     }
 
     /** As {@link #instant}, but without what has expired. */
-    LogReader unexpired() { return readerFrom(expiry::firstKept); }
+    LogReader unexpired() {
+        return readerFrom(expiry::firstKept);
+    }
 
-/** The same, and without all that has been released by now. */
-LogReader unreleased() {
-LogCut released = committed.get().rounds().released();
-Map<Long, Long> starts = new HashMap<>();
-logs.keySet().forEach(logId -> starts.put(logId, Math.max(expiry.firstKept(logId), released.of(logId))));
-return readerFrom(logId -> starts.getOrDefault(logId, 0L));
-}
+    /** The same, and without all that has been released by now. */
+    LogReader unreleased() {
+        LogCut released = committed.get().rounds().released();
+        Map<Long, Long> starts = new HashMap<>();
+        logs.keySet().forEach(logId -> starts.put(logId, Math.max(expiry.firstKept(logId), released.of(logId))));
+        return readerFrom(logId -> starts.getOrDefault(logId, 0L));
+    }
 
-private LogReader readerFrom(LongUnaryOperator starts) { return new LogReader() {
+    private LogReader readerFrom(LongUnaryOperator starts) {
+        return new LogReader() {
             @Override
             public CompletableFuture<Long> firstKept(long logId) {
-                return CompletableFuture.completedFuture(starts.applyAsLong(logId)); }
+                return CompletableFuture.completedFuture(starts.applyAsLong(logId));
+            }
 
-@Override public CompletableFuture<byte[]> readEntry(long logId, long entry) { return unlessBelow(starts, logId, entry, durableEntry(logId, entry)); }
+            @Override
+            public CompletableFuture<byte[]> readEntry(long logId, long entry) {
+                return unlessBelow(starts, logId, entry, durableEntry(logId, entry));
+            }
 
-@Override public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) { return unlessBelow(starts, logId, entry, record(logId, entry, position));
+            @Override
+            public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
+                return unlessBelow(starts, logId, entry, record(logId, entry, position));
             }
         };
     }
 
     private CompletableFuture<byte[]> unlessExpired(long logId, long entry, byte[] bytes) {
-        return unlessBelow(expiry::firstKept, logId, entry, bytes); }
+        return unlessBelow(expiry::firstKept, logId, entry, bytes);
+    }
 
-private static CompletableFuture<byte[]> unlessBelow(LongUnaryOperator starts, long logId, long entry, byte[] bytes) {
-return entry < starts.applyAsLong(logId) ? CompletableFuture.failedFuture(new Expired(logId, entry))
+    private static CompletableFuture<byte[]> unlessBelow(
+            LongUnaryOperator starts, long logId, long entry, byte[] bytes) {
+        return entry < starts.applyAsLong(logId)
+                ? CompletableFuture.failedFuture(new Expired(logId, entry))
                 : CompletableFuture.completedFuture(bytes);
     }
 

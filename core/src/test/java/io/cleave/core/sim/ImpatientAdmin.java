@@ -1,6 +1,5 @@
 package io.cleave.core.sim;
 
-import io.cleave.core.topic.settings.TopicSettings;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
@@ -18,6 +17,7 @@ import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.settings.TopicSetting;
+import io.cleave.core.topic.settings.TopicSettings;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -199,7 +199,9 @@ final class ImpatientAdmin {
                         if (seen.get(0).isDecided()) {
                             long exists = seen.get(0).outcome() == Outcome.OK ? 1 : 0;
                             done.accept(
-                                    work == Work.EDITS ? seen.get(0).settings().retentionMs(TopicSettings.UNLIMITED) : exists);
+                                    work == Work.EDITS
+                                            ? seen.get(0).settings().retentionMs(TopicSettings.UNLIMITED)
+                                            : exists);
                         }
                     }));
             }

@@ -1,6 +1,7 @@
 package io.cleave.core.sim;
 
 import io.cleave.core.log.LogReader;
+import io.cleave.core.sim.KeyedBatches.Row;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.TopicView;
 import java.util.ArrayList;
@@ -15,7 +16,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
-import io.cleave.core.sim.KeyedBatches.Row;
 
 /** All that has been written to one topic, and what its settings have allowed to go. It judges each view of the topic. */
 final class KeptRecords {
@@ -52,7 +52,8 @@ final class KeptRecords {
     }
 
     Row add(int key, boolean isTombstone) {
-        Row row = new Row(end(), key, isTombstone, world.random.nextInt(), world.now() / World.MS + world.random.nextInt(500));
+        Row row = new Row(
+                end(), key, isTombstone, world.random.nextInt(), world.now() / World.MS + world.random.nextInt(500));
         written.add(row);
         sentAt.add(world.now());
         return row;
@@ -106,7 +107,9 @@ final class KeptRecords {
             List<StoredBatch> some = await(view.read(logs, next, (int) world.between(1, 4000)));
             require(!some.isEmpty(), "lost: a reader is stuck at " + next);
             for (StoredBatch batch : some) {
-                require(batch.end() > next && (all.isEmpty() || batch.offset() >= next), "a read from " + next + " goes back");
+                require(
+                        batch.end() > next && (all.isEmpty() || batch.offset() >= next),
+                        "a read from " + next + " goes back");
                 all.add(batch);
                 next = batch.end();
             }
@@ -117,8 +120,14 @@ final class KeptRecords {
     private void checkSearch(TopicView view, LogReader logs, Collection<Row> present) {
         long highest = present.stream().mapToLong(Row::timestamp).max().orElse(0);
         long timestamp = world.chance(0.2) ? view.maxTimestamp() : world.random.nextLong(highest + 1);
-        present.stream().filter(row -> row.timestamp() >= Math.min(timestamp, highest)).findFirst().ifPresent(answer ->
-                require(await(view.firstAtOrAfter(logs, timestamp)).filter(batch -> batch.offset() <= answer.offset()).isPresent(), "a search by time passes " + answer));
+        present.stream()
+                .filter(row -> row.timestamp() >= Math.min(timestamp, highest))
+                .findFirst()
+                .ifPresent(answer -> require(
+                        await(view.firstAtOrAfter(logs, timestamp))
+                                .filter(batch -> batch.offset() <= answer.offset())
+                                .isPresent(),
+                        "a search by time passes " + answer));
     }
 
     private <T> T await(CompletableFuture<T> read) {

@@ -1,5 +1,8 @@
 package io.cleave.core.sim;
 
+import static io.cleave.core.sim.World.MS;
+import static io.cleave.core.sim.World.SECOND;
+
 import io.cleave.core.rewrite.RewriteLimits;
 import java.io.IOException;
 import java.time.Duration;
@@ -8,8 +11,6 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import static io.cleave.core.sim.World.MS;
-import static io.cleave.core.sim.World.SECOND;
 
 /** Compacted and long-lived topics through many rounds of expiry, among splits and faults. {@link KeptRecords} checks. */
 class KeptSimulationTest {
@@ -27,8 +28,11 @@ class KeptSimulationTest {
         cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
         FakeExpiry expiry = cluster.fakeLogs().expiry;
         expiry.start(cluster, Duration.ofMillis(world.between(LEAST_RETENTION_MS, 3000)));
-        List<String> names = IntStream.range(0, (int) world.between(1, 8)).mapToObj(i -> "kept/" + seed + "/" + i).toList();
-        List<KeptTopic> topics = names.stream().map(name -> new KeptTopic(cluster, name)).toList();
+        List<String> names = IntStream.range(0, (int) world.between(1, 8))
+                .mapToObj(i -> "kept/" + seed + "/" + i)
+                .toList();
+        List<KeptTopic> topics =
+                names.stream().map(name -> new KeptTopic(cluster, name)).toList();
         expiry.onRelease(released -> {
             // What was promised must have been durable.
             if (cluster.nemesis.isAtWork() && world.chance(0.1)) {
@@ -61,6 +65,7 @@ class KeptSimulationTest {
         int segment = block * (int) world.between(1, 8);
         return new RewriteLimits(
                 block,
+                (int) world.between(500, 20_000),
                 (int) world.between(1, segment),
                 segment,
                 (int) world.between(2, 8),
@@ -72,6 +77,9 @@ class KeptSimulationTest {
 
     private static void awaitReads(Cluster cluster, List<KeptTopic> topics) {
         long now = cluster.world.now();
-        cluster.await("every topic is kept and has been read", () -> topics.stream().allMatch(topic -> topic.wasReadSince(now)), 2 * Cluster.RECOVERY_BOUND);
+        cluster.await(
+                "every topic is kept and has been read",
+                () -> topics.stream().allMatch(topic -> topic.wasReadSince(now)),
+                2 * Cluster.RECOVERY_BOUND);
     }
 }

@@ -1,9 +1,13 @@
 package io.cleave.core.sim;
 
+import static io.cleave.core.sim.World.MS;
+import static io.cleave.core.sim.World.SECOND;
+
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.sim.KeyedBatches.Row;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Retention;
 import io.cleave.core.topic.Append;
@@ -25,9 +29,6 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import static io.cleave.core.sim.World.MS;
-import static io.cleave.core.sim.World.SECOND;
-import io.cleave.core.sim.KeyedBatches.Row;
 
 /**
  * Has one topic kept, from its creation or from some later moment, writes to it, and keeps showing it to {@link KeptRecords}.
@@ -69,7 +70,9 @@ final class KeptTopic {
         deletesRecords = world.chance(0.2);
         drawSettings();
         if (world.chance(0.5)) {
-            order = TopicOrder.of(TopicAction.CREATE, ref).with(edit().applyTo(TopicSettings.NONE)).wantingTicket();
+            order = TopicOrder.of(TopicAction.CREATE, ref)
+                    .with(edit().applyTo(TopicSettings.NONE))
+                    .wantingTicket();
         } else {
             order = TopicOrder.of(TopicAction.CREATE, ref).wantingTicket();
             editLater(() -> {});
@@ -90,7 +93,10 @@ final class KeptTopic {
 
     /** Whether each key has one record left, or the settings don't ask for that. */
     boolean isClean() {
-        List<Row> keyed = lastRead.stream().flatMap(batch -> KeyedBatches.rowsOf(batch).stream()).filter(row -> row.key() != KeyedBatches.NO_KEY).toList();
+        List<Row> keyed = lastRead.stream()
+                .flatMap(batch -> KeyedBatches.rowsOf(batch).stream())
+                .filter(row -> row.key() != KeyedBatches.NO_KEY)
+                .toList();
         return !compacts()
                 || lastRead.stream().anyMatch(batch -> KeyedBatches.isStubborn(batch.offset()))
                 || (keyed.stream().map(Row::key).distinct().count() == keyed.size()
@@ -108,7 +114,8 @@ final class KeptTopic {
         settings.put("delete.retention.ms", Long.toString(records.tombstoneMs));
         settings.put("cleanup.policy", world.any(List.of("compact", "compact", "compact,delete", "delete")));
         records.retentionMs = world.chance(0.3) ? world.between(4000, 15_000) : KeptRecords.NEVER;
-        settings.put("retention.ms", records.retentionMs == KeptRecords.NEVER ? "-1" : Long.toString(records.retentionMs));
+        settings.put(
+                "retention.ms", records.retentionMs == KeptRecords.NEVER ? "-1" : Long.toString(records.retentionMs));
         if (world.chance(0.3)) {
             settings.put("segment.ms", "100");
         }
@@ -186,17 +193,30 @@ final class KeptTopic {
         if (unacknowledged == null && exists && isChanging) {
             long base = records.end();
             boolean mayLackKeys = records.compactedTo == 0 && order == null && world.chance(0.1);
-            List<Row> rows = Stream.generate(() -> mayLackKeys ? records.add(KeyedBatches.NO_KEY, false) : records.add(world.random.nextInt(keys), world.chance(0.25)))
+            List<Row> rows = Stream.generate(() -> mayLackKeys
+                            ? records.add(KeyedBatches.NO_KEY, false)
+                            : records.add(world.random.nextInt(keys), world.chance(0.25)))
                     .limit(world.between(1, 6))
                     .toList();
             long maxTimestamp = rows.stream().mapToLong(Row::timestamp).max().orElseThrow();
-            unacknowledged = new Append(ref, false, PRODUCER, 0, (int) base, rows.size(), maxTimestamp, ByteBuffer.wrap(KeyedBatches.encode(base, rows))).withKeys();
+            unacknowledged = new Append(
+                            ref,
+                            false,
+                            PRODUCER,
+                            0,
+                            (int) base,
+                            rows.size(),
+                            maxTimestamp,
+                            ByteBuffer.wrap(KeyedBatches.encode(base, rows)))
+                    .withKeys();
         }
         Append sent = unacknowledged;
         if (sent != null) {
             broker.append(Broker.NO_RING, List.of(sent), answers -> {
                 if (answers.get(0).outcome() == Outcome.OK && sent.equals(unacknowledged)) {
-                    world.require(answers.get(0).offset() == sent.sequence(), () -> ref + " stored a batch at another offset");
+                    world.require(
+                            answers.get(0).offset() == sent.sequence(),
+                            () -> ref + " stored a batch at another offset");
                     unacknowledged = null;
                 }
             });
@@ -220,7 +240,9 @@ final class KeptTopic {
         LogReader logs = cluster.fakeLogs().unreleased();
         broker.readState(Broker.NO_RING, node.nanos(), List.of(ref), results -> {
             TopicView view = results.get(0).view();
-            world.require(results.get(0).outcome() != Outcome.NO_SUCH_TOPIC && (view == null || view.end() >= leastEnd), () -> "lost: the end of " + ref);
+            world.require(
+                    results.get(0).outcome() != Outcome.NO_SUCH_TOPIC && (view == null || view.end() >= leastEnd),
+                    () -> "lost: the end of " + ref);
             if (view != null) {
                 learnStart(view);
                 lastRead = records.check(view, logs, askedAt);
@@ -231,7 +253,9 @@ final class KeptTopic {
 
     /** What had reached the cluster's retention before the topic was kept may have gone. */
     private void learnStart(TopicView view) {
-        if (!knowsItsStart && view.deletedBefore() > records.deletedBefore && records.ageMs(view.deletedBefore() - 1) >= KeptSimulationTest.LEAST_RETENTION_MS) {
+        if (!knowsItsStart
+                && view.deletedBefore() > records.deletedBefore
+                && records.ageMs(view.deletedBefore() - 1) >= KeptSimulationTest.LEAST_RETENTION_MS) {
             records.deletedBefore = view.deletedBefore();
         }
         knowsItsStart = true;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+
 /** Batches whose records have keys, in the simplest of formats. Any other {@link Batch} counts as having none. */
 final class KeyedBatches implements BatchFormat {
     static final int NO_KEY = -1;
@@ -21,8 +22,13 @@ final class KeyedBatches implements BatchFormat {
     record Row(long offset, int key, boolean isTombstone, int value, long timestamp) {}
 
     static byte[] encode(long base, List<Row> rows) {
-        ByteBuffer out = ByteBuffer.allocate(Integer.BYTES + ROW_BYTES * rows.size()).putInt(MARK);
-        rows.forEach(row -> out.put((byte) (row.offset() - base)).putInt(row.key()).put((byte) (row.isTombstone() ? 1 : 0)).putInt(row.value()).putLong(row.timestamp()));
+        ByteBuffer out =
+                ByteBuffer.allocate(Integer.BYTES + ROW_BYTES * rows.size()).putInt(MARK);
+        rows.forEach(row -> out.put((byte) (row.offset() - base))
+                .putInt(row.key())
+                .put((byte) (row.isTombstone() ? 1 : 0))
+                .putInt(row.value())
+                .putLong(row.timestamp()));
         return out.array();
     }
 
@@ -36,7 +42,9 @@ final class KeyedBatches implements BatchFormat {
 
     @Override
     public long maxTimestamp(StoredBatch batch) {
-        return Batch.idOf(batch) != MARK ? Batch.idOf(batch) : rowsOf(batch).stream().mapToLong(Row::timestamp).max().orElse(-1);
+        return Batch.idOf(batch) != MARK
+                ? Batch.idOf(batch)
+                : rowsOf(batch).stream().mapToLong(Row::timestamp).max().orElse(-1);
     }
 
     @Override
@@ -55,7 +63,10 @@ final class KeyedBatches implements BatchFormat {
         if (left.size() < rows.size() && isStubborn(batch.offset())) {
             throw new BatchFormat.GrowsTooLarge();
         }
-        return Optional.of(new StoredBatch(batch.offset(), (int) (left.get(left.size() - 1).offset() + 1 - batch.offset()), encode(batch.offset(), left)));
+        return Optional.of(new StoredBatch(
+                batch.offset(),
+                (int) (left.get(left.size() - 1).offset() + 1 - batch.offset()),
+                encode(batch.offset(), left)));
     }
 
     @Override
@@ -73,6 +84,9 @@ final class KeyedBatches implements BatchFormat {
     }
 
     private static BatchFormat.Keyed keyed(Row row) {
-        return new BatchFormat.Keyed(row.offset(), row.key() == NO_KEY ? null : ByteBuffer.allocate(Integer.BYTES).putInt(0, row.key()), row.isTombstone());
+        return new BatchFormat.Keyed(
+                row.offset(),
+                row.key() == NO_KEY ? null : ByteBuffer.allocate(Integer.BYTES).putInt(0, row.key()),
+                row.isTombstone());
     }
 }

@@ -198,7 +198,8 @@ public final class NodeHost extends FollowingHost {
                         this,
                         task -> after(world.between(1000, 10 * World.MS), task),
                         liveReader,
-                        this::log, new KeyedBatches()));
+                        this::log,
+                        new KeyedBatches()));
     }
 
     private void log(String line) {

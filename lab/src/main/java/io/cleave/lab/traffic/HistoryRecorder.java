@@ -1,6 +1,5 @@
 package io.cleave.lab.traffic;
 
-import java.util.Objects;
 import io.cleave.client.Attempt;
 import io.cleave.client.CleaveException;
 import io.cleave.client.ClientListener;
@@ -11,6 +10,7 @@ import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.Entry.Fate;
 import io.cleave.lab.history.HistoryWriter;
 import io.cleave.lab.history.LabClock;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Turns what clients are told into entries of the history. It judges nothing. Any thread may use it. */
@@ -52,7 +52,7 @@ final class HistoryRecorder {
                 long at = LabClock.now();
                 int topic = plan.numberOf(record.topic());
                 byte[] value = Objects.requireNonNullElse(record.value(), new byte[0]);
-boolean belongs = payloads.topicOf(value) == topic;
+                boolean belongs = payloads.topicOf(value) == topic;
                 long number = belongs ? payloads.numberOf(value) : Entry.Read.FOREIGN;
                 history.add(new Entry.Read(
                         topic, reader, record.offset(), number, belongs && payloads.isIntact(value), at));

@@ -55,13 +55,11 @@ enum ToolScript implements Script {
 
         @Override
         public List<Difference> differences() {
-            return List.of(
-                    
-                    Difference.of(
-                            DESCRIBE,
-                            "exit 0: Dynamic configs for topic orders are:\nmax.message.bytes=1000 sensitive=false"
-                                    + " synonyms={DYNAMIC_TOPIC_CONFIG:max.message.bytes=1000,"
-                                    + " DEFAULT_CONFIG:message.max.bytes=1049600}"));
+            return List.of(Difference.of(
+                    DESCRIBE,
+                    "exit 0: Dynamic configs for topic orders are:\nmax.message.bytes=1000 sensitive=false"
+                            + " synonyms={DYNAMIC_TOPIC_CONFIG:max.message.bytes=1000,"
+                            + " DEFAULT_CONFIG:message.max.bytes=1049600}"));
         }
     },
 

@@ -131,11 +131,16 @@ class TopicAdminIT {
         try (Admin admin = admin(via)) {
             create(admin, topic, Map.of());
             for (String setting : List.of(
-                    "cleanup.policy=compact,shred", "retention.ms=-2",
+                    "cleanup.policy=compact,shred",
+                    "retention.ms=-2",
                     "retention.ms=soon",
                     "max.message.bytes=2000000",
                     "min.insync.replicas=3",
-                    "unclean.leader.election.enable=true", "remote.storage.enable=true", "message.timestamp.after.max.ms=1000", "min.cleanable.dirty.ratio=NaN", "segment.bytes=1")) {
+                    "unclean.leader.election.enable=true",
+                    "remote.storage.enable=true",
+                    "message.timestamp.after.max.ms=1000",
+                    "min.cleanable.dirty.ratio=NaN",
+                    "segment.bytes=1")) {
                 String[] parts = setting.split("=", -1);
                 for (Future<?> change : List.of(
                         edit(admin, topic, parts[0], parts[1], OpType.SET),

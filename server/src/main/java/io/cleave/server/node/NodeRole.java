@@ -1,6 +1,5 @@
 package io.cleave.server.node;
 
-import io.cleave.server.kafka.common.KafkaBatchFormat;
 import io.cleave.common.SystemClock;
 import io.cleave.core.Invariant;
 import io.cleave.core.lifecycle.PartitionDriver;
@@ -24,6 +23,7 @@ import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.kafka.KafkaFront;
+import io.cleave.server.kafka.common.KafkaBatchFormat;
 import io.cleave.server.kafka.memory.AppendGate;
 import io.cleave.server.log.NodeLogs;
 import io.cleave.server.log.WriterWitness;
@@ -103,7 +103,8 @@ public final class NodeRole implements Monitored, AutoCloseable {
                 task -> thread.post(unused -> task.run()),
                 background,
                 front,
-                line -> background.execute(() -> LOG.info(line)), new KafkaBatchFormat());
+                line -> background.execute(() -> LOG.info(line)),
+                new KafkaBatchFormat());
         NodeSettings settings = NodeSettings.of(config.duration(Setting.LOG_LINGER), Retention.DEFAULT.grain())
                 .withMemory(TopicMemory.ofHeap(Runtime.getRuntime().maxMemory()))
                 .withRelayAbove(relayAbove(config));

@@ -1,8 +1,8 @@
 package io.cleave.server.format;
 
-import io.cleave.core.topic.Appended;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
@@ -114,10 +114,11 @@ final class Specimens {
                 continue;
             }
             if (type == Appended.class && component.getName().equals("appendTime")) {
-choices.add(List.of(Appended.NO_TIME)); // Cleave's client doesn't report it, so relays don't pass it on.
-continue;
-}
-if (isResumption(component)) {
+                choices.add(
+                        List.of(Appended.NO_TIME)); // Cleave's client doesn't report it, so relays don't pass it on.
+                continue;
+            }
+            if (isResumption(component)) {
                 choices.add(List.of(false));
                 continue;
             }

@@ -27,10 +27,11 @@ public final class RecordFields {
 
     final boolean isTombstone;
 
-private final long timestamp;
+    private final long timestamp;
     private final int size;
 
-    private RecordFields(byte[] key, byte[] headers, long timestamp, int size, boolean isTombstone) { this.isTombstone = isTombstone;
+    private RecordFields(byte[] key, byte[] headers, long timestamp, int size, boolean isTombstone) {
+        this.isTombstone = isTombstone;
         this.key = key;
         this.headers = headers;
         this.timestamp = timestamp;
@@ -41,12 +42,17 @@ private final long timestamp;
         byte[] key = encode(record.key());
         byte[] headers = encodeHeaders(record.headers());
         return new RecordFields(
-                key, headers, record.timestamp().orElse(WHEN_SENT), key.length + headers.length + MAX_VARLONG_BYTES, record.value() == null); }
+                key,
+                headers,
+                record.timestamp().orElse(WHEN_SENT),
+                key.length + headers.length + MAX_VARLONG_BYTES,
+                record.value() == null);
+    }
 
-/** No bytes for a tombstone, whose fields say that it has no value. */
-public static byte[] valueOf(NewRecord record) {
-return record.value() == null ? new byte[0] : record.value();
-}
+    /** No bytes for a tombstone, whose fields say that it has no value. */
+    public static byte[] valueOf(NewRecord record) {
+        return record.value() == null ? new byte[0] : record.value();
+    }
 
     /** The most that these add to a record in a batch. */
     public int size() {

@@ -7,7 +7,6 @@ import io.cleave.client.Header;
 import io.cleave.client.StalePositionException;
 import io.cleave.client.TopicRecord;
 import io.cleave.common.CheckTags;
-import io.cleave.core.Invariant;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicId;
 import java.util.Arrays;
@@ -29,7 +28,6 @@ public abstract class ReadCursor extends TopicRequest {
     static final int MAX_RESPONSE_BYTES = 4 << 20;
     private static final int MAX_TOPIC_BYTES = 1 << 20;
     private static final long UNTOLD = -1;
-    
 
     long offset;
 
@@ -128,7 +126,7 @@ public abstract class ReadCursor extends TopicRequest {
     }
 
     /** A compacted topic has gaps between its offsets. */
-private void deliverNew(RecordBatch batch) {
+    private void deliverNew(RecordBatch batch) {
         batch.ensureValid();
         for (Record record : batch) {
             if (record.offset() >= offset) {
@@ -148,6 +146,6 @@ private void deliverNew(RecordBatch batch) {
                 maySkip = false;
             }
         }
-offset = Math.max(offset, batch.nextOffset());
+        offset = Math.max(offset, batch.nextOffset());
     }
 }

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.function.LongConsumer;
+
 /** The topics whose last rewrite failed, and when each may be tried again. */
 final class FailedRewrites {
     private static final long FIRST_WAIT_NANOS = Duration.ofMillis(50).toNanos();
@@ -33,9 +34,18 @@ final class FailedRewrites {
     void add(Topic topic, long bytesWritten, Throwable failure, long nowNanos) {
         Failure last = failures.get(topic.hash());
         int count = last == null ? 1 : last.count() + 1;
-        long wait = (FIRST_WAIT_NANOS << Math.min(count, MAX_DOUBLINGS)) + (count > FAILURES_BY_CHANCE ? bytesWritten * WAIT_NANOS_PER_BYTE : 0);
-        Throwable cause = failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
-        failures.put(topic.hash(), new Failure(topic, topic.start(), count, nowNanos + wait, Objects.requireNonNullElse(cause.getMessage(), cause.toString())));
+        long wait = (FIRST_WAIT_NANOS << Math.min(count, MAX_DOUBLINGS))
+                + (count > FAILURES_BY_CHANCE ? bytesWritten * WAIT_NANOS_PER_BYTE : 0);
+        Throwable cause =
+                failure instanceof CompletionException && failure.getCause() != null ? failure.getCause() : failure;
+        failures.put(
+                topic.hash(),
+                new Failure(
+                        topic,
+                        topic.start(),
+                        count,
+                        nowNanos + wait,
+                        Objects.requireNonNullElse(cause.getMessage(), cause.toString())));
         waiting.add(topic.hash());
     }
 
@@ -56,7 +66,8 @@ final class FailedRewrites {
         failures.values().removeIf(failure -> {
             Topic topic = failure.topic();
             boolean hasGone = !topic.equals(state.served(topic.hash()));
-            if ((hasGone || topic.start() != failure.start() || nowNanos - failure.retryAtNanos() >= 0) && waiting.remove(topic.hash())) {
+            if ((hasGone || topic.start() != failure.start() || nowNanos - failure.retryAtNanos() >= 0)
+                    && waiting.remove(topic.hash())) {
                 mayRetry.accept(topic.hash());
             }
             return hasGone;
@@ -68,7 +79,8 @@ final class FailedRewrites {
         return failures.values().stream()
                 .filter(failure -> hashes.contains(failure.topic().hash()))
                 .findFirst()
-                .map(failure -> "the topic " + failure.topic().ref().label() + " can't be rewritten: " + failure.cause())
+                .map(failure ->
+                        "the topic " + failure.topic().ref().label() + " can't be rewritten: " + failure.cause())
                 .orElse("");
     }
 }

@@ -7,6 +7,7 @@ import io.cleave.core.node.serve.TopicTrimmer;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.state.OwnerState;
+import io.cleave.core.protocol.Sweep;
 import io.cleave.core.rewrite.RewritePlan;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Table;
@@ -17,10 +18,11 @@ import io.cleave.core.topic.settings.TopicSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.List;import io.cleave.core.protocol.Sweep;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Decides which of an owner's topics are rewritten, and when. First come those that an edit waits to have secured, then those
  * that the {@link RoundSweep} has found in the cut, and then those that its own patrol has found due for compaction.
@@ -50,14 +52,19 @@ public final class Keeper {
     private long keptBytesSoFar;
     private long keptBytes;
 
-    public Keeper(OwnerState state, NodeEnvironment environment, NodeSettings settings, TopicStore store, TopicTrimmer trimmer) {
+    public Keeper(
+            OwnerState state,
+            NodeEnvironment environment,
+            NodeSettings settings,
+            TopicStore store,
+            TopicTrimmer trimmer) {
         this.state = state;
         this.environment = environment;
         this.settings = settings;
         this.store = store;
         this.trimmer = trimmer;
         keeping = store.keeping;
-failures = new FailedRewrites(state);
+        failures = new FailedRewrites(state);
         rewrites = new Rewrites(state, environment, store, settings.rewrites());
         sweep = new RoundSweep(state, environment, keeping, rewrites, settings.chunkTopics());
         patrolledAtNanos = environment.clock().nanos();
@@ -72,14 +79,27 @@ failures = new FailedRewrites(state);
             rewrites.roundBegins();
         }
         sweep.tableChanged();
-        handingOverSinceNanos = isHandingOver ? handingOverSinceNanos : environment.clock().nanos();
-        isHandingOver = !state.stages.isEmpty() || state.partitions().stream().anyMatch(local -> state.mayBeCopying(local.partition().range().first()));
+        handingOverSinceNanos =
+                isHandingOver ? handingOverSinceNanos : environment.clock().nanos();
+        isHandingOver = !state.stages.isEmpty()
+                || state.partitions().stream()
+                        .anyMatch(local ->
+                                state.mayBeCopying(local.partition().range().first()));
     }
 
     public Sweep report() {
         boolean lacksRoom = !sweep.open().isEmpty() && rewrites.outbox.lacksRoom();
-        String heldBy = lacksRoom ? "kept topics can't be rewritten, because the disks are full" : failures.describeAmong(sweep.open());
-        return new Sweep(state.table().rounds().number(), sweep.swept(), keeping.wantsGate(), heldBy, lacksRoom, keptBytes, keeping.fleetingBytes());
+        String heldBy = lacksRoom
+                ? "kept topics can't be rewritten, because the disks are full"
+                : failures.describeAmong(sweep.open());
+        return new Sweep(
+                state.table().rounds().number(),
+                sweep.swept(),
+                keeping.wantsGate(),
+                heldBy,
+                lacksRoom,
+                keptBytes,
+                keeping.fleetingBytes());
     }
 
     /** Returns when to be called again. Heartbeats wake the node often enough for the patrol. */
@@ -92,14 +112,17 @@ failures = new FailedRewrites(state);
                 patrol((int) Math.min(earned, MOST_PER_PATROL), now);
             }
         }
-        boolean yields = isHandingOver && now - handingOverSinceNanos < MAX_YIELD_NANOS  && !rewrites.isAwaited() && keeping.awaited().isEmpty();
+        boolean yields = isHandingOver
+                && now - handingOverSinceNanos < MAX_YIELD_NANOS
+                && !rewrites.isAwaited()
+                && keeping.awaited().isEmpty();
         rewrites.lane.setPaused(yields);
         if (yields || !state.table().rounds().gated()) {
             return Long.MAX_VALUE;
         }
         rewrites.outbox.step();
         rewrites.await(keeping.awaited());
-startFrom(keeping.awaited(), false);
+        startFrom(keeping.awaited(), false);
         startFrom(sweep.toRewrite, true);
         startFrom(due, false);
         return sweep.step() || (!sweep.toRewrite.isEmpty() && rewrites.hasRoom()) ? now : Long.MAX_VALUE;
@@ -157,7 +180,9 @@ startFrom(keeping.awaited(), false);
     private boolean isDue(Topic topic, long now) {
         CompactionState compaction = compactionOf(topic);
         return standingOf(topic) != RewritePlan.Standing.SECURED
-                || (compaction != null && !state.log.isOutOfSpace() && compaction.isPassDue(settings.rewrites().leastDirtyBytes(), now));
+                || (compaction != null
+                        && !state.log.isOutOfSpace()
+                        && compaction.isPassDue(settings.rewrites().leastDirtyBytes(), now));
     }
 
     private RewritePlan.Standing standingOf(Topic topic) {
@@ -167,7 +192,10 @@ startFrom(keeping.awaited(), false);
     /** Null unless the topic may be compacted. After a loss its settings may be old ones, until partition 0 has been heard. */
     private @Nullable CompactionState compactionOf(Topic topic) {
         Archive archive = topic.archive();
-        return archive != null && topic.settings().compacts() && standingOf(topic) == RewritePlan.Standing.SECURED && !store.awaitsPartitionZero(topic)
+        return archive != null
+                        && topic.settings().compacts()
+                        && standingOf(topic) == RewritePlan.Standing.SECURED
+                        && !store.awaitsPartitionZero(topic)
                 ? new CompactionState(topic, archive)
                 : null;
     }
@@ -176,7 +204,7 @@ startFrom(keeping.awaited(), false);
         while (!hashes.isEmpty() && rewrites.hasRoom()) {
             Long hash = hashes.iterator().next();
             hashes.remove(hash);
-KeptView old = sweep.takeOldTail(hash);
+            KeptView old = sweep.takeOldTail(hash);
             if (rewrites.isRunning(hash) || failures.mustWait(hash)) {
                 continue;
             }
@@ -184,9 +212,9 @@ KeptView old = sweep.takeOldTail(hash);
             if (topic == null || !isKept(topic)) {
                 sweep.lookAgain(hash);
             } else if (old != null && mayBecomePlain(topic) && old.archive().equals(topic.archive())) {
-topic.deleteBefore(old.archive().archivedTo());
-makePlain(topic);
-sweep.lookAgain(hash);
+                topic.deleteBefore(old.archive().archivedTo());
+                makePlain(topic);
+                sweep.lookAgain(hash);
             } else if (isInCut || isDue(topic, environment.clock().nanos())) {
                 rewrite(topic, isInCut);
             }
@@ -195,7 +223,13 @@ sweep.lookAgain(hash);
 
     private void rewrite(Topic topic, boolean isInCut) {
         Table table = state.table();
-        RewritePlan plan = new RewritePlan(topic.keptView(), standingOf(topic), table.tableEpoch(), table.rounds().cut()::of, topic.settings().compacts(), passFor(topic, isInCut));
+        RewritePlan plan = new RewritePlan(
+                topic.keptView(),
+                standingOf(topic),
+                table.tableEpoch(),
+                table.rounds().cut()::of,
+                topic.settings().compacts(),
+                passFor(topic, isInCut));
         rewrites.start(topic, plan, this::ended);
     }
 
@@ -205,11 +239,16 @@ sweep.lookAgain(hash);
         if (compaction == null
                 || !compaction.hasWork()
                 || (isInCut && failures.has(topic.hash()) && !state.log.isOutOfSpace())
-                || (state.log.isOutOfSpace() && compaction.archive().bytes() > state.table().rounds().allowanceBytes() / 2)) {
+                || (state.log.isOutOfSpace()
+                        && compaction.archive().bytes() > state.table().rounds().allowanceBytes() / 2)) {
             return null;
         }
         compaction.passBegins();
-        return new RewritePlan.Pass(compaction.oldEnoughBefore(), compaction.tombstonesGoBefore(), topic.settings().retentionBytes(), environment.random().nextLong());
+        return new RewritePlan.Pass(
+                compaction.oldEnoughBefore(),
+                compaction.tombstonesGoBefore(),
+                topic.settings().retentionBytes(),
+                environment.random().nextLong());
     }
 
     private void ended(Topic topic, long bytesWritten, @Nullable Throwable failure) {
@@ -222,7 +261,10 @@ sweep.lookAgain(hash);
     }
 
     private boolean mayBecomePlain(Topic topic) {
-        return topic.archive() != null && !keeping.mustKeep(topic.settings()) && !store.awaitsPartitionZero(topic) && !rewrites.isRunning(topic.hash());
+        return topic.archive() != null
+                && !keeping.mustKeep(topic.settings())
+                && !store.awaitsPartitionZero(topic)
+                && !rewrites.isRunning(topic.hash());
     }
 
     private void makePlain(Topic topic) {

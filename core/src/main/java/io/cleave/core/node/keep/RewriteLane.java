@@ -4,6 +4,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+
 /** Runs rewrites' tasks one at a time in the background, so that they take at most one core and leave room for replays. */
 final class RewriteLane implements Executor {
     private static final int TASKS_PER_TURN = 16;

@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Takes what rewrites add to the log to the node's thread. Only a little goes into each entry, so that appends don't wait
  * behind it, and on full disks only what the round allows.
@@ -38,14 +39,16 @@ final class RewriteOutbox {
     <T> CompletableFuture<T> add(Supplier<@Nullable T> change) {
         CompletableFuture<T> added = new CompletableFuture<>();
         Consumer<RuntimeException> refuse = failure -> worker.execute(() -> added.completeExceptionally(failure));
-        waiting.add(new Addition(() -> {
-            T result = change.get();
-            if (result == null) {
-                refuse.accept(new CancellationException("it changed while it was being rewritten"));
-            } else {
-                worker.execute(() -> added.complete(result));
-            }
-        }, refuse));
+        waiting.add(new Addition(
+                () -> {
+                    T result = change.get();
+                    if (result == null) {
+                        refuse.accept(new CancellationException("it changed while it was being rewritten"));
+                    } else {
+                        worker.execute(() -> added.complete(result));
+                    }
+                },
+                refuse));
         if (waking.compareAndSet(false, true)) {
             mailbox.execute(() -> waking.set(false));
         }
@@ -57,7 +60,8 @@ final class RewriteOutbox {
     }
 
     boolean lacksRoom() {
-        return state.log.isOutOfSpace() && bytesOnFullDisks >= state.table().rounds().allowanceBytes();
+        return state.log.isOutOfSpace()
+                && bytesOnFullDisks >= state.table().rounds().allowanceBytes();
     }
 
     /** The node is woken for the rest when the open entry has been written. */

@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+
 /** The rewrites that an owner has under way, at most one for each hash. */
 final class Rewrites {
     /** Hears on the node's thread how one has ended. */
@@ -40,7 +41,7 @@ final class Rewrites {
     private final TopicStore store;
     private final RewriteLimits limits;
     private final Set<Long> running = new HashSet<>();
-private final Set<Long> awaited = new HashSet<>();
+    private final Set<Long> awaited = new HashSet<>();
 
     /** By log id. Each was asked for in the present round, so one read of the store serves all the topics. */
     private Map<Long, CompletableFuture<Long>> firstKept = new ConcurrentHashMap<>();
@@ -53,7 +54,7 @@ private final Set<Long> awaited = new HashSet<>();
         this.store = store;
         this.limits = limits;
         lane = new RewriteLane(environment.background());
-        outbox = new RewriteOutbox(state, environment.mailbox(), lane, limits.blockBytes() / 2);
+        outbox = new RewriteOutbox(state, environment.mailbox(), lane, limits.bytesPerEntry());
     }
 
     void roundBegins() {
@@ -66,18 +67,18 @@ private final Set<Long> awaited = new HashSet<>();
     }
 
     /** Edits wait for the rewrites of these hashes, which are running or about to. */
-void await(Set<Long> hashes) {
-if (!hashes.isEmpty()) {
-awaited.addAll(hashes);
-}
-}
+    void await(Set<Long> hashes) {
+        if (!hashes.isEmpty()) {
+            awaited.addAll(hashes);
+        }
+    }
 
-boolean isAwaited() {
-awaited.retainAll(running);
-return !awaited.isEmpty();
-}
+    boolean isAwaited() {
+        awaited.retainAll(running);
+        return !awaited.isEmpty();
+    }
 
-boolean hasRoom() {
+    boolean hasRoom() {
         return heapBytes <= limits.memoryBytes() / 2 && !outbox.lacksRoom();
     }
 
@@ -87,15 +88,19 @@ boolean hasRoom() {
         running.add(topic.hash());
         Site site = new Site(topic, plan.pass() != null);
         state.log.afterDurable(() -> {
-            var unused = new Rewrite(plan, site).run().whenCompleteAsync((done, failure) -> {
-                heapBytes -= bytes;
-                running.remove(topic.hash());
-awaited.remove(topic.hash());
-                if (failure != null) {
-                    site.logStarts.clear();
-                }
-                listener.ended(topic, site.bytesWritten, failure);
-            }, environment.mailbox());
+            var unused = new Rewrite(plan, site)
+                    .run()
+                    .whenCompleteAsync(
+                            (done, failure) -> {
+                                heapBytes -= bytes;
+                                running.remove(topic.hash());
+                                awaited.remove(topic.hash());
+                                if (failure != null) {
+                                    site.logStarts.clear();
+                                }
+                                listener.ended(topic, site.bytesWritten, failure);
+                            },
+                            environment.mailbox());
         });
     }
 
@@ -160,16 +165,17 @@ awaited.remove(topic.hash());
         @Override
         public CompletableFuture<Void> publish(Archive rewritten, long start) {
             return outbox.<Archive>add(() -> {
-                if (!isCurrent()) {
-                    return null;
-                }
-                topic.deleteBefore(start);
-                topic.keepWith(rewritten);
-                archive = topic.archive();
-                store.replaceWith(topic);
-                reportLosses();
-                return rewritten;
-            }).thenRun(() -> {});
+                        if (!isCurrent()) {
+                            return null;
+                        }
+                        topic.deleteBefore(start);
+                        topic.keepWith(rewritten);
+                        archive = topic.archive();
+                        store.replaceWith(topic);
+                        reportLosses();
+                        return rewritten;
+                    })
+                    .thenRun(() -> {});
         }
 
         @Override
@@ -180,10 +186,19 @@ awaited.remove(topic.hash());
 
         private synchronized void reportLosses() {
             if (!losses.isEmpty()) {
-                environment.events().accept("the kept topic %s has lost its records at the offsets %s%s, and goes on without them".formatted(
-                        topic.ref().label(),
-                        losses.entrySet().stream().limit(LOSSES_LOGGED).map(run -> run.getKey() + " to " + (run.getValue() - 1)).collect(Collectors.joining(", ")),
-                        losses.size() > LOSSES_LOGGED ? " and others before " + losses.lastEntry().getValue() : ""));
+                environment
+                        .events()
+                        .accept("the kept topic %s has lost its records at the offsets %s%s, and goes on without them"
+                                .formatted(
+                                        topic.ref().label(),
+                                        losses.entrySet().stream()
+                                                .limit(LOSSES_LOGGED)
+                                                .map(run -> run.getKey() + " to " + (run.getValue() - 1))
+                                                .collect(Collectors.joining(", ")),
+                                        losses.size() > LOSSES_LOGGED
+                                                ? " and others before "
+                                                        + losses.lastEntry().getValue()
+                                                : ""));
             }
         }
 

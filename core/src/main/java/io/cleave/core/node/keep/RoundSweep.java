@@ -8,6 +8,7 @@ import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.rewrite.RewritePlan;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
+import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.Topic;
@@ -17,7 +18,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;import io.cleave.core.table.LogCut;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -26,6 +27,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Establishes, for one round, that the topics of this owner's settled partitions need nothing in the cut.
  *
@@ -37,13 +39,13 @@ final class RoundSweep {
     private static final int MAX_OPEN = 8192;
 
     private enum Finding {
-CLEAR,
-/** Or it isn't secured, or couldn't be read. */
-ARCHIVE_IN_CUT,
-TAIL_IN_CUT
-}
+        CLEAR,
+        /** Or it isn't secured, or couldn't be read. */
+        ARCHIVE_IN_CUT,
+        TAIL_IN_CUT
+    }
 
-/** Those that have been found to need a rewrite, and haven't been given one. The caller takes them out. */
+    /** Those that have been found to need a rewrite, and haven't been given one. The caller takes them out. */
     final Set<Long> toRewrite = new LinkedHashSet<>();
 
     private final OwnerState state;
@@ -61,7 +63,7 @@ TAIL_IN_CUT
     private final NavigableSet<Long> open = new TreeSet<>();
     private final Set<Long> toCheck = new LinkedHashSet<>();
     private final Map<Long, KeptView> oldTails = new HashMap<>();
-private List<HashRange> swept = List.of();
+    private List<HashRange> swept = List.of();
     private boolean isChecking;
     private boolean mayHaveFinishedSome;
 
@@ -75,7 +77,8 @@ private List<HashRange> swept = List.of();
     }
 
     boolean isCurrent() {
-        return table.tableEpoch() == state.table().tableEpoch() && table.rounds().number() == state.table().rounds().number();
+        return table.tableEpoch() == state.table().tableEpoch()
+                && table.rounds().number() == state.table().rounds().number();
     }
 
     /** Only those whose state is durable. */
@@ -90,7 +93,9 @@ private List<HashRange> swept = List.of();
 
     void tableChanged() {
         Set<LocalPartition> settled = state.partitions().stream()
-                .filter(local -> state.table().rounds().isOpen() && local.isServing() && local.partition().isSettled())
+                .filter(local -> state.table().rounds().isOpen()
+                        && local.isServing()
+                        && local.partition().isSettled())
                 .collect(Collectors.toCollection(LinkedHashSet::new));
         for (LocalPartition local : List.copyOf(begun)) {
             if (!settled.contains(local)) {
@@ -102,15 +107,18 @@ private List<HashRange> swept = List.of();
         }
         toCheck.retainAll(open);
         toRewrite.retainAll(open);
-        settled.stream().filter(begun::add).forEach(local -> unscanned.put(local, local.partition().range()));
+        settled.stream()
+                .filter(begun::add)
+                .forEach(local -> unscanned.put(local, local.partition().range()));
     }
 
     /** The view in which the cut was found to reach the topic's tail, if it was. All of its archive is then older still. */
-@Nullable KeptView takeOldTail(long hash) {
-return oldTails.remove(hash);
-}
+    @Nullable
+    KeptView takeOldTail(long hash) {
+        return oldTails.remove(hash);
+    }
 
-/** A rewrite of it has ended, or isn't needed after all. */
+    /** A rewrite of it has ended, or isn't needed after all. */
     void lookAgain(long hash) {
         if (open.contains(hash)) {
             toCheck.add(hash);
@@ -183,30 +191,34 @@ return oldTails.remove(hash);
     }
 
     private void check(Map<Long, KeptView> views) {
-        var unused = Futures.all(List.copyOf(views.values()), this::examine).thenAcceptAsync(findings -> {
-            isChecking = false;
-            Iterator<Finding> each = findings.iterator();
-views.forEach((hash, view) -> {
-Finding finding = each.next();
-found(hash, finding);
-if (finding == Finding.TAIL_IN_CUT && open.contains(hash)) {
-oldTails.put(hash, view);
-}
-});
-        }, environment.mailbox());
+        var unused = Futures.all(List.copyOf(views.values()), this::examine)
+                .thenAcceptAsync(
+                        findings -> {
+                            isChecking = false;
+                            Iterator<Finding> each = findings.iterator();
+                            views.forEach((hash, view) -> {
+                                Finding finding = each.next();
+                                found(hash, finding);
+                                if (finding == Finding.TAIL_IN_CUT && open.contains(hash)) {
+                                    oldTails.put(hash, view);
+                                }
+                            });
+                        },
+                        environment.mailbox());
     }
 
-private CompletableFuture<Finding> examine(KeptView view) {
-LogCut cut = table.rounds().cut();
-Finding ofArchive = view.archive().reachesBelow(cut::of) ? Finding.ARCHIVE_IN_CUT : Finding.CLEAR;
-return CompletableFuture.completedFuture(environment.logs())
-.thenCompose(logs -> view.tailStartUnder(logs, logId -> CompletableFuture.completedFuture(cut.of(logId))))
-.thenApply(start -> start > view.tailStart() ? Finding.TAIL_IN_CUT : ofArchive)
-.exceptionally(unreadable -> Finding.ARCHIVE_IN_CUT);
-}
+    private CompletableFuture<Finding> examine(KeptView view) {
+        LogCut cut = table.rounds().cut();
+        Finding ofArchive = view.archive().reachesBelow(cut::of) ? Finding.ARCHIVE_IN_CUT : Finding.CLEAR;
+        return CompletableFuture.completedFuture(environment.logs())
+                .thenCompose(
+                        logs -> view.tailStartUnder(logs, logId -> CompletableFuture.completedFuture(cut.of(logId))))
+                .thenApply(start -> start > view.tailStart() ? Finding.TAIL_IN_CUT : ofArchive)
+                .exceptionally(unreadable -> Finding.ARCHIVE_IN_CUT);
+    }
 
-private void found(long hash, Finding finding) {
-if (finding == Finding.CLEAR) {
+    private void found(long hash, Finding finding) {
+        if (finding == Finding.CLEAR) {
             mayHaveFinishedSome |= open.remove(hash);
         } else if (open.contains(hash)) {
             toRewrite.add(hash);
@@ -215,7 +227,8 @@ if (finding == Finding.CLEAR) {
 
     private void noteFinished() {
         List<HashRange> finished = new ArrayList<>();
-        scanned.removeIf(local -> openIn(local).isEmpty() && finished.add(local.partition().range()));
+        scanned.removeIf(local ->
+                openIn(local).isEmpty() && finished.add(local.partition().range()));
         if (!finished.isEmpty()) {
             state.log.afterDurable(() -> {
                 finished.addAll(swept);

@@ -120,7 +120,7 @@ public final class Replay {
                 }
             }
             case TOPICS -> topics.putAll(record, wanted);
-case BLOCK, EXTENTS -> {}
+            case BLOCK, EXTENTS -> {}
             case GROUP -> {
                 Group group = topics.group(record.int64());
                 if (group != null) {

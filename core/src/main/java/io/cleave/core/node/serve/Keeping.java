@@ -9,6 +9,7 @@ import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.util.LinkedHashSet;
 import java.util.Set;
+
 /** Which topics must be kept from expiry, and what a change of settings must wait for because of that. */
 public final class Keeping {
     /** A topic counts as fleeting if the cluster's retention is this many times its own. */
@@ -26,7 +27,8 @@ public final class Keeping {
     /** Below level 3 the cluster's retention limits a topic's own. Other settings show that this table is out of date. */
     public boolean mustKeep(TopicSettings settings) {
         Table table = state.table();
-        long reclaimAgeMs = table.formatLevel() >= FormatLevel.THIRD ? table.logRetention().ageMs() : Retention.LONGEST.ageMs();
+        long reclaimAgeMs =
+                table.formatLevel() >= FormatLevel.THIRD ? table.logRetention().ageMs() : Retention.LONGEST.ageMs();
         return settings.outlive(reclaimAgeMs, table.retention().ageMs());
     }
 

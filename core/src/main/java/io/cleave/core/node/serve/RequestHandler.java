@@ -151,9 +151,9 @@ public final class RequestHandler {
         if (!isRepeat(instead) && append.batch().remaining() > topic.settings().maxMessageBytes()) {
             return Appended.without(Outcome.TOO_LARGE);
         }
-if (!isRepeat(instead) && !append.hasKeys() && topic.settings().compacts()) {
-return Appended.without(Outcome.KEY_MISSING);
-}
+        if (!isRepeat(instead) && !append.hasKeys() && topic.settings().compacts()) {
+            return Appended.without(Outcome.KEY_MISSING);
+        }
         if (instead == null
                 && topic.wouldGainProducer(append)
                 && state.topicHeapBytes() >= memory.producerLimitBytes()) {
@@ -175,8 +175,11 @@ return Appended.without(Outcome.KEY_MISSING);
             store.writeWhole(topic);
         }
         long appendTime = topic.settings().stampsAppends() ? nowMillis : Appended.NO_TIME;
-long offset = topic.store(appendTime == Appended.NO_TIME ? append : append.stamped(appendTime, environment.batches()), state.log, nowMillis);
-store.keeping.appended(topic.settings(), append.batch().remaining());
+        long offset = topic.store(
+                appendTime == Appended.NO_TIME ? append : append.stamped(appendTime, environment.batches()),
+                state.log,
+                nowMillis);
+        store.keeping.appended(topic.settings(), append.batch().remaining());
         local.meter.appended(append);
         store.changed(topic);
         return new Appended(Outcome.OK, offset, "", appendTime);

@@ -120,8 +120,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         Outcome outcome = switch (order.action()) {
             case DELETE -> delete(order, topic);
             case CREATE -> partitioning.isPublished() ? Outcome.ALREADY_EXISTS : Outcome.PENDING;
-            case PREPARE_PARTITION, CREATE_PARTITION ->
-                configure(topic, order.settings(), Outcome.ALREADY_EXISTS);
+            case PREPARE_PARTITION, CREATE_PARTITION -> configure(topic, order.settings(), Outcome.ALREADY_EXISTS);
             case CONFIGURE ->
                 partitioning.isPublished()
                         ? configureAll(topic, order.edit().applyTo(topic.settings(), order.token()))
@@ -142,24 +141,24 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         return new TopicResult(outcome, topic.info(), 0, topic.settings());
     }
 
-private Outcome configureAll(Topic first, TopicSettings settings) {
-Outcome outcome = configure(first, settings, Outcome.OK);
-return outcome == Outcome.OK && first.partitioning().isCopyingSettings() ? Outcome.PENDING : outcome;
-}
+    private Outcome configureAll(Topic first, TopicSettings settings) {
+        Outcome outcome = configure(first, settings, Outcome.OK);
+        return outcome == Outcome.OK && first.partitioning().isCopyingSettings() ? Outcome.PENDING : outcome;
+    }
 
-/** @param done the outcome once these settings or later ones are in force for the partition */
-private Outcome configure(Topic topic, TopicSettings settings, Outcome done) {
-if (settings.isNewerThan(topic.settings())) {
-if (state.log.isOutOfSpace()) {
-return Outcome.DISK_FULL;
-}
-if (!store.keeping.admits(settings)) {
-return Outcome.NOT_OWNER;
-}
-record(topic, settings);
-}
-return store.keeping.honours(topic) ? done : Outcome.PENDING;
-}
+    /** @param done the outcome once these settings or later ones are in force for the partition */
+    private Outcome configure(Topic topic, TopicSettings settings, Outcome done) {
+        if (settings.isNewerThan(topic.settings())) {
+            if (state.log.isOutOfSpace()) {
+                return Outcome.DISK_FULL;
+            }
+            if (!store.keeping.admits(settings)) {
+                return Outcome.NOT_OWNER;
+            }
+            record(topic, settings);
+        }
+        return store.keeping.honours(topic) ? done : Outcome.PENDING;
+    }
 
     /** For a partition 0 that has others. It has them visited after one of the {@link Losses}, or if they have yet to learn its count. */
     private void reconcile(Topic first) {
@@ -228,9 +227,9 @@ return store.keeping.honours(topic) ? done : Outcome.PENDING;
     private TopicResult performOnMissing(TopicOrder order, long epoch) {
         PartitionRef partition = order.partition();
         if (!store.keeping.admits(order.settings())) {
-return TopicResult.NOT_OWNER;
-}
-return switch (order.action()) {
+            return TopicResult.NOT_OWNER;
+        }
+        return switch (order.action()) {
             case CHECK, GROW, CONFIGURE, DELETE -> TopicResult.of(Outcome.NO_SUCH_TOPIC);
             case CREATE -> ifCreatable(partition, store.hasRoomForTopic(), () -> create(order, epoch));
             case PREPARE_PARTITION ->

@@ -29,7 +29,7 @@ public final class TopicStore {
 
     public final Keeping keeping;
 
-private final OwnerState state;
+    private final OwnerState state;
     private final NodeEnvironment environment;
     private final TopicMemory memory;
     private final TopicQuotas quotas;
@@ -45,7 +45,7 @@ private final OwnerState state;
         this.memory = memory;
         this.quotas = quotas;
         this.cutEntry = cutEntry;
-keeping = new Keeping(state);
+        keeping = new Keeping(state);
         tails = new TailNotifier(state.log, environment.watcher());
     }
 

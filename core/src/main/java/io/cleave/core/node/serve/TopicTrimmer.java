@@ -10,7 +10,6 @@ import io.cleave.core.topic.PartitionPage;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicStateResult;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,7 +27,6 @@ public final class TopicTrimmer {
     private final TopicStore store;
     private final Clock clock;
     private final TopicOrdering ordering;
-
 
     public TopicTrimmer(
             OwnerState state, RequestHandler handler, TopicStore store, TopicOrdering ordering, Clock clock) {
@@ -74,25 +72,26 @@ public final class TopicTrimmer {
         return new PartitionPage(found, through);
     }
 
-/** For a topic that is served here. On full disks it writes only a kept topic's new start, since nothing else frees space. */
-public void applyRetention(Topic topic, long nowNanos, long wallMillis) {
-long start = topic.start();
-if (mayTrim(topic) && topic.applyRetention(state.table().retention().ageMs(), nowNanos, wallMillis) && (!state.log.isOutOfSpace() || topic.start() > start)) {
-store.replaceWith(topic);
-}
-}
+    /** For a topic that is served here. On full disks it writes only a kept topic's new start, since nothing else frees space. */
+    public void applyRetention(Topic topic, long nowNanos, long wallMillis) {
+        long start = topic.start();
+        if (mayTrim(topic)
+                && topic.applyRetention(state.table().retention().ageMs(), nowNanos, wallMillis)
+                && (!state.log.isOutOfSpace() || topic.start() > start)) {
+            store.replaceWith(topic);
+        }
+    }
 
-private boolean mayTrim(Topic topic) {
-return !state.log.isOutOfSpace() || topic.archive() != null;
-}
-
-
+    private boolean mayTrim(Topic topic) {
+        return !state.log.isOutOfSpace() || topic.archive() != null;
+    }
 
     private TopicStateResult apply(RecordDeletion deletion, @Nullable Topic topic) {
         if (topic == null) {
             return RequestHandler.MISSING;
         }
-        if (!mayTrim(topic)) { return new TopicStateResult(Outcome.DISK_FULL, null);
+        if (!mayTrim(topic)) {
+            return new TopicStateResult(Outcome.DISK_FULL, null);
         }
         if (topic.deleteBefore(deletion.beforeOffset())) {
             store.replaceWith(topic);

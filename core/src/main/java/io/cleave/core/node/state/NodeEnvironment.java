@@ -1,9 +1,9 @@
 package io.cleave.core.node.state;
 
-import io.cleave.core.topic.BatchFormat;
 import io.cleave.core.Clock;
 import io.cleave.core.log.Logs;
 import io.cleave.core.protocol.Network;
+import io.cleave.core.topic.BatchFormat;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -23,10 +23,19 @@ public record NodeEnvironment(
         Executor mailbox,
         Executor background,
         Broker.Watcher watcher,
-        Consumer<String> events, BatchFormat batches) {
+        Consumer<String> events,
+        BatchFormat batches) {
 
-/** For a node whose batches are nothing but bytes. */
-public NodeEnvironment(Network network, Logs logs, Clock clock, RandomGenerator random, Executor mailbox, Executor background, Broker.Watcher watcher, Consumer<String> events) {
-this(network, logs, clock, random, mailbox, background, watcher, events, BatchFormat.OPAQUE);
-}
+    /** For a node whose batches are nothing but bytes. */
+    public NodeEnvironment(
+            Network network,
+            Logs logs,
+            Clock clock,
+            RandomGenerator random,
+            Executor mailbox,
+            Executor background,
+            Broker.Watcher watcher,
+            Consumer<String> events) {
+        this(network, logs, clock, random, mailbox, background, watcher, events, BatchFormat.OPAQUE);
+    }
 }

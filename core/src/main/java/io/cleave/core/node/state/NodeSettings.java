@@ -19,7 +19,8 @@ public record NodeSettings(
         Duration checkpointAge,
         int chunkTopics,
         TopicMemory memory,
-        int relayAbove, RewriteLimits rewrites) {
+        int relayAbove,
+        RewriteLimits rewrites) {
     private static final TopicMemory USUAL_MEMORY = TopicMemory.ofHeap(4L << 30);
 
     public NodeSettings(Duration linger, int checkpointBytes, Duration checkpointAge, int chunkTopics) {
@@ -31,13 +32,16 @@ public record NodeSettings(
     }
 
     public NodeSettings withMemory(TopicMemory other) {
-        return new NodeSettings(linger, checkpointBytes, checkpointAge, chunkTopics, other, relayAbove, RewriteLimits.of(other));
+        return new NodeSettings(
+                linger, checkpointBytes, checkpointAge, chunkTopics, other, relayAbove, RewriteLimits.of(other));
     }
 
     public NodeSettings withRelayAbove(int requestsPerSecond) {
-        return new NodeSettings(linger, checkpointBytes, checkpointAge, chunkTopics, memory, requestsPerSecond, rewrites); }
+        return new NodeSettings(
+                linger, checkpointBytes, checkpointAge, chunkTopics, memory, requestsPerSecond, rewrites);
+    }
 
-public NodeSettings withRewrites(RewriteLimits other) {
-return new NodeSettings(linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, other);
-}
+    public NodeSettings withRewrites(RewriteLimits other) {
+        return new NodeSettings(linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, other);
+    }
 }

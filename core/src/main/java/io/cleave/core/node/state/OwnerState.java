@@ -1,6 +1,5 @@
 package io.cleave.core.node.state;
 
-import io.cleave.core.topic.Topic;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.lifecycle.Losses;
 import io.cleave.core.load.LoadSample;
@@ -9,6 +8,7 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Topic;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -67,16 +67,17 @@ public final class OwnerState {
     }
 
     public boolean serves(long hash) {
-LocalPartition local = partitionOf(hash);
-return local != null && local.isServing();
-}
+        LocalPartition local = partitionOf(hash);
+        return local != null && local.isServing();
+    }
 
-/** The topic with this hash, unless it is deleted or isn't served here now. */
-public @Nullable Topic served(long hash) { Topic topic = serves(hash) ? topics.get(hash) : null;
-return topic == null || topic.isDeleted() ? null : topic;
-}
+    /** The topic with this hash, unless it is deleted or isn't served here now. */
+    public @Nullable Topic served(long hash) {
+        Topic topic = serves(hash) ? topics.get(hash) : null;
+        return topic == null || topic.isDeleted() ? null : topic;
+    }
 
-/** Of the topics that it holds, and of those on their way in. */
+    /** Of the topics that it holds, and of those on their way in. */
     public long topicHeapBytes() {
         long bytes = topics.heapBytes();
         if (!stages.isEmpty()) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.OptionalLong;
 import java.util.Set;
+
 /** How {@code cleanup.policy} is stored. An edit's value may also say which of the present policy's bits it leaves alone. */
 final class CleanupPolicy {
     private static final int COMPACTS = 1;
@@ -24,9 +25,14 @@ final class CleanupPolicy {
 
     /** Empty unless the text is a list of {@code compact} and {@code delete}. */
     static OptionalLong parse(String text) {
-        List<String> words = text.isEmpty() ? List.of() : Arrays.stream(text.toLowerCase(Locale.ROOT).split(",", 8)).map(String::strip).toList();
+        List<String> words = text.isEmpty()
+                ? List.of()
+                : Arrays.stream(text.toLowerCase(Locale.ROOT).split(",", 8))
+                        .map(String::strip)
+                        .toList();
         return Set.of("compact", "delete").containsAll(words)
-                ? OptionalLong.of((words.contains("compact") ? COMPACTS : 0) | (words.contains("delete") ? 0 : NEVER_DELETES))
+                ? OptionalLong.of(
+                        (words.contains("compact") ? COMPACTS : 0) | (words.contains("delete") ? 0 : NEVER_DELETES))
                 : OptionalLong.empty();
     }
 

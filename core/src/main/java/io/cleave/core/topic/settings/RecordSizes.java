@@ -4,6 +4,7 @@ import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+
 /** How much has been appended after some of a topic's offsets, for a topic with {@code retention.bytes}. */
 public final class RecordSizes {
     /** A partition keeps about one such share of its limit more than it must. */

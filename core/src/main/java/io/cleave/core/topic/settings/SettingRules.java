@@ -1,12 +1,12 @@
 package io.cleave.core.topic.settings;
 
 import io.cleave.core.table.FormatLevel;
-import io.cleave.core.table.Table;
-import java.util.OptionalLong;
-import java.util.stream.IntStream;
 import io.cleave.core.table.Retention;
+import io.cleave.core.table.Table;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Which values a topic's settings may have in a cluster, and what applies where none is given. */
@@ -47,7 +47,10 @@ public record SettingRules(Retention retention, int formatLevel) {
     /** For a {@link SettingsEdit} that adds words to {@code cleanup.policy}, or takes them from it. */
     public long parsePolicyEdit(@Nullable String given, boolean adds) throws InvalidSettingException {
         String text = String.valueOf(given).strip();
-        return allowed(TopicSetting.CLEANUP_POLICY, text, CleanupPolicy.editOf(valueIn(TopicSetting.CLEANUP_POLICY, text), adds));
+        return allowed(
+                TopicSetting.CLEANUP_POLICY,
+                text,
+                CleanupPolicy.editOf(valueIn(TopicSetting.CLEANUP_POLICY, text), adds));
     }
 
     /** What is in force for a topic. */
@@ -87,7 +90,11 @@ public record SettingRules(Retention retention, int formatLevel) {
     private static long valueIn(TopicSetting setting, String text) throws InvalidSettingException {
         OptionalLong value = switch (setting.type()) {
             case INT, LONG, DOUBLE -> numberIn(setting, text);
-            case BOOLEAN, STRING -> IntStream.range(0, setting.choices.size()).filter(place -> setting.choices.get(place).equalsIgnoreCase(text)).asLongStream().findFirst();
+            case BOOLEAN, STRING ->
+                IntStream.range(0, setting.choices.size())
+                        .filter(place -> setting.choices.get(place).equalsIgnoreCase(text))
+                        .asLongStream()
+                        .findFirst();
             case LIST -> CleanupPolicy.parse(text);
         };
         return value.orElseThrow(() -> refusal(setting, text));
@@ -97,7 +104,9 @@ public record SettingRules(Retention retention, int formatLevel) {
         try {
             if (setting.type() == TopicSetting.Type.DOUBLE) {
                 double value = Double.parseDouble(shortened(text));
-                return value >= setting.least && value <= setting.most ? OptionalLong.of(Double.doubleToLongBits(Math.abs(value))) : OptionalLong.empty();
+                return value >= setting.least && value <= setting.most
+                        ? OptionalLong.of(Double.doubleToLongBits(Math.abs(value)))
+                        : OptionalLong.empty();
             }
             long value = Long.parseLong(shortened(text));
             return value >= setting.least && value <= setting.most ? OptionalLong.of(value) : OptionalLong.empty();
@@ -115,15 +124,18 @@ public record SettingRules(Retention retention, int formatLevel) {
             default -> "";
         };
         String allowed = switch (setting.type()) {
-            case INT, LONG, DOUBLE -> "a number from " + setting.least + (setting.most == Long.MAX_VALUE ? " on" : " to " + setting.most);
+            case INT, LONG, DOUBLE ->
+                "a number from " + setting.least + (setting.most == Long.MAX_VALUE ? " on" : " to " + setting.most);
             case BOOLEAN, STRING -> String.join(" or ", setting.choices);
             case LIST -> "delete, compact, or both with a comma between";
         };
-        return new InvalidSettingException("%s=%s is refused%s. It must be %s".formatted(setting.key(), shortened(text), reason, allowed));
+        return new InvalidSettingException(
+                "%s=%s is refused%s. It must be %s".formatted(setting.key(), shortened(text), reason, allowed));
     }
 
     private static InvalidSettingException needsLevel(String what) {
-        return new InvalidSettingException(what + " needs format level 3; upgrade every process, and then run 'cleave format raise 3'");
+        return new InvalidSettingException(
+                what + " needs format level 3; upgrade every process, and then run 'cleave format raise 3'");
     }
 
     private static String shortened(String text) {

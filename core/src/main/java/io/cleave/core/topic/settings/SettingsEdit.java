@@ -1,10 +1,10 @@
 package io.cleave.core.topic.settings;
 
-import org.jspecify.annotations.Nullable;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A change that a client wants made to whatever settings a topic has by then.
@@ -15,7 +15,8 @@ public record SettingsEdit(Map<TopicSetting, Long> given, Set<TopicSetting> remo
     public static final SettingsEdit NONE = new SettingsEdit(Map.of(), Set.of());
 
     /** Every setting that isn't given goes back to its default. */
-    public static SettingsEdit replacingAll(Map<TopicSetting, Long> given, int formatLevel) { return new SettingsEdit(given, TopicSetting.allAt(formatLevel));
+    public static SettingsEdit replacingAll(Map<TopicSetting, Long> given, int formatLevel) {
+        return new SettingsEdit(given, TopicSetting.allAt(formatLevel));
     }
 
     public TopicSettings applyTo(TopicSettings current) {
@@ -47,14 +48,14 @@ public record SettingsEdit(Map<TopicSetting, Long> given, Set<TopicSetting> remo
     }
 
     private @Nullable Long valueFor(TopicSetting setting, TopicSettings current) {
-Long value = given.get(setting);
-if (value == null || setting != TopicSetting.CLEANUP_POLICY) {
-return value;
-}
-return CleanupPolicy.edited(current.valueOf(setting), value);
-}
+        Long value = given.get(setting);
+        if (value == null || setting != TopicSetting.CLEANUP_POLICY) {
+            return value;
+        }
+        return CleanupPolicy.edited(current.valueOf(setting), value);
+    }
 
-private Set<TopicSetting> touched() {
+    private Set<TopicSetting> touched() {
         Set<TopicSetting> touched = EnumSet.noneOf(TopicSetting.class);
         touched.addAll(given.keySet());
         touched.addAll(removed);

@@ -2,9 +2,12 @@ package io.cleave.core.topic.settings;
 
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Append;
+import java.util.Arrays;
 import java.util.EnumSet;
-import java.util.List;import java.util.Optional;import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+
 /**
  * Every setting that a topic may have, under Kafka's name for it. Those that only tune Kafka's files are hints, which are
  * stored and shown, and change nothing.
@@ -78,7 +81,9 @@ public enum TopicSetting {
 
     /** Those that every process of a cluster at that level knows. */
     public static Set<TopicSetting> allAt(int formatLevel) {
-        return formatLevel >= FormatLevel.THIRD ? EnumSet.allOf(TopicSetting.class) : EnumSet.range(RETENTION_MS, UNCLEAN_LEADER_ELECTION);
+        return formatLevel >= FormatLevel.THIRD
+                ? EnumSet.allOf(TopicSetting.class)
+                : EnumSet.range(RETENTION_MS, UNCLEAN_LEADER_ELECTION);
     }
 
     public String key() {

@@ -1,12 +1,12 @@
 package io.cleave.core.topic.settings;
 
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
  * The settings that have been given to a topic. Partition 0 decides on changes, and each other partition holds a copy.
@@ -19,9 +19,9 @@ import java.util.Map;
 public record TopicSettings(
         long version, Map<TopicSetting, Long> values, Map<TopicSetting, Long> tickets, int partitions) {
     /** Millions of topics have the same few sets of values. A slot holds the last one that had its hash. */
-private static final AtomicReferenceArray<Map<TopicSetting, Long>> RECENT_VALUES = new AtomicReferenceArray<>(256);
+    private static final AtomicReferenceArray<Map<TopicSetting, Long>> RECENT_VALUES = new AtomicReferenceArray<>(256);
 
-public static final TopicSettings NONE = new TopicSettings(0, Map.of());
+    public static final TopicSettings NONE = new TopicSettings(0, Map.of());
     public static final long UNLIMITED = Long.MAX_VALUE;
 
     private static final TopicSetting[] BY_ORDINAL = TopicSetting.values();
@@ -32,9 +32,7 @@ public static final TopicSettings NONE = new TopicSettings(0, Map.of());
     /** Set in the byte that says which setting an entry is about, if the entry is its ticket and not its value. */
     private static final int TICKET = 0x40;
 
-    
-
-public TopicSettings {
+    public TopicSettings {
         values = shared(copyOf(values));
         tickets = copyOf(tickets);
     }
@@ -52,10 +50,12 @@ public TopicSettings {
     }
 
     private static Map<TopicSetting, Long> shared(Map<TopicSetting, Long> values) {
-return RECENT_VALUES.updateAndGet(Math.floorMod(values.hashCode(), RECENT_VALUES.length()), known -> values.equals(known) ? known : values);
-}
+        return RECENT_VALUES.updateAndGet(
+                Math.floorMod(values.hashCode(), RECENT_VALUES.length()),
+                known -> values.equals(known) ? known : values);
+    }
 
-/** All but the count of partitions, which is stored apart. */
+    /** All but the count of partitions, which is stored apart. */
     public static TopicSettings read(ByteReader in) {
         long version = in.varint();
         Map<TopicSetting, Long> values = new EnumMap<>(TopicSetting.class);
@@ -103,38 +103,38 @@ return RECENT_VALUES.updateAndGet(Math.floorMod(values.hashCode(), RECENT_VALUES
     }
 
     /** The age at which records are deleted, or {@link #UNLIMITED}. */
-public long retentionMs(long unlessGiven) {
-Long given = version == 0 ? null : values.get(TopicSetting.RETENTION_MS);
-return deletionLimit(given == null ? unlessGiven : given);
-}
+    public long retentionMs(long unlessGiven) {
+        Long given = version == 0 ? null : values.get(TopicSetting.RETENTION_MS);
+        return deletionLimit(given == null ? unlessGiven : given);
+    }
 
-/** How much must be left when records are deleted for their partition's size, or {@link #UNLIMITED}. */
-public long retentionBytes() {
-return deletionLimit(valueOf(TopicSetting.RETENTION_BYTES));
-}
+    /** How much must be left when records are deleted for their partition's size, or {@link #UNLIMITED}. */
+    public long retentionBytes() {
+        return deletionLimit(valueOf(TopicSetting.RETENTION_BYTES));
+    }
 
-public boolean compacts() {
-return CleanupPolicy.compacts(valueOf(TopicSetting.CLEANUP_POLICY));
-}
+    public boolean compacts() {
+        return CleanupPolicy.compacts(valueOf(TopicSetting.CLEANUP_POLICY));
+    }
 
-/** Whether its records must outlive logs that are reclaimed at that age. */
-public boolean outlive(long reclaimAgeMs, long defaultRetentionMs) {
-return compacts() || retentionMs(defaultRetentionMs) > reclaimAgeMs;
-}
+    /** Whether its records must outlive logs that are reclaimed at that age. */
+    public boolean outlive(long reclaimAgeMs, long defaultRetentionMs) {
+        return compacts() || retentionMs(defaultRetentionMs) > reclaimAgeMs;
+    }
 
-public boolean stampsAppends() {
-return valueOf(TopicSetting.MESSAGE_TIMESTAMP_TYPE) != 0;
-}
+    public boolean stampsAppends() {
+        return valueOf(TopicSetting.MESSAGE_TIMESTAMP_TYPE) != 0;
+    }
 
-/** The given one, or else the default. */
-public long valueOf(TopicSetting setting) {
-Long given = version == 0 ? null : values.get(setting);
-return given == null ? setting.defaultValue : given;
-}
+    /** The given one, or else the default. */
+    public long valueOf(TopicSetting setting) {
+        Long given = version == 0 ? null : values.get(setting);
+        return given == null ? setting.defaultValue : given;
+    }
 
-private long deletionLimit(long value) {
-return value >= 0 && CleanupPolicy.deletes(valueOf(TopicSetting.CLEANUP_POLICY)) ? value : UNLIMITED;
-}
+    private long deletionLimit(long value) {
+        return value >= 0 && CleanupPolicy.deletes(valueOf(TopicSetting.CLEANUP_POLICY)) ? value : UNLIMITED;
+    }
 
     /** Of a whole batch, as in Kafka. */
     public long maxMessageBytes() {
@@ -149,6 +149,4 @@ return value >= 0 && CleanupPolicy.deletes(valueOf(TopicSetting.CLEANUP_POLICY))
         int maps = tickets.isEmpty() ? 1 : 2;
         return maps * BASE_HEAP_BYTES + (values.size() + tickets.size()) * HEAP_BYTES_PER_VALUE;
     }
-
-    
 }

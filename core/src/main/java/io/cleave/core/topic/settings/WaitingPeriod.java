@@ -3,6 +3,7 @@ package io.cleave.core.topic.settings;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import org.jspecify.annotations.Nullable;
+
 /** Which of a topic's offsets have waited for a period since they were first counted. Time counts as in {@link RecordAges}. */
 public final class WaitingPeriod {
     private static final int BASE_HEAP_BYTES = 32;

@@ -82,7 +82,9 @@ record AlterConfigsApi(SettingsEditor editor, Supplier<SettingRules> rules) {
 
     private SettingsEdit editOf(KafkaRequest request, Struct entry) throws InvalidSettingException {
         SettingsEdit edit = ConfigMessages.editOf(ConfigMessages.entriesOf(entry), rules.get());
-        return isIncremental(request) ? edit : SettingsEdit.replacingAll(edit.given(), rules.get().formatLevel());
+        return isIncremental(request)
+                ? edit
+                : SettingsEdit.replacingAll(edit.given(), rules.get().formatLevel());
     }
 
     private void audit(KafkaRequest request, SettingsEditor.Change change) {

@@ -1,6 +1,5 @@
 package io.cleave.server.kafka.admin;
 
-import java.util.EnumSet;
 import io.cleave.core.access.Permission;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
@@ -16,6 +15,7 @@ import io.cleave.server.kafka.common.TopicDirectory;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -121,7 +121,10 @@ record DescribeConfigsApi(TopicDirectory directory, Supplier<SettingRules> rules
                 refuse(refusal);
                 return;
             }
-            TopicSettings settings = found.settings(); boolean wantsAll = wantedKeys == null || wantedKeys.isEmpty(); for (TopicSetting setting : wantsAll ? ConfigMessages.shownFor(settings) : EnumSet.allOf(TopicSetting.class)) {
+            TopicSettings settings = found.settings();
+            boolean wantsAll = wantedKeys == null || wantedKeys.isEmpty();
+            for (TopicSetting setting :
+                    wantsAll ? ConfigMessages.shownFor(settings) : EnumSet.allOf(TopicSetting.class)) {
                 var config = add(setting.key(), rules.valueOf(setting, settings), ConfigMessages.typeOf(setting))
                         .setConfigSource(ConfigMessages.sourceOf(setting, settings));
                 if (withSynonyms && settings.values().containsKey(setting)) {

@@ -1,27 +1,26 @@
 package io.cleave.server.kafka.common;
 
-import java.io.OutputStream;
-import java.util.zip.CRC32C;
 import com.google.common.base.Utf8;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.server.util.UnpackedLibraries;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
-import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The layout of a Kafka record batch. Every buffer here holds one batch, from index 0 to its limit. */
@@ -41,7 +40,7 @@ public final class Batches {
     public static final int RECORDS = 61;
 
     public static final int CODEC_BITS = 0x07;
-static final int APPEND_TIME_BIT = 0x08;
+    static final int APPEND_TIME_BIT = 0x08;
     public static final int MAX_INFLATED_BYTES = 16 << 20;
 
     private static final long SNAPPY_STREAM_MAGIC = 0x82534e4150505900L;
@@ -88,7 +87,7 @@ static final int APPEND_TIME_BIT = 0x08;
         return ByteBuffer.allocate(RECORDS).put(0, batch, 0, RECORDS);
     }
 
-        /** The batch's header as it is, followed by other records in its compression. */
+    /** The batch's header as it is, followed by other records in its compression. */
     public static ByteBuffer withRecords(ByteBuffer batch, ByteBuffer records) {
         CompressionType codec = CompressionType.forId(batch.getShort(ATTRIBUTES) & CODEC_BITS);
         ByteBufferOutputStream bytes = new ByteBufferOutputStream(batch.limit());
@@ -101,14 +100,14 @@ static final int APPEND_TIME_BIT = 0x08;
         return bytes.buffer().flip();
     }
 
-/** Puts its length and its checksum right, after a change. */
-public static ByteBuffer sealed(ByteBuffer batch) {
-CRC32C checksum = new CRC32C();
-checksum.update(batch.duplicate().position(ATTRIBUTES));
-return batch.putInt(LENGTH, batch.limit() - LEADER_EPOCH).putInt(CHECKSUM, (int) checksum.getValue());
-}
+    /** Puts its length and its checksum right, after a change. */
+    public static ByteBuffer sealed(ByteBuffer batch) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(batch.duplicate().position(ATTRIBUTES));
+        return batch.putInt(LENGTH, batch.limit() - LEADER_EPOCH).putInt(CHECKSUM, (int) checksum.getValue());
+    }
 
-public static boolean isCompressed(ByteBuffer batch) {
+    public static boolean isCompressed(ByteBuffer batch) {
         return batch.limit() >= RECORDS && (batch.getShort(ATTRIBUTES) & CODEC_BITS) != 0;
     }
 
@@ -143,27 +142,28 @@ public static boolean isCompressed(ByteBuffer batch) {
      * The first record from {@code start} on that is stamped at or after {@code timestamp}. If there is none, it is the first of
      * those with the highest timestamp, so the caller must compare. It is null for a batch without records.
      */
-public static @Nullable Stamp firstAtOrAfter(StoredBatch stored, long timestamp, long start) {
-Stamp highest = null;
-for (RecordCursor cursor = new RecordCursor(stored); (highest == null || highest.timestamp() < timestamp) && cursor.next(); ) {
-if (cursor.offset() >= start && (highest == null || cursor.timestamp() > highest.timestamp())) {
-highest = new Stamp(cursor.offset(), cursor.timestamp());
-}
-}
-return highest;
-}
+    public static @Nullable Stamp firstAtOrAfter(StoredBatch stored, long timestamp, long start) {
+        Stamp highest = null;
+        for (RecordCursor cursor = new RecordCursor(stored);
+                (highest == null || highest.timestamp() < timestamp) && cursor.next(); ) {
+            if (cursor.offset() >= start && (highest == null || cursor.timestamp() > highest.timestamp())) {
+                highest = new Stamp(cursor.offset(), cursor.timestamp());
+            }
+        }
+        return highest;
+    }
 
-/** Of the sound record that starts at that index. The buffer's position stays. */
-public static boolean hasKey(ByteBuffer records, int at) {
-int position = records.position();
-ByteUtils.readVarint(records.position(at));
-records.get();
-ByteUtils.readVarlong(records);
-ByteUtils.readVarint(records);
-boolean hasKey = ByteUtils.readVarint(records) >= 0;
-records.position(position);
-return hasKey;
-}
+    /** Of the sound record that starts at that index. The buffer's position stays. */
+    public static boolean hasKey(ByteBuffer records, int at) {
+        int position = records.position();
+        ByteUtils.readVarint(records.position(at));
+        records.get();
+        ByteUtils.readVarlong(records);
+        ByteUtils.readVarint(records);
+        boolean hasKey = ByteUtils.readVarint(records) >= 0;
+        records.position(position);
+        return hasKey;
+    }
 
     /**
      * Steps over a record, throwing if a reader couldn't parse it, and returns its timestamp's delta.

@@ -65,8 +65,8 @@ public final class ConfigMessages {
         if (setting != TopicSetting.CLEANUP_POLICY) {
             throw new InvalidSettingException(entry.key() + " isn't a list, so it can only be set or deleted");
         }
-return rules.parsePolicyEdit(entry.value(), entry.operation() == OpType.APPEND);
-}
+        return rules.parsePolicyEdit(entry.value(), entry.operation() == OpType.APPEND);
+    }
 
     /** For the audit log, such as {@code orders retention.ms=60000}. */
     public static String describe(String topic, TopicSettings settings, SettingRules rules) {
@@ -79,32 +79,45 @@ return rules.parsePolicyEdit(entry.value(), entry.operation() == OpType.APPEND);
         return (settings.values().containsKey(setting) ? ConfigSource.TOPIC_CONFIG : ConfigSource.DEFAULT_CONFIG).id();
     }
 
-/** Descriptions of many topics stay small, since they leave out the settings that are neither given nor in force. */
-public static Set<TopicSetting> shownFor(TopicSettings settings) {
-Set<TopicSetting> shown = EnumSet.range(TopicSetting.RETENTION_MS, settings.compacts() ? TopicSetting.MAX_COMPACTION_LAG_MS : TopicSetting.UNCLEAN_LEADER_ELECTION);
-shown.addAll(settings.values().keySet());
-return shown;
-}
+    /** Descriptions of many topics stay small, since they leave out the settings that are neither given nor in force. */
+    public static Set<TopicSetting> shownFor(TopicSettings settings) {
+        Set<TopicSetting> shown = EnumSet.range(
+                TopicSetting.RETENTION_MS,
+                settings.compacts() ? TopicSetting.MAX_COMPACTION_LAG_MS : TopicSetting.UNCLEAN_LEADER_ELECTION);
+        shown.addAll(settings.values().keySet());
+        return shown;
+    }
 
-public static byte typeOf(TopicSetting setting) {
-return ConfigType.valueOf(setting.type().name()).id();
-}
+    public static byte typeOf(TopicSetting setting) {
+        return ConfigType.valueOf(setting.type().name()).id();
+    }
 
-/** What Kafka calls the broker's setting that gives this one its default. */
-public static String brokerKeyOf(TopicSetting setting) {
-return switch (setting) {
-case RETENTION_MS, RETENTION_BYTES, CLEANUP_POLICY, MESSAGE_TIMESTAMP_TYPE, SEGMENT_BYTES, INDEX_INTERVAL_BYTES, PREALLOCATE -> "log." + setting.key();
-case DELETE_RETENTION_MS, MIN_COMPACTION_LAG_MS, MAX_COMPACTION_LAG_MS -> "log.cleaner." + setting.key();
-case MIN_CLEANABLE_DIRTY_RATIO -> "log.cleaner.min.cleanable.ratio";
-case SEGMENT_MS -> "log.roll.ms";
-case SEGMENT_JITTER_MS -> "log.roll.jitter.ms";
-case SEGMENT_INDEX_BYTES -> "log.index.size.max.bytes";
-case FILE_DELETE_DELAY_MS -> "log.segment.delete.delay.ms";
-case FLUSH_MESSAGES -> "log.flush.interval.messages";
-case FLUSH_MS -> "log.flush.interval.ms";
-case MAX_MESSAGE_BYTES -> "message.max.bytes";
-case REMOTE_STORAGE_ENABLE -> "remote.log.storage.system.enable";
-case MIN_INSYNC_REPLICAS, COMPRESSION_TYPE, UNCLEAN_LEADER_ELECTION, COMPRESSION_GZIP_LEVEL, COMPRESSION_LZ4_LEVEL, COMPRESSION_ZSTD_LEVEL -> setting.key();
-};
-}
+    /** What Kafka calls the broker's setting that gives this one its default. */
+    public static String brokerKeyOf(TopicSetting setting) {
+        return switch (setting) {
+            case RETENTION_MS,
+                    RETENTION_BYTES,
+                    CLEANUP_POLICY,
+                    MESSAGE_TIMESTAMP_TYPE,
+                    SEGMENT_BYTES,
+                    INDEX_INTERVAL_BYTES,
+                    PREALLOCATE -> "log." + setting.key();
+            case DELETE_RETENTION_MS, MIN_COMPACTION_LAG_MS, MAX_COMPACTION_LAG_MS -> "log.cleaner." + setting.key();
+            case MIN_CLEANABLE_DIRTY_RATIO -> "log.cleaner.min.cleanable.ratio";
+            case SEGMENT_MS -> "log.roll.ms";
+            case SEGMENT_JITTER_MS -> "log.roll.jitter.ms";
+            case SEGMENT_INDEX_BYTES -> "log.index.size.max.bytes";
+            case FILE_DELETE_DELAY_MS -> "log.segment.delete.delay.ms";
+            case FLUSH_MESSAGES -> "log.flush.interval.messages";
+            case FLUSH_MS -> "log.flush.interval.ms";
+            case MAX_MESSAGE_BYTES -> "message.max.bytes";
+            case REMOTE_STORAGE_ENABLE -> "remote.log.storage.system.enable";
+            case MIN_INSYNC_REPLICAS,
+                    COMPRESSION_TYPE,
+                    UNCLEAN_LEADER_ELECTION,
+                    COMPRESSION_GZIP_LEVEL,
+                    COMPRESSION_LZ4_LEVEL,
+                    COMPRESSION_ZSTD_LEVEL -> setting.key();
+        };
+    }
 }

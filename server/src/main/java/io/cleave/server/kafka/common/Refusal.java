@@ -57,8 +57,9 @@ public record Refusal(Errors error, String message) {
 
     private static final Refusal TOO_LARGE =
             new Refusal(Errors.MESSAGE_TOO_LARGE, "the batch is larger than the topic's max.message.bytes");
-    private static final Refusal KEY_MISSING = new Refusal(Errors.INVALID_RECORD, "the topic is compacted, so every record needs a key");
-private static final Refusal ILLEGAL_NAME = new Refusal(Errors.INVALID_TOPIC_EXCEPTION, TopicNames.RULE);
+    private static final Refusal KEY_MISSING =
+            new Refusal(Errors.INVALID_RECORD, "the topic is compacted, so every record needs a key");
+    private static final Refusal ILLEGAL_NAME = new Refusal(Errors.INVALID_TOPIC_EXCEPTION, TopicNames.RULE);
     private static final Refusal NO_SUCH_PARTITION = new Refusal(
             Errors.UNKNOWN_TOPIC_OR_PARTITION,
             "a topic's partitions are numbered from 0 to " + (TopicNames.MAX_PARTITIONS - 1) + " at most");
@@ -79,7 +80,7 @@ private static final Refusal ILLEGAL_NAME = new Refusal(Errors.INVALID_TOPIC_EXC
             case UNKNOWN -> UNKNOWN;
             case DISK_FULL -> DISK_FULL;
             case TOO_LARGE -> TOO_LARGE;
-case KEY_MISSING -> KEY_MISSING;
+            case KEY_MISSING -> KEY_MISSING;
             case NO_SUCH_TOPIC -> NO_SUCH_TOPIC;
             case ALREADY_EXISTS -> ALREADY_EXISTS;
             case NAME_COLLIDES -> NAME_COLLIDES;

@@ -128,11 +128,11 @@ public final class BatchChecker {
         long maxTimestamp = RecordBatch.NO_TIMESTAMP;
         CRC32C contents = digests && Batches.isIdempotent(batch) ? new CRC32C() : null;
         boolean hasKeys = true;
-for (int i = 0; i < count; i++) {
+        for (int i = 0; i < count; i++) {
             Batches.require(records.hasRemaining(), "the batch has fewer records than it says");
             int at = records.position();
-long timestampDelta = Batches.checkRecord(records, i, contents);
-hasKeys = hasKeys && Batches.hasKey(records, at);
+            long timestampDelta = Batches.checkRecord(records, i, contents);
+            hasKeys = hasKeys && Batches.hasKey(records, at);
             maxTimestamp = Math.max(maxTimestamp, batch.getLong(Batches.BASE_TIMESTAMP) + timestampDelta);
         }
         Batches.require(!records.hasRemaining(), "the batch has more records than it says");
@@ -151,7 +151,8 @@ hasKeys = hasKeys && Batches.hasKey(records, at);
             batch.putLong(Batches.MAX_TIMESTAMP, maxTimestamp).putInt(Batches.CHECKSUM, checksumOf(batch));
         }
         int digest = contents == null ? Append.NO_DIGEST : digestOf(contents);
-        return new Append(partition, createsTopic, producer, epoch, sequence, count, maxTimestamp, digest, false, hasKeys, batch);
+        return new Append(
+                partition, createsTopic, producer, epoch, sequence, count, maxTimestamp, digest, false, hasKeys, batch);
     }
 
     private static int digestOf(CRC32C contents) {

@@ -1,6 +1,5 @@
 package io.cleave.server.kafka.produce;
 
-import io.cleave.server.kafka.common.Batches;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.state.Broker;
@@ -10,6 +9,7 @@ import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
+import io.cleave.server.kafka.common.Batches;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -95,12 +95,20 @@ final class RebatchedRetries {
                 return CompletableFuture.completedFuture(UNDECIDED);
             }
             return view.read(logs, offset, 1)
-                    .thenComposeAsync(stored -> isIntactAt(offset, stored) ? compareWith(append, offset, stored.get(0)) : CompletableFuture.completedFuture(UNDECIDED), thread); }
+                    .thenComposeAsync(
+                            stored -> isIntactAt(offset, stored)
+                                    ? compareWith(append, offset, stored.get(0))
+                                    : CompletableFuture.completedFuture(UNDECIDED),
+                            thread);
+        }
 
-/** Compaction may have taken records out of the batch, or the whole of it. */
-private static boolean isIntactAt(long offset, List<StoredBatch> stored) {
-return !stored.isEmpty() && stored.get(0).offset() <= offset && ByteBuffer.wrap(stored.get(0).batch()).getInt(Batches.RECORD_COUNT) == stored.get(0).records();
-}
+        /** Compaction may have taken records out of the batch, or the whole of it. */
+        private static boolean isIntactAt(long offset, List<StoredBatch> stored) {
+            return !stored.isEmpty()
+                    && stored.get(0).offset() <= offset
+                    && ByteBuffer.wrap(stored.get(0).batch()).getInt(Batches.RECORD_COUNT)
+                            == stored.get(0).records();
+        }
 
         private CompletableFuture<Appended> compareWith(Append append, long offset, StoredBatch stored) {
             int shared = Overlaps.recordsShared(
