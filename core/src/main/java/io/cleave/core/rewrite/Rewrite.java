@@ -25,6 +25,9 @@ public final class Rewrite {
     /** A long rewrite publishes as it goes, so that the next owner needn't move everything again. */
     private static final int SEGMENTS_PER_PUBLICATION = 4;
 
+/** Each writes the whole catalogue. */
+private static final int MAX_PUBLICATIONS = 32;
+
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
     private final RewritePlan plan;
@@ -140,8 +143,8 @@ public final class Rewrite {
 
     /** An archive says that its partition is secured, which one that is being secured is only at the end. */
     private CompletableFuture<Void> publishIfDue() {
-        boolean due = writer.bytesAdded() - bytesPublished
-                >= (long) SEGMENTS_PER_PUBLICATION * site.limits().segmentBytes();
+        long step = Math.max((long) SEGMENTS_PER_PUBLICATION * site.limits().segmentBytes(), view.estimatedBytesFrom(start) / MAX_PUBLICATIONS);
+boolean due = writer.bytesAdded() - bytesPublished >= step;
         return due && plan.standing() == RewritePlan.Standing.SECURED && !source.hasWrittenOff()
                 ? publish(false)
                 : DONE;

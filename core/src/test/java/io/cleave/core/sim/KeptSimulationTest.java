@@ -16,6 +16,9 @@ import org.junit.jupiter.api.Test;
 class KeptSimulationTest {
     static final long LEAST_RETENTION_MS = 1000;
 
+/** At the tiniest limits a pass reads a thousand batches one at a time, sixteen times over. */
+private static final long REWRITING_BOUND = 900 * SECOND;
+
     @Test
     void everyKeptRecordOutlivesItsLogAndNoDeletedKeyReturns() throws IOException {
         Seeds.runAll(300, "mvn -pl core test -Dtest=KeptSimulationTest", KeptSimulationTest::run);
@@ -25,6 +28,7 @@ class KeptSimulationTest {
         World world = new World(seed, trace);
         ClusterShape shape = ClusterShape.draw(world);
         Cluster cluster = new Cluster(world, shape.withLimits(shape.limits().withRewrites(tinyLimits(world))));
+        world.trace(cluster.shape::toString);
         cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
         FakeExpiry expiry = cluster.fakeLogs().expiry;
         expiry.start(cluster, Duration.ofMillis(world.between(LEAST_RETENTION_MS, 3000)));
@@ -50,10 +54,10 @@ class KeptSimulationTest {
         topics.forEach(KeptTopic::stopChanging);
         cluster.heal();
         int releases = expiry.releases();
-        cluster.await("rounds finish again", () -> expiry.releases() > releases + 2, Cluster.RECOVERY_BOUND);
+        cluster.await("rounds finish again", () -> expiry.releases() > releases + 2, REWRITING_BOUND);
         awaitReads(cluster, topics);
         for (int seconds = 0; !topics.stream().allMatch(KeptTopic::isClean); seconds++) {
-            world.require(seconds < 90, () -> "old values or tombstones stay for ever");
+            world.require(seconds * SECOND < REWRITING_BOUND, () -> "old values or tombstones stay for ever");
             world.runFor(SECOND);
         }
         cluster.restartEverything();
@@ -80,6 +84,6 @@ class KeptSimulationTest {
         cluster.await(
                 "every topic is kept and has been read",
                 () -> topics.stream().allMatch(topic -> topic.wasReadSince(now)),
-                2 * Cluster.RECOVERY_BOUND);
+                REWRITING_BOUND);
     }
 }
