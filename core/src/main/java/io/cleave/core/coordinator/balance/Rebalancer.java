@@ -190,7 +190,7 @@ public final class Rebalancer {
         }
         Member to = destination.get();
         Optional<Partition> chosen = count(to, index) < share
-                ? new Refill(to, free, share, index, placement, loads).choose()
+                ? new MovePlanner(to, free, share, index, placement, loads).choose()
                 : Optional.empty();
         if (chosen.isPresent()) {
             open(chosen.get(), to, "to even out the nodes", draft, index.table());

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * Chooses the next partition for a node that has too few. Load comes before numbers, or a split's children that met on
  * one node while this one was away would stay there. Either way it prefers what the node has had before.
  */
-final class Refill {
+final class MovePlanner {
     /** A move for the sake of load must lower the busier of its two nodes by this share of the source's appends. */
     private static final double LEAST_RELIEF = 0.1;
 
@@ -31,7 +31,7 @@ final class Refill {
     private final HashRanges former;
 
     /** @param share how many partitions each node should have */
-    Refill(Member to, List<Member> sources, int share, TableIndex index, Placement placement, PartitionLoads loads) {
+    MovePlanner(Member to, List<Member> sources, int share, TableIndex index, Placement placement, PartitionLoads loads) {
         this.to = to;
         this.sources = sources;
         this.share = share;
