@@ -83,7 +83,7 @@ public final class Coordinator {
     private final Clock clock;
     private final RandomGenerator random;
     private final TermClock time;
-    private final PartitionLoads loads = new PartitionLoads();
+    private final PartitionLoads loads;
     private final SurgeDetector surge;
     private final FailureDetector failureDetector;
     private final HotNodeDetector hotNodes;
@@ -136,6 +136,7 @@ public final class Coordinator {
         this.clock = clock;
         this.random = random;
         time = new TermClock(clock);
+        loads = new PartitionLoads(time);
         surge = new SurgeDetector(settings, time);
         failureDetector = new FailureDetector(settings, time, surge, table);
         hotNodes = new HotNodeDetector(settings, time, failureDetector, loads, surge, logs, thread);
@@ -153,13 +154,13 @@ public final class Coordinator {
         sizes = new SizeNotes(time, failureDetector, loads);
         progress = new SplitProgress(time);
         adoptions = new AdoptionTracker(settings, time, failureDetector, progress);
-        steps = new SplitSteps(settings, failureDetector, loads, progress, adoptions);
+        steps = new SplitSteps(settings, time, failureDetector, loads, progress, adoptions);
         surveys = new LoadSurveys(time, network, random);
         formats = new FormatUpgrade(time, FormatLevel.newest());
         requests = new PendingRequests(time, failureDetector, loads, surveys, formats, membership);
         rebalancer = new Rebalancer(settings, time, failureDetector, loads);
         shutdowns = new GracefulShutdowns(failureDetector, network);
-        policyRunner = new PolicyRunner(clock, time, failureDetector, loads, requests);
+        policyRunner = new PolicyRunner(clock, time, failureDetector, loads, requests, rebalancer);
         heat = new HeatHistory(clock, time, loads);
         latencies = new LatencyHistory(clock);
         notifier = new CommitNotifier(hotNodes::shortestTimeoutMs, network, table);
@@ -301,6 +302,7 @@ public final class Coordinator {
         loads.landed(edits, index);
         index.advance(decision.after(), edits);
         notifier.landed(decision, before, index);
+        rebalancer.landed(decision.commit(), index);
         followTable(edits);
         decision.onLanding().forEach(Runnable::run);
     }

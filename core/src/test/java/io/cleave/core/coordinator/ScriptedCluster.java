@@ -56,6 +56,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -108,6 +109,8 @@ final class ScriptedCluster implements Clock {
     final List<Actor> nodes = new ArrayList<>();
     final List<Commit> commits = new ArrayList<>();
     final Map<Long, Double> heat = new HashMap<>();
+    ToDoubleFunction<Partition> heatOf = partition -> heat.getOrDefault(partition.id(), 0.0);
+    final Map<Long, NamedLoad> busiestTopics = new HashMap<>();
     /** By partition: how many times the usual topics it has. */
     final Map<Long, Long> growth = new HashMap<>();
 
@@ -365,8 +368,8 @@ final class ScriptedCluster implements Clock {
                                 partition.id(),
                                 TOPICS * growth.getOrDefault(partition.id(), 1L),
                                 PARTITION_BYTES * growth.getOrDefault(partition.id(), 1L),
-                                Load.ofAppends(heat.getOrDefault(partition.id(), 0.0)),
-                                NamedLoad.NONE))
+                                Load.ofAppends(heatOf.applyAsDouble(partition)),
+                                busiestTopics.getOrDefault(partition.id(), NamedLoad.NONE)))
                         .toList(),
                 Heaviest.NOBODY,
                 List.of(),
@@ -416,7 +419,7 @@ final class ScriptedCluster implements Clock {
             nodes.get(to.port()).following = follow.writer();
         } else if (message instanceof Survey survey) {
             HashRange range = survey.range();
-            double load = heat.getOrDefault(table.partitionOf(range.first()).id(), 0.0);
+            double load = heatOf.applyAsDouble(table.partitionOf(range.first()));
             long step = (range.last() - range.first()) / 100;
             List<Slice> slices = IntStream.range(0, 100)
                     .mapToObj(i -> new HashRange(

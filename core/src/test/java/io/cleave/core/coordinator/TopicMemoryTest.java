@@ -6,6 +6,7 @@ import io.cleave.core.coordinator.request.OperatorAnswer.Reason;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.TableIndex;
+import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.knownbugs.KnownBug;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.ring.HashRange;
@@ -179,7 +180,7 @@ class TopicMemoryTest {
 
     @Test
     void aPartitionThatWasNeverMeasuredIsTakenToBeAsLargeAsItsRangeIsWide() {
-        PartitionLoads loads = new PartitionLoads();
+        PartitionLoads loads = new PartitionLoads(new TermClock(stage));
         Incarnation heard = stage.member(1).incarnation();
         loads.heard(stage.heartbeat(stage.nodes.get(1), heard), new TableIndex(stage.table));
 

@@ -4,101 +4,147 @@ import io.cleave.core.coordinator.membership.Placement;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.ring.HashRanges;
+import io.cleave.core.table.Child;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
+import io.cleave.core.table.Phase;
+import io.cleave.core.table.Split;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Chooses the next partition for a node that has too few. Load comes before numbers, or a split's children that met on
- * one node while this one was away would stay there. Either way it prefers what the node has had before.
+ * Chooses the moves of one commit that even out the nodes. A node takes part in one move at a time, so the moves don't
+ * change each other's worth. A node gets by preference what it has had before, and what an operator has moved stays put.
  */
 final class MovePlanner {
-    /** A move for the sake of load must lower the busier of its two nodes by this share of the source's appends. */
-    private static final double LEAST_RELIEF = 0.1;
+    /** So many of the lightest nodes are compared as destinations for one node's relief. */
+    private static final int DESTINATIONS_TRIED = 3;
 
-    /** @param gain grows with how much more even the two nodes become */
-    private record Relief(Partition partition, double gain) {}
+    /** And so many of those with most partitions as sources for one node's filling. */
+    private static final int SOURCES_TRIED = 64;
 
-    private final Member to;
-    private final List<Member> sources;
-    private final int share;
+    private record Relief(Move move, double gain) {}
+
+    private final List<Member> lightestFirst;
+    private final Evenness evenness;
     private final TableIndex index;
     private final Placement placement;
     private final PartitionLoads loads;
-    private final HashRanges former;
+    private final Set<Incarnation> busy = new HashSet<>();
+    private final Map<Long, Incarnation> placedByHand = new HashMap<>();
+    private final Map<Integer, HashRanges> formerRanges = new HashMap<>();
 
-    /** @param share how many partitions each node should have */
-    MovePlanner(Member to, List<Member> sources, int share, TableIndex index, Placement placement, PartitionLoads loads) {
-        this.to = to;
-        this.sources = sources;
-        this.share = share;
+    /** @param nodes those that can give and take */
+    MovePlanner(List<Member> nodes, Evenness evenness, TableIndex index, Placement placement, PartitionLoads loads) {
+        lightestFirst = nodes.stream()
+                .sorted(Comparator.<Member>comparingDouble(evenness::loadOf)
+                        .thenComparingInt(node -> count(node, index)))
+                .toList();
+        this.evenness = evenness;
         this.index = index;
         this.placement = placement;
         this.loads = loads;
-        former = new HashRanges(index.table().formerRanges().of(to.id()));
+        for (Split split : index.table().splits()) {
+            for (Child child : split.moving()) {
+                if (split.phase().isOpen()) {
+                    busy.addAll(List.of(split.source(), child.destination()));
+                } else if (split.kind() == Split.Kind.MOVE && split.phase() == Phase.DONE) {
+                    placedByHand.put(child.partition(), child.destination());
+                }
+            }
+        }
     }
 
-    Optional<Partition> choose() {
-        return byLoad().or(this::byNumber);
+    /** The lightest first. The stream leaves out a node that is given a move before the stream reaches it. */
+    Stream<Member> free() {
+        return lightestFirst.stream().filter(this::isFree);
     }
 
-    private Optional<Partition> byLoad() {
-        double mean = sources.stream().mapToDouble(this::rateOf).average().orElse(0);
-        return sources.stream()
-                .filter(from -> rateOf(from) > (1 + LEAST_RELIEF) * mean)
-                .flatMap(this::reliefsOf)
-                .max(Comparator.comparing((Relief relief) -> wasItsOwn(relief.partition()))
+    boolean isFree(Member node) {
+        return !busy.contains(node.incarnation());
+    }
+
+    boolean areAllFree() {
+        return busy.isEmpty();
+    }
+
+    void take(Move move) {
+        busy.addAll(List.of(move.partition().owner(), move.to().incarnation()));
+    }
+
+    Optional<Move> relieve(Member from, Predicate<Member> mayTake, Predicate<Partition> mayMove) {
+        return best(free().filter(to -> mayTake.test(to) && placement.hasRoom(to, 0))
+                .limit(DESTINATIONS_TRIED)
+                .flatMap(to -> reliefs(from, to))
+                .filter(relief -> mayMove.test(relief.move().partition())));
+    }
+
+    /**
+     * For a node with fewer partitions than its share. Load comes before numbers, or a split's children that met on one node
+     * while this one was away would stay there.
+     */
+    Optional<Move> fill(Member to, int share) {
+        return best(free().filter(from -> evenness.isAboveItsShare(from, 1)).flatMap(from -> reliefs(from, to)))
+                .or(() -> free().filter(from -> count(from, index) > share)
+                        .sorted(Comparator.comparingInt(from -> -count(from, index)))
+                        .limit(SOURCES_TRIED)
+                        .flatMap(from -> spare(from, to).stream())
+                        .max(Comparator.comparing(this::bringsHome)));
+    }
+
+    private Optional<Move> best(Stream<Relief> reliefs) {
+        return reliefs.max(Comparator.comparing((Relief relief) -> bringsHome(relief.move()))
                         .thenComparingDouble(Relief::gain))
-                .map(Relief::partition);
+                .map(Relief::move);
     }
 
-    private Stream<Relief> reliefsOf(Member from) {
-        double least = Math.max(1, LEAST_RELIEF * rateOf(from));
-        double gap = rateOf(from) - rateOf(to);
-        return fitting(from)
-                .filter(partition -> loads.totalOf(partition) >= least && gap - loads.totalOf(partition) >= least)
-                .map(partition -> new Relief(partition, loads.totalOf(partition) * (gap - loads.totalOf(partition))));
+    private Stream<Relief> reliefs(Member from, Member to) {
+        return possible(from, to)
+                .map(move -> new Relief(move, evenness.gainOfMoving(move.partition(), from, to)))
+                .filter(relief -> relief.gain() > 0);
     }
 
-    private Optional<Partition> byNumber() {
-        return sources.stream()
-                .filter(from -> count(from) > share && fitting(from).findAny().isPresent())
-                .max(Comparator.comparing((Member from) -> fitting(from).anyMatch(this::wasItsOwn))
-                        .thenComparingInt(this::count))
-                .flatMap(this::bestOf);
+    /** Its own, or else the one that leaves the two nodes most even. None that it would have to be relieved of again. */
+    private Optional<Move> spare(Member from, Member to) {
+        double ideal = (placement.weightOf(from) - placement.weightOf(to)) / 2;
+        return possible(from, to)
+                .filter(move ->
+                        evenness.loadOf(move.partition()) < 1 || !evenness.wouldBeAboveItsShare(to, move.partition()))
+                .min(Comparator.comparing((Move move) -> carriesHeatElsewhere(move, from))
+                        .thenComparing(move -> !bringsHome(move))
+                        .thenComparingDouble(move -> Math.abs(loads.weightOf(move.partition()) - ideal)));
     }
 
-    /** Of those that don't just carry the heat elsewhere, the heaviest, or else the lightest of all. */
-    private Optional<Partition> bestOf(Member from) {
-        double room = (placement.weightOf(from) - placement.weightOf(to)) / 2;
-        double roomForAppends = Math.max(0, rateOf(from) - rateOf(to)) / 2;
-        return fitting(from)
-                .filter(partition -> loads.weightOf(partition) <= room && loads.totalOf(partition) <= roomForAppends)
-                .max(Comparator.comparing(this::wasItsOwn).thenComparingDouble(loads::weightOf))
-                .or(() -> fitting(from)
-                        .min(Comparator.comparingDouble(loads::weightOf)
-                                .thenComparing(partition -> !wasItsOwn(partition))));
+    private boolean carriesHeatElsewhere(Move move, Member from) {
+        double load = evenness.loadOf(move.partition());
+        return load >= 1 && evenness.loadOf(move.to()) + load >= evenness.loadOf(from);
     }
 
-    private Stream<Partition> fitting(Member from) {
+    private Stream<Move> possible(Member from, Member to) {
         return index.ownedBy(from.incarnation()).stream()
-                .filter(partition -> index.isFree(partition) && placement.hasRoom(to, loads.heapBytesOf(partition)));
+                .filter(partition -> index.isFree(partition)
+                        && !partition.owner().equals(placedByHand.get(partition.id()))
+                        && placement.hasRoom(to, loads.heapBytesOf(partition)))
+                .map(partition -> new Move(partition, to));
     }
 
-    private boolean wasItsOwn(Partition partition) {
-        return former.covers(partition.range());
+    private boolean bringsHome(Move move) {
+        return formerRanges
+                .computeIfAbsent(
+                        move.to().id(),
+                        node -> new HashRanges(index.table().formerRanges().of(node)))
+                .covers(move.partition().range());
     }
 
-    private int count(Member member) {
-        return index.ownedBy(member.incarnation()).size();
-    }
-
-    private double rateOf(Member member) {
-        return index.ownedBy(member.incarnation()).stream()
-                .mapToDouble(loads::totalOf)
-                .sum();
+    static int count(Member node, TableIndex index) {
+        return index.ownedBy(node.incarnation()).size();
     }
 }

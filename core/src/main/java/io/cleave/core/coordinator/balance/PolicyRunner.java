@@ -35,6 +35,7 @@ public final class PolicyRunner {
     private final FailureDetector failureDetector;
     private final PendingRequests requests;
     private final AutoSplitPlanner hot;
+    private final HotNodePlanner hotNodes;
     private final AutoMergePlanner cold;
 
     /** When it last asked about each partition. One that still exists afterwards was refused or aborted. */
@@ -50,12 +51,14 @@ public final class PolicyRunner {
             TermClock time,
             FailureDetector failureDetector,
             PartitionLoads loads,
-            PendingRequests requests) {
+            PendingRequests requests,
+            Rebalancer rebalancer) {
         this.clock = clock;
         this.time = time;
         this.failureDetector = failureDetector;
         this.requests = requests;
         hot = new AutoSplitPlanner(failureDetector, loads);
+        hotNodes = new HotNodePlanner(loads, rebalancer.overloaded);
         cold = new AutoMergePlanner(time, loads);
     }
 
@@ -74,6 +77,7 @@ public final class PolicyRunner {
             askedAt.replaceAll((id, at) -> index.busyWith(id) == null ? at : time.now());
             askedAt.values().removeIf(at -> time.since(at) >= table.policy().cooldownMs());
             reasons = new ArrayList<>(act(hot.look(index, passedMs), index));
+            reasons.addAll(act(hotNodes.look(index), index));
             reasons.addAll(act(cold.look(index, passedMs), index));
         }
     }

@@ -9,7 +9,9 @@ import io.cleave.core.coordinator.state.SplitEdits;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.protocol.Control;
+import io.cleave.core.table.Change;
 import io.cleave.core.table.Child;
+import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
@@ -17,7 +19,7 @@ import io.cleave.core.table.PastOrders;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -25,18 +27,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
- * Empties nodes that are draining or being stopped, and fills nodes that came back or were added, by ordinary moves. It
- * starts on a node only when that has under half its share, so it doesn't undo the small differences that splits and
- * operators make.
+ * Starts the moves that nobody asks for, at a pace that the cluster doesn't feel. It empties nodes that are draining or being
+ * stopped, relieves the {@link OverloadedNodes}, and fills nodes that came back or were added. It starts to fill a node only when
+ * that has under half its share of the partitions, so it doesn't undo the small differences that splits and operators make.
  */
 public final class Rebalancer {
     private static final long LOOK_EVERY_MS = 100;
     private static final int FILL_AFTER_TIMEOUTS = 5;
 
-    /** Filling is never urgent, and every node applies every move's commits. So 400 nodes make one move a second. */
+    /** Evening out is never urgent, and every node applies every commit. So 400 nodes start moves once a second. */
     private static final double FILL_GAP_MS_PER_MEMBER = 2.5;
 
     /** Nor may it take the CPU that a backlog needs, as after a restart. It goes this much slower where machines are this busy. */
@@ -45,18 +46,24 @@ public final class Rebalancer {
     private static final double BUSY_SHARE = 0.8;
 
     private static final int TOPICS_PER_SECOND = 20_000;
-    private static final int MAX_AT_ONCE = 16;
+    private static final int MAX_DRAINS_AT_ONCE = 16;
+    private static final int MAX_AT_ONCE = 32;
     private static final Split.Terms TERMS =
             new Split.Terms(TOPICS_PER_SECOND, false, Split.Terms.NO_NEIGHBOUR, Split.REBALANCER, "");
 
+    final OverloadedNodes overloaded;
+    private final Drains drains;
     private final long fillAfterMs;
     private final TermClock time;
     private final FailureDetector failureDetector;
     private final PartitionLoads loads;
     private final Set<Incarnation> filling = new HashSet<>();
 
-    /** When each was last found to have no memory for what it was offered. */
+    /** When each was last found to be unable to take any of what it was offered. */
     private final Map<Incarnation, Long> full = new HashMap<>();
+
+    /** The nodes that are to share the load. */
+    private List<Member> sharing = List.of();
 
     private int share;
     private long lookedAt;
@@ -70,6 +77,8 @@ public final class Rebalancer {
         this.time = time;
         this.failureDetector = failureDetector;
         this.loads = loads;
+        overloaded = new OverloadedNodes(time);
+        drains = new Drains(failureDetector, loads);
     }
 
     public void tick(TableIndex index) {
@@ -78,11 +87,12 @@ public final class Rebalancer {
             return;
         }
         lookedAt = time.now();
-        List<Incarnation> destinations = index.table().members().stream()
+        sharing = index.table().members().stream()
                 .filter(member ->
                         !failureDetector.isRetiring(member) && failureDetector.writableForMs(member.incarnation()) >= 0)
-                .map(Member::incarnation)
                 .toList();
+        List<Incarnation> destinations =
+                sharing.stream().map(Member::incarnation).toList();
         share = index.table().partitions().size() / Math.max(1, destinations.size());
         machinesAreBusy = destinations.stream()
                         .mapToDouble(failureDetector::machineBusyOf)
@@ -95,27 +105,43 @@ public final class Rebalancer {
             int owned = index.ownedBy(destination).size();
             if (owned >= share) {
                 filling.remove(destination);
-            } else if (2 * owned < share
-                    && failureDetector.writableForMs(destination) >= fillAfterMs
-                    && !wasEmptiedOnPurpose(destination, index.table())) {
+            } else if (2 * owned < share && mayTake(destination, index.table())) {
                 filling.add(destination);
+            }
+        }
+        if (overloaded.isTimeToLook()) {
+            overloaded.look(sharing, new Evenness(sharing, index, loads));
+        }
+    }
+
+    /** Takes note of nodes that have come or gone, once the ring has been dealt out. */
+    public void landed(Commit commit, TableIndex index) {
+        for (Change change : commit.changes()) {
+            if (change instanceof Change.PutMember put
+                    && index.ownedBy(Incarnation.NONE).isEmpty()) {
+                if (put.member().live() && !put.member().draining()) {
+                    overloaded.nodeArrived(fillAfterMs);
+                } else {
+                    overloaded.nodeDeparted();
+                }
             }
         }
     }
 
     public void move(CommitDraft draft, TableIndex index) {
         Table table = index.table();
-        int atOnce = Math.min(MAX_AT_ONCE, 2 + table.members().size() / 20);
+
         long open = index.openSplits().stream()
                 .filter(split -> split.kind() == Split.Kind.REBALANCE)
                 .count();
         if (!due
-                || open >= atOnce
                 || failureDetector.inGrace()
                 || !index.ownedBy(Incarnation.NONE).isEmpty()) {
             return;
         }
-        drain(draft, index);
+        if (open < Math.min(MAX_DRAINS_AT_ONCE, 2 + table.members().size() / 20)) {
+            drains.next(index).ifPresent(move -> open(List.of(move), "to empty its node", draft, table));
+        }
         if (!draft.isEmpty()) {
             // A node that is being stopped won't wait long, so the next move doesn't wait for the next look.
             draft.onLanding(() -> lookedAt = time.now() - LOOK_EVERY_MS);
@@ -125,104 +151,103 @@ public final class Rebalancer {
                 && index.unsettled().stream().allMatch(partition -> index.busyWith(partition.id()) != null);
         boolean rested = time.since(filledAt)
                 >= table.members().size() * FILL_GAP_MS_PER_MEMBER * (machinesAreBusy ? SLOWER_WHEN_BUSY : 1);
-        if (draft.isEmpty() && calm && rested && !filling.isEmpty()) {
+        if (draft.isEmpty() && calm && rested && (!filling.isEmpty() || overloaded.anyDue())) {
             filledAt = time.now();
-            fill(draft, index);
+            int atOnce = Math.min(MAX_AT_ONCE, 2 + table.members().size() / 4);
+            open(evenOut(atOnce - open, index), "to even out the nodes", draft, table);
         }
     }
 
     /** The retiring nodes that can't be emptied for lack of memory, in plain words. */
     public List<String> waitingFor(TableIndex index) {
-        List<Member> retiring = retiring(index).toList();
-        if (retiring.isEmpty()) {
-            return List.of();
-        }
-        Placement placement = new Placement(index, failureDetector, loads);
-        return retiring.stream()
-                .filter(member -> movable(member, index).mapToLong(loads::heapBytesOf).max().stream()
-                        .anyMatch(largest -> placement.lacksMemory(member, largest)))
-                .map(member ->
-                        "node %d can't be emptied: no other node has memory for its topics; add a node, or delete topics"
-                                .formatted(member.id()))
-                .toList();
+        return drains.waitingFor(index);
     }
 
-    /** Moves the heaviest partition or, if nobody has memory for that, the smallest. */
-    private void drain(CommitDraft draft, TableIndex index) {
-        List<Partition> left =
-                retiring(index).flatMap(member -> movable(member, index)).toList();
-        if (left.isEmpty()) {
-            return;
-        }
-        Placement placement = new Placement(index, failureDetector, loads);
-        for (Partition partition : List.of(
-                Collections.max(left, Comparator.comparingDouble(loads::weightOf)),
-                Collections.min(left, Comparator.comparingLong(loads::heapBytesOf)))) {
-            Optional<Member> to = placement.destination(
-                    index.memberOf(partition.owner()), List.of(), 0, loads.heapBytesOf(partition));
-            if (to.isPresent()) {
-                open(partition, to.get(), "to empty its node", draft, index.table());
-                return;
+    private List<Move> evenOut(long room, TableIndex index) {
+        Evenness evenness = new Evenness(sharing, index, loads);
+        List<Member> fit = index.table().members().stream()
+                .filter(node -> failureDetector.isFit(node.incarnation()) && !failureDetector.isRetiring(node))
+                .toList();
+        MovePlanner planner =
+                new MovePlanner(fit, evenness, index, new Placement(index, failureDetector, loads), loads);
+        List<Move> moves = new ArrayList<>();
+        for (Member to :
+                planner.free().filter(node -> wantsFilling(node, index)).toList()) {
+            if (moves.size() < room && planner.isFree(to)) {
+                fill(to, planner).ifPresent(moves::add);
             }
         }
+        for (Member from : planner.free()
+                .filter(node -> overloaded.isDue(node) && evenness.isAboveItsShare(node, Evenness.LEAST_EXCESS))
+                .sorted(Comparator.comparingDouble(node -> -evenness.loadOf(node)))
+                .toList()) {
+            if (moves.size() < room && planner.isFree(from) && !awaitsFilling(index)) {
+                relieve(from, planner, index.table()).ifPresent(moves::add);
+            }
+        }
+        return moves;
     }
 
-    private Stream<Member> retiring(TableIndex index) {
-        return index.table().members().stream()
-                .filter(member -> failureDetector.isRetiring(member) && failureDetector.isHeard(member.incarnation()));
-    }
-
-    private void fill(CommitDraft draft, TableIndex index) {
-        Set<Incarnation> busy = new HashSet<>();
-        for (Split split : index.openSplits()) {
-            busy.add(split.source());
-            split.moving().forEach(child -> busy.add(child.destination()));
-        }
-        Placement placement = new Placement(index, failureDetector, loads);
-        List<Member> free = placement.lightestFirst().stream()
-                .filter(member -> !busy.contains(member.incarnation()))
-                .toList();
-        Optional<Member> destination = free.stream()
-                .filter(member -> filling.contains(member.incarnation()) && !full.containsKey(member.incarnation()))
-                .findFirst();
-        if (destination.isEmpty()) {
-            return;
-        }
-        Member to = destination.get();
-        Optional<Partition> chosen = count(to, index) < share
-                ? new MovePlanner(to, free, share, index, placement, loads).choose()
-                : Optional.empty();
-        if (chosen.isPresent()) {
-            open(chosen.get(), to, "to even out the nodes", draft, index.table());
-        } else if (free.stream().anyMatch(from -> count(from, index) > share)) {
-            // It would be chosen again and again, and keep the others from being filled.
+    private Optional<Move> fill(Member to, MovePlanner planner) {
+        Optional<Move> move = planner.fill(to, share);
+        if (move.isEmpty() && planner.areAllFree()) {
             full.put(to.incarnation(), time.now());
         }
+        move.ifPresent(planner::take);
+        return move;
     }
 
-    private void open(Partition partition, Member to, String why, CommitDraft draft, Table table) {
-        Control.PartitionLoad load = loads.of(partition);
-        Child child = new Child(
-                table.nextId() + 1,
-                partition.range(),
-                to.incarnation(),
-                Incarnation.NONE,
-                load.topics(),
-                0,
-                load.load().appends());
-        Split move = SplitEdits.intent(table.nextId(), partition, List.of(child), TERMS, draft.wallMillis());
-        draft.put(move);
-        draft.because("%s moves partition %d from node %d to %d, %s"
-                .formatted(
-                        SplitEdits.name(move), partition.id(), partition.owner().node(), to.id(), why));
+    private Optional<Move> relieve(Member from, MovePlanner planner, Table table) {
+        Optional<Move> move = planner.relieve(from, to -> mayTake(to.incarnation(), table), overloaded::mayMove);
+        if (move.isPresent()) {
+            planner.take(move.get());
+            overloaded.moved(move.get().partition());
+        } else if (planner.areAllFree()) {
+            overloaded.giveUpOn(from.incarnation());
+        }
+        return move;
     }
 
-    private static int count(Member member, TableIndex index) {
-        return index.ownedBy(member.incarnation()).size();
+    /** What went to another node meanwhile would have to move again. */
+    private boolean awaitsFilling(TableIndex index) {
+        return filling.stream()
+                .anyMatch(node -> failureDetector.isFit(node) && wantsFilling(index.memberOf(node), index));
     }
 
-    private static Stream<Partition> movable(Member member, TableIndex index) {
-        return index.ownedBy(member.incarnation()).stream().filter(index::isFree);
+    private boolean wantsFilling(Member node, TableIndex index) {
+        return filling.contains(node.incarnation())
+                && !full.containsKey(node.incarnation())
+                && MovePlanner.count(node, index) < share;
+    }
+
+    private boolean mayTake(Incarnation node, Table table) {
+        return failureDetector.writableForMs(node) >= fillAfterMs && !wasEmptiedOnPurpose(node, table);
+    }
+
+    private void open(List<Move> moves, String why, CommitDraft draft, Table table) {
+        long id = table.nextId();
+        for (Move move : moves) {
+            Partition partition = move.partition();
+            Control.PartitionLoad load = loads.of(partition);
+            Child child = new Child(
+                    id + 1,
+                    partition.range(),
+                    move.to().incarnation(),
+                    Incarnation.NONE,
+                    load.topics(),
+                    0,
+                    load.load().appends());
+            Split intent = SplitEdits.intent(id, partition, List.of(child), TERMS, draft.wallMillis());
+            draft.put(intent);
+            draft.because("%s moves partition %d from node %d to %d, %s"
+                    .formatted(
+                            SplitEdits.name(intent),
+                            partition.id(),
+                            partition.owner().node(),
+                            move.to().id(),
+                            why));
+            id += 2;
+        }
     }
 
     /** Undraining a node asks for it to be filled, whatever was moved off it before. */

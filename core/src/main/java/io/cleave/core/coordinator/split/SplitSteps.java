@@ -7,6 +7,7 @@ import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.SplitEdits;
 import io.cleave.core.coordinator.state.TableIndex;
+import io.cleave.core.coordinator.state.TermClock;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Child;
 import io.cleave.core.table.Incarnation;
@@ -15,6 +16,7 @@ import io.cleave.core.table.Partition;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -22,36 +24,59 @@ import java.util.List;
  * where its predecessor stopped.
  */
 public final class SplitSteps {
+    /** Many of the rebalancer's moves wait for each other so long for each, since every node applies every commit. */
+    private static final long GATHER_MS_PER_MOVE = 10;
+
     private final long deadlineMs;
+    private final TermClock time;
     private final FailureDetector failureDetector;
     private final PartitionLoads loads;
     private final SplitProgress progress;
     private final AdoptionTracker adoptions;
+    private long movesSteppedAt;
 
     public SplitSteps(
             CoordinatorSettings settings,
+            TermClock time,
             FailureDetector failureDetector,
             PartitionLoads loads,
             SplitProgress progress,
             AdoptionTracker adoptions) {
         this.deadlineMs = settings.splitDeadline().toMillis();
+        this.time = time;
         this.failureDetector = failureDetector;
         this.loads = loads;
         this.progress = progress;
         this.adoptions = adoptions;
     }
 
-    /** One step of one split, so that each cutover has a ring version and a line of history to itself. */
+    /**
+     * One step of one split, so that its cutover has a ring version and a line of history to itself. Only the rebalancer's moves
+     * take their steps together.
+     */
     public void step(CommitDraft draft, TableIndex index) {
+        List<Split> moves = new ArrayList<>();
         for (Split split : index.openSplits()) {
-            if (!draft.isEmpty()) {
-                return;
+            // An overdue one may evict a node, which no other step may count on in the same commit.
+            if (split.kind() == Split.Kind.REBALANCE && progress.stalledMs(split) < deadlineMs) {
+                moves.add(split);
+            } else if (draft.isEmpty()) {
+                step(split, draft, index);
             }
-            if (split.phase() == Phase.INTENT) {
-                stepIntent(progress.current(split), draft, index);
-            } else {
-                stepCutover(split, draft, index);
-            }
+        }
+        if (draft.isEmpty()
+                && !moves.isEmpty()
+                && time.since(movesSteppedAt) >= GATHER_MS_PER_MOVE * (moves.size() - 2)) {
+            movesSteppedAt = time.now();
+            moves.forEach(move -> step(move, draft, index));
+        }
+    }
+
+    private void step(Split split, CommitDraft draft, TableIndex index) {
+        if (split.phase() == Phase.INTENT) {
+            stepIntent(progress.current(split), draft, index);
+        } else {
+            stepCutover(split, draft, index);
         }
     }
 

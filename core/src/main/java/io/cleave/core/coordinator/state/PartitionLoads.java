@@ -39,6 +39,16 @@ public final class PartitionLoads {
     private double measuredWeight;
     private double measuredRate;
 
+    private final SteadyLoads steady;
+
+    public PartitionLoads(TermClock time) {
+        steady = new SteadyLoads(time);
+    }
+
+    public SteadyLoads steady() {
+        return steady;
+    }
+
     public void heard(Heartbeat heartbeat, TableIndex index) {
         for (PartitionLoad load : heartbeat.loads()) {
             Partition partition = index.partition(load.partition());
@@ -46,6 +56,7 @@ public final class PartitionLoads {
                     && partition.owner().equals(heartbeat.from())
                     && !justChanged.remove(partition.id())) {
                 put(partition, load);
+                steady.reported(partition, load.load().total());
             }
         }
     }
@@ -61,14 +72,22 @@ public final class PartitionLoads {
             staying.add(partition.id());
             Partition was = before.partition(partition.id());
             if (was == null) {
-                fresh.put(partition, estimate(partition, before));
+                PartitionLoad estimated = estimate(partition, before);
+                fresh.put(partition, estimated);
+                steady.derived(
+                        partition,
+                        estimated.load().total(),
+                        before.table().partitionOf(partition.range().first()));
             }
+            steady.ownerChanged(partition);
             if (was == null || (isMeasured(was) && was.epoch() != partition.epoch())) {
                 justChanged.add(partition.id());
             }
         }
         for (Partition partition : edits.removed()) {
+            steady.ownerChanged(partition);
             if (!staying.contains(partition.id())) {
+                steady.gone(partition);
                 count(partition, byPartition.remove(partition.id()), -1);
                 justChanged.remove(partition.id());
             }

@@ -1,0 +1,110 @@
+package io.cleave.core.coordinator.balance;
+
+import io.cleave.core.coordinator.state.TermClock;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.Partition;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Says which nodes are to be relieved. Just after nodes have come or gone, uneven load is their doing and will stay, so it
+ * is acted on soon. At other times it is the traffic's doing and may pass, so it must last for minutes.
+ */
+final class OverloadedNodes {
+    private static final long LOOK_EVERY_MS = 500;
+
+    /** A node that is only being restarted is back by then, and takes its share again. */
+    private static final long WAIT_AFTER_DEPARTURE_MS = 15_000;
+
+    private static final long UPHEAVAL_MS = 60_000;
+    private static final long LASTING_MS = 300_000;
+
+    private final TermClock time;
+    private final Map<Incarnation, Long> overloadedSince = new HashMap<>();
+    private final Set<Incarnation> due = new HashSet<>();
+
+    /** When each range was last moved for its load. It isn't moved again in the same upheaval, nor for long otherwise. */
+    private final Map<HashRange, Long> movedAt = new HashMap<>();
+
+    private long upheavalFrom;
+    private long upheavalUntil;
+    private long lookedAt;
+
+    OverloadedNodes(TermClock time) {
+        this.time = time;
+    }
+
+    void nodeArrived(long readyInMs) {
+        beginUpheaval(readyInMs);
+    }
+
+    void nodeDeparted() {
+        beginUpheaval(WAIT_AFTER_DEPARTURE_MS);
+    }
+
+    boolean isTimeToLook() {
+        return time.since(lookedAt) >= LOOK_EVERY_MS;
+    }
+
+    void look(List<Member> nodes, Evenness evenness) {
+        lookedAt = time.now();
+        movedAt.values().removeIf(at -> time.since(at) >= LASTING_MS);
+        boolean inUpheaval = time.now() >= upheavalFrom && time.now() < upheavalUntil;
+        Map<Incarnation, Long> earlier = Map.copyOf(overloadedSince);
+        Set<Incarnation> begun = Set.copyOf(due);
+        overloadedSince.clear();
+        due.clear();
+        for (Member member : nodes) {
+            Incarnation node = member.incarnation();
+            boolean overloaded = evenness.isOverloaded(member);
+            if (overloaded) {
+                overloadedSince.put(node, earlier.getOrDefault(node, time.now()));
+            }
+            if ((overloaded && (inUpheaval || overloadedForMs(node) >= LASTING_MS))
+                    || (begun.contains(node) && evenness.isAboveItsShare(member, Evenness.LEAST_EXCESS))) {
+                due.add(node);
+            }
+        }
+    }
+
+    long overloadedForMs(Incarnation node) {
+        return time.since(overloadedSince.getOrDefault(node, time.now()));
+    }
+
+    void relieveNow(Incarnation node) {
+        due.add(node);
+    }
+
+    /** No move helps it, so it must qualify again. */
+    void giveUpOn(Incarnation node) {
+        due.remove(node);
+    }
+
+    boolean anyDue() {
+        return !due.isEmpty();
+    }
+
+    boolean isDue(Member member) {
+        return due.contains(member.incarnation());
+    }
+
+    void moved(Partition partition) {
+        movedAt.put(partition.range(), time.now());
+    }
+
+    boolean mayMove(Partition partition) {
+        return !movedAt.containsKey(partition.range());
+    }
+
+    private void beginUpheaval(long afterMs) {
+        boolean goesOn = time.now() < upheavalUntil && afterMs < WAIT_AFTER_DEPARTURE_MS;
+        upheavalFrom = Math.min(goesOn ? upheavalFrom : Long.MAX_VALUE, time.now() + afterMs);
+        upheavalUntil = time.now() + UPHEAVAL_MS;
+        movedAt.clear();
+    }
+}
