@@ -43,6 +43,14 @@ final class Evenness {
         return loads.steady().of(partition);
     }
 
+    double roomOf(Member node) {
+        return mean - loadOf(node);
+    }
+
+    boolean carriesItsShare(Member node) {
+        return loadOf(node) >= Math.max(LEAST_EXCESS, (1 - TOLERANCE) * mean);
+    }
+
     boolean isOverloaded(Member node) {
         return exceeds(node, TOLERANCE, LEAST_EXCESS);
     }

@@ -96,7 +96,7 @@ final class MovePlanner {
                 .or(() -> free().filter(from -> count(from, index) > share)
                         .sorted(Comparator.comparingInt(from -> -count(from, index)))
                         .limit(SOURCES_TRIED)
-                        .flatMap(from -> spare(from, to).stream())
+                        .flatMap(from -> spare(from, to, share).stream())
                         .max(Comparator.comparing(this::bringsHome)));
     }
 
@@ -112,15 +112,19 @@ final class MovePlanner {
                 .filter(relief -> relief.gain() > 0);
     }
 
-    /** Its own, or else the one that leaves the two nodes most even. None that it would have to be relieved of again. */
-    private Optional<Move> spare(Member from, Member to) {
-        double ideal = (placement.weightOf(from) - placement.weightOf(to)) / 2;
+    /**
+     * Its own, or else one of a size that brings it to its share of the load and of the partitions together. None that it would
+     * have to be relieved of again.
+     */
+    private Optional<Move> spare(Member from, Member to, int share) {
+        double ideal = evenness.roomOf(to) / (share - count(to, index));
         return possible(from, to)
                 .filter(move ->
                         evenness.loadOf(move.partition()) < 1 || !evenness.wouldBeAboveItsShare(to, move.partition()))
                 .min(Comparator.comparing((Move move) -> carriesHeatElsewhere(move, from))
                         .thenComparing(move -> !bringsHome(move))
-                        .thenComparingDouble(move -> Math.abs(loads.weightOf(move.partition()) - ideal)));
+                        .thenComparingDouble(move -> Math.abs(evenness.loadOf(move.partition()) - ideal))
+                        .thenComparingLong(move -> -loads.heapBytesOf(move.partition())));
     }
 
     private boolean carriesHeatElsewhere(Move move, Member from) {

@@ -99,7 +99,7 @@ public final class Rebalancer {
                         .average()
                         .orElse(0)
                 >= BUSY_SHARE;
-        full.values().removeIf(foundAt -> time.since(foundAt) >= fillAfterMs);
+
         filling.retainAll(new HashSet<>(destinations));
         for (Incarnation destination : destinations) {
             int owned = index.ownedBy(destination).size();
@@ -110,7 +110,12 @@ public final class Rebalancer {
             }
         }
         if (overloaded.isTimeToLook()) {
-            overloaded.look(sharing, new Evenness(sharing, index, loads));
+            Evenness evenness = new Evenness(sharing, index, loads);
+            overloaded.look(sharing, evenness);
+            full.keySet().retainAll(filling);
+            full.entrySet()
+                    .removeIf(found -> time.since(found.getValue()) >= fillAfterMs
+                            && !evenness.carriesItsShare(index.memberOf(found.getKey())));
         }
     }
 

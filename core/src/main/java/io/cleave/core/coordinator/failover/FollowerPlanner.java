@@ -13,10 +13,13 @@ import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Gives each very busy node a follower: a quiet node on another machine that replays its log as it is written, and that
@@ -64,12 +67,20 @@ public final class FollowerPlanner {
                 .map(Member::incarnation)
                 .filter(node -> failureDetector.isFit(node) && rateOf(node, index) >= followAbove)
                 .toList();
+        double highestRate =
+                busy.stream().mapToDouble(writer -> rateOf(writer, index)).max().orElse(0);
+        // Worked out once, or a cluster whose nodes are all busy would cost a look at every pair of them.
+        List<Member> quiet = (busy.isEmpty() ? Stream.<Member>empty() : placement.roomiestFirst().stream())
+                .filter(member -> rateOf(member.incarnation(), index) <= MAX_SHARE_OF_WRITERS_RATE * highestRate)
+                .collect(Collectors.toCollection(ArrayList::new));
+        quiet.removeAll(Set.copyOf(followers.values()));
         for (Incarnation writer : busy) {
             if (busyBefore.contains(writer) && !followers.containsKey(writer)) {
-                placement.roomiestFirst().stream()
-                        .filter(member -> !followers.containsValue(member) && suits(member, writer, index, placement))
+                quiet.stream()
+                        .filter(member -> suits(member, writer, index, placement))
                         .findFirst()
                         .ifPresent(member -> {
+                            quiet.remove(member);
                             followers.put(writer, member);
                             order(member, writer, index);
                         });

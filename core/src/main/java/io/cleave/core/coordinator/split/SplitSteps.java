@@ -27,6 +27,8 @@ public final class SplitSteps {
     /** Many of the rebalancer's moves wait for each other so long for each, since every node applies every commit. */
     private static final long GATHER_MS_PER_MOVE = 10;
 
+    private static final int FEW = 2;
+
     private final long deadlineMs;
     private final TermClock time;
     private final FailureDetector failureDetector;
@@ -52,13 +54,15 @@ public final class SplitSteps {
 
     /**
      * One step of one split, so that its cutover has a ring version and a line of history to itself. Only the rebalancer's moves
-     * take their steps together.
+     * take their steps together, if they are more than a few.
      */
     public void step(CommitDraft draft, TableIndex index) {
         List<Split> moves = new ArrayList<>();
         for (Split split : index.openSplits()) {
             // An overdue one may evict a node, which no other step may count on in the same commit.
-            if (split.kind() == Split.Kind.REBALANCE && progress.stalledMs(split) < deadlineMs) {
+            if (split.kind() == Split.Kind.REBALANCE
+                    && index.openSplits().size() > FEW
+                    && progress.stalledMs(split) < deadlineMs) {
                 moves.add(split);
             } else if (draft.isEmpty()) {
                 step(split, draft, index);
@@ -66,7 +70,7 @@ public final class SplitSteps {
         }
         if (draft.isEmpty()
                 && !moves.isEmpty()
-                && time.since(movesSteppedAt) >= GATHER_MS_PER_MOVE * (moves.size() - 2)) {
+                && time.since(movesSteppedAt) >= GATHER_MS_PER_MOVE * (moves.size() - FEW)) {
             movesSteppedAt = time.now();
             moves.forEach(move -> step(move, draft, index));
         }
