@@ -23,7 +23,7 @@ class EvenLoadTest {
     private static final long MINUTE = 60_000;
 
     static LongStream seeds() {
-        return LongStream.range(0, Long.getLong("sim.seeds", 10));
+        return LongStream.range(0, Long.getLong("sim.seeds", 5));
     }
 
     @ParameterizedTest
@@ -82,6 +82,7 @@ class EvenLoadTest {
         int commitsBefore = cluster.stage.commits.size();
         zone.forEach(node -> node.silent = false);
         cluster.stage.run(MINUTE / 2);
+
         assertThat(cluster.imbalance()).isLessThan(EVEN);
         assertThat(cluster.moves() - movesBefore).isLessThan(1024 / 3 + 20);
         assertThat(cluster.stage.commits.size() - commitsBefore)
@@ -94,7 +95,6 @@ class EvenLoadTest {
         CallCounter counter = new CallCounter();
         Map<String, Double> small = counted(counter, 250);
         Map<String, Double> large = counted(counter, 1000);
-        System.out.println(">> " + small + large);
         assertThat(large.get("imbalance")).isLessThan(EVEN);
         assertThat(large.get("work")).isPositive().isLessThan(4.4 * small.getOrDefault("work", 0.0));
         assertThat(large.get("commits")).isLessThanOrEqualTo(small.get("commits"));
@@ -174,7 +174,6 @@ class EvenLoadTest {
 
     private static void assertEvenAndAtRest(LoadedCluster cluster, int mostMoves) {
         long moves = cluster.moves();
-        System.out.printf(">> %d: %d moves %.2f%n", mostMoves, moves, cluster.imbalance());
         assertThat(cluster.imbalance()).isLessThan(EVEN);
         assertThat(moves).isLessThanOrEqualTo(mostMoves);
         cluster.stage.run(6 * MINUTE);

@@ -114,13 +114,14 @@ final class MovePlanner {
 
     /**
      * Its own, or else one of a size that brings it to its share of the load and of the partitions together. None that it would
-     * have to be relieved of again.
+     * have to be relieved of again, unless the source is short of memory.
      */
     private Optional<Move> spare(Member from, Member to, int share) {
         double ideal = evenness.roomOf(to) / (share - count(to, index));
         return possible(from, to)
-                .filter(move ->
-                        evenness.loadOf(move.partition()) < 1 || !evenness.wouldBeAboveItsShare(to, move.partition()))
+                .filter(move -> evenness.loadOf(move.partition()) < 1
+                        || !placement.hasRoom(from, loads.heapBytesOf(move.partition()))
+                        || !evenness.wouldBeAboveItsShare(to, move.partition()))
                 .min(Comparator.comparing((Move move) -> carriesHeatElsewhere(move, from))
                         .thenComparing(move -> !bringsHome(move))
                         .thenComparingDouble(move -> Math.abs(evenness.loadOf(move.partition()) - ideal))

@@ -102,8 +102,8 @@ final class OverloadedNodes {
     }
 
     private void beginUpheaval(long afterMs) {
-        boolean goesOn = time.now() < upheavalUntil && afterMs < WAIT_AFTER_DEPARTURE_MS;
-        upheavalFrom = Math.min(goesOn ? upheavalFrom : Long.MAX_VALUE, time.now() + afterMs);
+        upheavalFrom = time.now() + afterMs;
+        due.clear();
         upheavalUntil = time.now() + UPHEAVAL_MS;
         movedAt.clear();
     }

@@ -70,6 +70,7 @@ public final class Rebalancer {
     private long filledAt;
     private boolean due;
     private boolean machinesAreBusy;
+    private boolean newcomerWaits;
 
     public Rebalancer(
             CoordinatorSettings settings, TermClock time, FailureDetector failureDetector, PartitionLoads loads) {
@@ -101,8 +102,10 @@ public final class Rebalancer {
                 >= BUSY_SHARE;
 
         filling.retainAll(new HashSet<>(destinations));
+        newcomerWaits = false;
         for (Incarnation destination : destinations) {
             int owned = index.ownedBy(destination).size();
+            newcomerWaits |= 2 * owned < share && failureDetector.writableForMs(destination) < fillAfterMs;
             if (owned >= share) {
                 filling.remove(destination);
             } else if (2 * owned < share && mayTake(destination, index.table())) {
@@ -215,8 +218,9 @@ public final class Rebalancer {
 
     /** What went to another node meanwhile would have to move again. */
     private boolean awaitsFilling(TableIndex index) {
-        return filling.stream()
-                .anyMatch(node -> failureDetector.isFit(node) && wantsFilling(index.memberOf(node), index));
+        return newcomerWaits
+                || filling.stream()
+                        .anyMatch(node -> failureDetector.isFit(node) && wantsFilling(index.memberOf(node), index));
     }
 
     private boolean wantsFilling(Member node, TableIndex index) {
