@@ -129,6 +129,7 @@ public final class NodeCommands {
                 .number("TOPICS", NodeView::topics)
                 .number("TOPIC LIMIT", node -> node.topicMemory().topicLimit())
                 .number("APPENDS/S", NodeView::appendsPerSecond)
+                .number("LOAD", node -> node.load().total())
                 .of(nodes);
     }
 

@@ -3,20 +3,29 @@ package io.cleave.cli.cluster;
 import io.cleave.cli.split.SplitText;
 import io.cleave.cli.terminal.Columns;
 import io.cleave.cli.terminal.ExitCodes;
+import io.cleave.cli.terminal.LoadColumns;
 import io.cleave.cli.terminal.Terminal;
 import io.cleave.core.Units;
+import io.cleave.core.group.GroupIds;
+import io.cleave.core.load.NamedLoad;
 import io.cleave.core.metrics.LatencyHistory;
 import io.cleave.core.metrics.LatencySummary;
+import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Split;
 import io.cleave.server.admin.api.AdminClient;
+import io.cleave.server.admin.api.ClusterLoadView;
+import io.cleave.server.admin.api.LoadView;
+import io.cleave.server.admin.api.NamedLoadView;
 import io.cleave.server.admin.api.NodeView;
 import io.cleave.server.admin.api.PartitionView;
 import io.cleave.server.admin.api.StatusView;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.Callable;
-import java.util.function.ToDoubleFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -26,7 +35,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "top",
         description =
-                "Shows latency, and the busiest partitions, nodes and topics, live until Ctrl-C. In a pipe it shows them once.",
+                "Shows latency, and the busiest partitions, nodes, topics and tenants, live until Ctrl-C. In a pipe it shows them once.",
         footer = "%nExample:%n  cleave top -n 1 -o json")
 public final class TopCommand implements Callable<Integer> {
     private static final String CLEAR_SCREEN = "\033[H\033[2J";
@@ -34,14 +43,15 @@ public final class TopCommand implements Callable<Integer> {
     /** Latencies are ranked by another measure of load than the partitions, so more are asked for than are shown. */
     private static final int SPARE_LATENCIES = 64;
 
-    /** {@code topics} has each partition's busiest topic, since that is all that heartbeats carry. */
+    /** {@code topics} includes groups, and has at most five of one node. */
     public record Top(
             List<PartitionView> partitions,
             List<NodeView> nodes,
             List<BusyTopic> topics,
+            List<NamedLoadView> tenants,
             LatencyHistory.Recent latency) {}
 
-    public record BusyTopic(String topic, long partition, double appendsPerSecond) {}
+    public record BusyTopic(String topic, long partition, double appendsPerSecond, LoadView load) {}
 
     @Mixin
     private Terminal terminal;
@@ -88,53 +98,67 @@ public final class TopCommand implements Callable<Integer> {
     }
 
     private Top top(StatusView status, List<PartitionView> partitions, LatencyHistory.Recent latency) {
-        List<BusyTopic> topics = partitions.stream()
-                .filter(partition -> !partition.busiestTopic().isEmpty())
-                .map(partition -> new BusyTopic(
-                        partition.busiestTopic(), partition.id(), partition.busiestTopicAppendsPerSecond()))
+        List<BusyTopic> topics = status.load().heaviestTopics().stream()
+                .map(topic -> new BusyTopic(
+                        topic.name(),
+                        partitionOf(topic.name(), partitions),
+                        topic.load().appendsPerSecond(),
+                        topic.load()))
                 .toList();
         return new Top(
-                busiest(partitions, PartitionView::appendsPerSecond),
-                busiest(status.nodes(), NodeView::appendsPerSecond),
-                busiest(topics, BusyTopic::appendsPerSecond),
+                busiest(partitions, PartitionView::load),
+                busiest(status.nodes(), NodeView::load),
+                busiest(topics, BusyTopic::load),
+                busiest(status.load().heaviestTenants(), NamedLoadView::load),
                 latency);
     }
 
-    private <T> List<T> busiest(List<T> all, ToDoubleFunction<T> load) {
+    private static long partitionOf(String name, List<PartitionView> partitions) {
+        String hash = HashRange.format(
+                name.startsWith(NamedLoad.GROUP_PREFIX)
+                        ? GroupIds.hash(name.substring(NamedLoad.GROUP_PREFIX.length()))
+                        : PartitionRef.labelled(name).hash());
+        return partitions.stream()
+                .filter(partition -> partition.last().compareTo(hash) >= 0)
+                .findFirst()
+                .orElseThrow()
+                .id();
+    }
+
+    private <T> List<T> busiest(List<T> all, Function<T, LoadView> load) {
         return all.stream()
-                .sorted(Comparator.comparingDouble(load).reversed())
+                .sorted(Comparator.comparing(load.andThen(LoadView::total)).reversed())
                 .limit(Math.max(0, rows))
                 .toList();
     }
 
     private static String describe(StatusView status, Top top, String plot) {
-        String partitions = new Columns<PartitionView>()
+        Columns<PartitionView> ofPartition = new Columns<PartitionView>()
                 .text("PARTITION", PartitionView::id)
                 .text("NODE", PartitionView::owner)
                 .text("STATE", partition -> Columns.word(partition.state()))
-                .number("TOPICS", PartitionView::topics)
-                .number("APPENDS/S", PartitionView::appendsPerSecond)
+                .number("TOPICS", PartitionView::topics);
+        String partitions = LoadColumns.after(ofPartition, PartitionView::load)
                 .measure("P99", partition -> p99(top.latency().partitions(), partition.id()))
                 .text(
                         "SHARE",
-                        partition ->
-                                SplitText.bar(partition.appendsPerSecond() / Math.max(1, status.appendsPerSecond())))
+                        partition -> SplitText.bar(partition.load().total()
+                                / Math.max(1, status.load().all().total())))
                 .of(top.partitions());
-        String nodes = new Columns<NodeView>()
+        Columns<NodeView> ofNode = new Columns<NodeView>()
                 .text("NODE", NodeView::id)
                 .text("MACHINE", NodeView::machine)
                 .text("STATE", NodeCommands::state)
                 .number("PARTITIONS", NodeView::partitions)
-                .number("TOPICS", NodeView::topics)
-                .number("APPENDS/S", NodeView::appendsPerSecond)
+                .number("TOPICS", NodeView::topics);
+        String nodes = LoadColumns.after(ofNode, NodeView::load)
                 .measure("P99", node -> p99(top.latency().nodes(), node.id()))
                 .measure("DISK FREE", node -> Units.bytes(node.disk().freeBytes()))
                 .of(top.nodes());
-        String topics = new Columns<BusyTopic>()
+        Columns<BusyTopic> ofTopic = new Columns<BusyTopic>()
                 .text("BUSIEST TOPIC", BusyTopic::topic)
-                .text("OF PARTITION", BusyTopic::partition)
-                .number("APPENDS/S", BusyTopic::appendsPerSecond)
-                .of(top.topics());
+                .text("OF PARTITION", BusyTopic::partition);
+        String topics = LoadColumns.after(ofTopic, BusyTopic::load).of(top.topics());
         LatencySummary cluster = top.latency().cluster();
         String latency = cluster.appends() == 0
                 ? ""
@@ -142,9 +166,26 @@ public final class TopCommand implements Callable<Integer> {
                         .formatted(Columns.duration(cluster.p50Micros()), Columns.duration(cluster.p99Micros()));
         String total = "%s appends/s%s. %s"
                 .formatted(Columns.grouped(status.appendsPerSecond()), latency, StatusCommand.verdict(status));
-        return Stream.of(total, plot, partitions, nodes, topics)
+        return Stream.of(
+                        total + describe(status.load()),
+                        plot,
+                        partitions,
+                        nodes,
+                        topics,
+                        LoadColumns.ofNamed("BUSIEST TENANT", top.tenants()))
                 .filter(part -> !part.isEmpty())
                 .collect(Collectors.joining("\n\n"));
+    }
+
+    private static String describe(ClusterLoadView load) {
+        return load.imbalance() == 0
+                ? ""
+                : String.format(
+                        Locale.ROOT,
+                        "\nThe load is %s, mostly from %s. The busiest node has %.2f times the mean.",
+                        Columns.grouped(load.all().total()),
+                        load.all().mostly().label(),
+                        load.imbalance());
     }
 
     private static String p99(List<LatencyHistory.Entry> entries, long id) {

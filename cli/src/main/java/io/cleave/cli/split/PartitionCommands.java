@@ -32,7 +32,8 @@ public final class PartitionCommands {
                         .text("STATE", partition -> Columns.word(partition.state()))
                         .number("TOPICS", PartitionView::topics)
                         .number("APPENDS/S", PartitionView::appendsPerSecond)
-                        .number("KIB/S", partition -> partition.bytesPerSecond() / 1024)::of);
+                        .number("KIB/S", partition -> partition.bytesPerSecond() / 1024)
+                        .number("LOAD", partition -> partition.load().total())::of);
     }
 
     @Command(

@@ -30,7 +30,8 @@ public final class PolicyCommands {
                             names = "--split-above",
                             required = true,
                             paramLabel = "N",
-                            description = "The appends a second above which a partition is hot.")
+                            description =
+                                    "The load, or the appends a second, above which a partition or a node is hot.")
                     int splitAbove,
             @Option(
                             names = "--merge-below",

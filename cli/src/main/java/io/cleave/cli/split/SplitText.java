@@ -1,6 +1,7 @@
 package io.cleave.cli.split;
 
 import io.cleave.cli.terminal.Columns;
+import io.cleave.cli.terminal.LoadColumns;
 import io.cleave.core.metrics.LatencySummary;
 import io.cleave.core.metrics.SplitLatency;
 import io.cleave.core.table.Phase;
@@ -13,6 +14,7 @@ import java.util.stream.Collectors;
 /** Splits, as people read them. */
 public final class SplitText {
     private static final int BAR_WIDTH = 24;
+    private static final int TOPICS_NAMED = 5;
 
     private record Stage(String name, LatencySummary latency) {}
 
@@ -20,16 +22,22 @@ public final class SplitText {
 
     static String plan(SplitView split, boolean dryRun) {
         double load = split.children().stream()
-                .mapToDouble(ChildView::appendsPerSecond)
+                .mapToDouble(child -> child.load().total())
                 .sum();
-        String children = new Columns<ChildView>()
+        Columns<ChildView> places = new Columns<ChildView>()
                 .text("CHILD", ChildView::partition)
                 .text("HASHES", child -> child.first() + "-" + child.last())
                 .text("NODE", child -> (child.moves() ? "to " : "stays on ") + child.node())
-                .number("TOPICS", ChildView::topics)
-                .number("APPENDS/S", ChildView::appendsPerSecond)
-                .text("SHARE", child -> load > 0 ? percent(child.appendsPerSecond() / load) : "idle")
+                .number("TOPICS", ChildView::topics);
+        String children = LoadColumns.after(places, ChildView::load)
+                .text("SHARE", child -> load > 0 ? percent(child.load().total() / load) : "idle")
                 .of(split.children());
+        if (dryRun && !split.heaviestTopics().isEmpty()) {
+            children += "\n\n"
+                    + LoadColumns.ofNamed(
+                            "HEAVIEST TOPIC",
+                            split.heaviestTopics().stream().limit(TOPICS_NAMED).toList());
+        }
         String title = dryRun ? "A " + Columns.word(split.kind()) : name(split);
         return "%s of partition %d, which is on node %d:\n\n%s%s"
                 .formatted(

@@ -351,6 +351,7 @@ public final class Coordinator {
                 index.table(),
                 failureDetector.reports(),
                 loads.all(),
+                loads.heaviest(),
                 waitingFor,
                 policyRunner.reasoning(index.table().policy()),
                 formats.support(index.table()),

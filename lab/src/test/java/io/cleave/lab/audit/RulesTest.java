@@ -18,8 +18,10 @@ import io.cleave.lab.audit.Evidence.Routed;
 import io.cleave.lab.audit.Evidence.Sent;
 import io.cleave.lab.audit.Evidence.Start;
 import io.cleave.lab.audit.Evidence.Value;
+import io.cleave.server.admin.api.ClusterLoadView;
 import io.cleave.server.admin.api.CommitView;
 import io.cleave.server.admin.api.FormatView;
+import io.cleave.server.admin.api.LoadView;
 import io.cleave.server.admin.api.PartitionView;
 import io.cleave.server.admin.api.SplitView;
 import io.cleave.server.admin.api.StatusView;
@@ -185,12 +187,24 @@ class RulesTest {
                         1,
                         1,
                         0,
+                        ClusterLoadView.NONE,
                         0,
                         new FormatView(1, 1, List.of()),
                         List.of(),
                         false),
                 List.of(new PartitionView(
-                        1, first, HashRange.format(last), 3, 5, PartitionView.State.SERVING, 1, 0, 0, "", 0)),
+                        1,
+                        first,
+                        HashRange.format(last),
+                        3,
+                        5,
+                        PartitionView.State.SERVING,
+                        1,
+                        0,
+                        0,
+                        LoadView.NONE,
+                        "",
+                        0)),
                 splits));
     }
 
@@ -213,6 +227,7 @@ class RulesTest {
                 0,
                 0,
                 "",
+                List.of(),
                 List.of());
     }
 }

@@ -103,6 +103,7 @@ final class ClusterMetrics {
         samples.add(Metric.NODE_TOPIC_MEMORY_BYTES, node.topicMemory().usedBytes(), id);
         samples.add(Metric.NODE_TOPIC_MEMORY_LIMIT_BYTES, node.topicMemory().limitBytes(), id);
         samples.add(Metric.NODE_APPENDS_PER_SECOND, node.appendsPerSecond(), id);
+        samples.add(Metric.NODE_LOAD, node.load().total(), id);
         if (node.disk().totalBytes() > 0) {
             samples.add(Metric.NODE_DISK_LEVEL, node.disk().level().ordinal(), id);
             samples.add(Metric.NODE_DISK_TOTAL_BYTES, node.disk().totalBytes(), id);

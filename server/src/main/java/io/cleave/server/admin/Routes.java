@@ -147,7 +147,7 @@ public final class Routes implements HttpService {
         json(route, call -> {
             OperatorAnswer answer = leaseHolder.ask(parser.apply(call), call);
             return answer instanceof OperatorAnswer.OfSplit of
-                    ? Views.split(of.split(), of.notes())
+                    ? Views.split(of)
                     : viewsAfterOrder().node(((OperatorAnswer.OfMember) answer).member());
         });
     }

@@ -1,7 +1,9 @@
 package io.cleave.server.admin;
 
 import com.google.common.base.Suppliers;
+import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.state.Overview;
+import io.cleave.core.load.Heaviest;
 import io.cleave.core.load.Load;
 import io.cleave.core.load.NamedLoad;
 import io.cleave.core.protocol.Control;
@@ -16,8 +18,11 @@ import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.TopicMemory;
 import io.cleave.server.admin.api.AdminException;
+import io.cleave.server.admin.api.ClusterLoadView;
 import io.cleave.server.admin.api.FormatView;
+import io.cleave.server.admin.api.LoadView;
 import io.cleave.server.admin.api.LocationView;
+import io.cleave.server.admin.api.NamedLoadView;
 import io.cleave.server.admin.api.NodeView;
 import io.cleave.server.admin.api.PartitionView;
 import io.cleave.server.admin.api.PartitionView.State;
@@ -27,6 +32,7 @@ import io.cleave.server.admin.api.StatusView;
 import io.cleave.server.admin.api.TopicMemoryView;
 import io.cleave.server.admin.http.HttpCall;
 import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,6 +45,8 @@ final class Views {
     private static final PartitionLoad UNMEASURED = new PartitionLoad(0, 0, 0, Load.NONE, NamedLoad.NONE);
     private static final Overview.NodeReport UNHEARD =
             new Overview.NodeReport(-1, false, 0, 0, 0, new TopicMemory(0), Control.Storage.UNKNOWN);
+
+    private static final int HEAVIEST_NAMED = 20;
 
     private final Overview overview;
     private final Table table;
@@ -82,10 +90,32 @@ final class Views {
                 partitions.size(),
                 partitions.stream().mapToLong(PartitionView::topics).sum(),
                 partitions.stream().mapToDouble(PartitionView::appendsPerSecond).sum(),
+                clusterLoad(partitions, nodes),
                 table.openSplits().size(),
                 format(),
                 nodes,
                 false);
+    }
+
+    private ClusterLoadView clusterLoad(List<PartitionView> partitions, List<NodeView> nodes) {
+        DoubleSummaryStatistics ofNodes = nodes.stream()
+                .filter(node -> node.live() && !node.draining())
+                .mapToDouble(node -> node.load().total())
+                .summaryStatistics();
+        Heaviest heaviest = Heaviest.of(overview.heaviest(), HEAVIEST_NAMED);
+        return new ClusterLoadView(
+                loadOf(partitions),
+                ofNodes.getSum() > 0 ? ofNodes.getMax() / ofNodes.getAverage() : 0,
+                NamedLoadView.of(heaviest.topics()),
+                NamedLoadView.of(heaviest.tenants()));
+    }
+
+    private LoadView loadOf(List<PartitionView> partitions) {
+        return LoadView.of(partitions.stream()
+                .map(partition -> overview.loads()
+                        .getOrDefault(partition.id(), UNMEASURED)
+                        .load())
+                .reduce(Load.NONE, Load::plus));
     }
 
     List<PartitionView> partitions() {
@@ -152,18 +182,19 @@ final class Views {
     List<SplitView> splits() {
         return table.splits().stream()
                 .sorted(Comparator.comparingLong(Split::id))
-                .map(split -> split(split, List.of()))
+                .map(split -> split(new OperatorAnswer.OfSplit(split, List.of())))
                 .toList();
     }
 
     SplitView split(long id) {
         return table.split(id)
-                .map(split -> split(split, List.of()))
+                .map(split -> split(new OperatorAnswer.OfSplit(split, List.of())))
                 .orElseThrow(
                         () -> AdminException.unknown("there is no split " + id + "; 'cleave split list' shows them"));
     }
 
-    static SplitView split(Split split, List<String> notes) {
+    static SplitView split(OperatorAnswer.OfSplit plan) {
+        Split split = plan.split();
         List<SplitView.ChildView> children = split.children().stream()
                 .map(child -> new SplitView.ChildView(
                         child.partition(),
@@ -173,7 +204,11 @@ final class Views {
                         (child.moves() ? child.destination() : split.source()).node(),
                         child.topics(),
                         child.copied(),
-                        child.load()))
+                        child.load(),
+                        LoadView.of(
+                                plan.loads().isEmpty()
+                                        ? Load.ofAppends(child.load())
+                                        : plan.loads().get(split.children().indexOf(child)))))
                 .toList();
         Split.Timeline timeline = split.timeline();
         return new SplitView(
@@ -194,7 +229,8 @@ final class Views {
                 timeline.endedAtMs(),
                 timeline.pauseMicros(),
                 timeline.ending(),
-                notes);
+                plan.notes(),
+                NamedLoadView.of(plan.heaviest()));
     }
 
     private NodeView node(Member member, List<PartitionView> owned) {
@@ -216,6 +252,7 @@ final class Views {
                 owned.stream().mapToLong(PartitionView::topics).sum(),
                 topicMemory(report.memory(), owned),
                 owned.stream().mapToDouble(PartitionView::appendsPerSecond).sum(),
+                loadOf(owned),
                 report.storage().refusingAppends(),
                 report.storage().disk());
     }
@@ -232,6 +269,7 @@ final class Views {
 
     private PartitionView partition(Partition partition) {
         PartitionLoad load = overview.loads().getOrDefault(partition.id(), UNMEASURED);
+        NamedLoad topic = load.busiest().isGroup() ? NamedLoad.NONE : load.busiest();
         return new PartitionView(
                 partition.id(),
                 HashRange.format(partition.range().first()),
@@ -242,8 +280,9 @@ final class Views {
                 load.topics(),
                 load.load().appends(),
                 load.load().bytesIn(),
-                load.busiest().name(),
-                load.busiest().load().appends());
+                LoadView.of(load.load()),
+                topic.name(),
+                topic.load().appends());
     }
 
     /** After a full restart the table still calls the old incarnations live, so an owner must also have been heard. */

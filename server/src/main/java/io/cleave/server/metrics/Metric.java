@@ -176,7 +176,12 @@ public enum Metric {
             Source.LEASE_HOLDER, Type.GAUGE, "About how much of the node's heap its topics take.", "node"),
     NODE_TOPIC_MEMORY_LIMIT_BYTES(
             Source.LEASE_HOLDER, Type.GAUGE, "The use from which the node refuses new topics.", "node"),
-    NODE_APPENDS_PER_SECOND(Source.LEASE_HOLDER, Type.GAUGE, "The node's load.", "node");
+    NODE_APPENDS_PER_SECOND(Source.LEASE_HOLDER, Type.GAUGE, "The appends that the node takes.", "node"),
+    NODE_LOAD(
+            Source.LEASE_HOLDER,
+            Type.GAUGE,
+            "The node's load from appends, bytes, readers and groups, as a number of small appends a second.",
+            "node");
 
     public enum Type {
         GAUGE,

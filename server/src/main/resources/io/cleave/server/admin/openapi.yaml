@@ -464,6 +464,31 @@ components:
         topics: {type: integer}
         topic_memory: {$ref: "#/components/schemas/TopicMemoryView"}
         appends_per_second: {type: number}
+        load: {$ref: "#/components/schemas/LoadView"}
+    LoadView:
+      type: object
+      properties:
+        total: {type: number, description: "how many appends of one empty record a second would cost a node as much"}
+        mostly: {type: string, enum: [APPENDS, BYTES_IN, BYTES_OUT, READERS, GROUPS], description: "the part that adds most to the total"}
+        appends_per_second: {type: number}
+        batches_per_second: {type: number}
+        bytes_in_per_second: {type: number}
+        bytes_out_per_second: {type: number}
+        reads_per_second: {type: number, description: "topics in answers to fetches; one without new records counts as a fraction"}
+        group_requests_per_second: {type: number}
+    NamedLoadView:
+      type: object
+      description: Estimated from a sample of the requests.
+      properties:
+        name: {type: string}
+        load: {$ref: "#/components/schemas/LoadView"}
+    ClusterLoadView:
+      type: object
+      properties:
+        all: {$ref: "#/components/schemas/LoadView"}
+        imbalance: {type: number, description: "the busiest live node's load over the mean, or 0 without any load"}
+        heaviest_topics: {type: array, items: {$ref: "#/components/schemas/NamedLoadView"}, description: "and groups; at most five of one node"}
+        heaviest_tenants: {type: array, items: {$ref: "#/components/schemas/NamedLoadView"}, description: "by the names of their tokens"}
     TopicMemoryView:
       type: object
       properties:
@@ -485,6 +510,7 @@ components:
         state: {type: string, enum: [SERVING, SPLITTING, HANDING_OVER, RECOVERING, OFFLINE]}
         topics: {type: integer}
         appends_per_second: {type: number}
+        load: {$ref: "#/components/schemas/LoadView"}
         bytes_per_second: {type: number}
         busiest_topic: {type: string, description: "empty if it is idle"}
         busiest_topic_appends_per_second: {type: number}
@@ -508,7 +534,7 @@ components:
     PolicyOrder:
       type: object
       properties:
-        split_above: {type: integer, description: "appends a second; 0 is never"}
+        split_above: {type: integer, description: "a limit on the load's total and on the appends a second; 0 is never"}
         merge_below: {type: integer, description: "the same for two neighbours together; a quarter of the above if absent"}
         window_ms: {type: integer, default: 10000, description: "how long a partition must stay hot"}
         cooldown_ms: {type: integer, default: 300000, description: "how long neighbours must stay cold"}
@@ -596,7 +622,7 @@ components:
       type: object
       properties:
         at_ms: {type: integer}
-        bands: {type: array, items: {type: integer}, description: "for 256 equal parts of the ring, the appends a second of the busiest partition there"}
+        bands: {type: array, items: {type: integer}, description: "for 256 equal parts of the ring, the load of the busiest partition there"}
     LatencySummary:
       type: object
       description: Accurate to an eighth. All of it is 0 if there were no appends.
@@ -677,6 +703,7 @@ components:
         pause_micros: {type: integer, description: "the longest that a child's appends were held during the hand-over"}
         ending: {type: string}
         notes: {type: array, items: {type: string}, description: "what the planner wants the operator to know; only in the answer to a start"}
+        heaviest_topics: {type: array, items: {$ref: "#/components/schemas/NamedLoadView"}, description: "the parent's heaviest topics and groups; only in the answer to a start"}
     ChildView:
       type: object
       properties:
@@ -688,6 +715,7 @@ components:
         topics: {type: integer}
         copied: {type: integer}
         appends_per_second: {type: number}
+        load: {$ref: "#/components/schemas/LoadView"}
     BasisView:
       type: object
       properties:
@@ -707,6 +735,7 @@ components:
         partitions: {type: integer}
         topics: {type: integer}
         appends_per_second: {type: number}
+        load: {$ref: "#/components/schemas/ClusterLoadView"}
         open_splits: {type: integer}
         may_be_old: {type: boolean, description: "whether the store has failed to confirm that this is still the lease holder"}
         format: {$ref: "#/components/schemas/FormatView"}

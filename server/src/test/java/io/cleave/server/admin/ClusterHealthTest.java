@@ -56,6 +56,7 @@ class ClusterHealthTest {
                 Map.of(0, report(table, ownerStalledMs), 1, report(table, otherStalledMs)),
                 Map.of(),
                 List.of(),
+                List.of(),
                 new Overview.Reasoning(List.of(), List.of()),
                 List.of(new FormatSupport(1, List.of(0, 1), List.of())),
                 0);

@@ -18,7 +18,7 @@ public final class HeatHistory {
     private static final long EVERY_MS = 1000;
     private static final int KEPT = 600;
 
-    /** For each band in hash order, the appends a second of the busiest partition that reaches into it. */
+    /** For each band in hash order, the load of the busiest partition that reaches into it. */
     public record Sample(long atMs, List<Integer> bands) {}
 
     private final Clock clock;
@@ -40,7 +40,7 @@ public final class HeatHistory {
         sampledAt = time.now();
         int[] bands = new int[BANDS];
         for (Partition partition : table.partitions()) {
-            int rate = (int) Math.round(loads.rateOf(partition));
+            int rate = (int) Math.round(loads.totalOf(partition));
             // Rounded inwards where it can be, since seeded ranges overhang a band's edge by a few hashes.
             long trim = (partition.range().last() - partition.range().first()) >>> 16;
             int last = HashRange.evenShareOf(partition.range().last() - trim, BANDS);

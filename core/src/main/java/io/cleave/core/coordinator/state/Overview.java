@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.state;
 
+import io.cleave.core.load.Heaviest;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.TopicMemory;
@@ -11,6 +12,7 @@ import java.util.Map;
  *
  * @param nodes by id, the live members that it has heard from
  * @param loads by partition id, the last that was measured
+ * @param heaviest of each node
  * @param waitingFor in plain words, what keeps it from repairing something
  * @param formats who can read which format level, the oldest first
  * @param falseSuspicions how often in this term heirs were warned of a node that was then heard again
@@ -19,6 +21,7 @@ public record Overview(
         Table table,
         Map<Integer, NodeReport> nodes,
         Map<Long, Control.PartitionLoad> loads,
+        List<Heaviest> heaviest,
         List<String> waitingFor,
         Reasoning policy,
         List<FormatSupport> formats,

@@ -1,10 +1,12 @@
 package io.cleave.core.coordinator.state;
 
+import io.cleave.core.load.Heaviest;
 import io.cleave.core.load.Load;
 import io.cleave.core.load.NamedLoad;
 import io.cleave.core.protocol.Control.Heartbeat;
 import io.cleave.core.protocol.Control.PartitionLoad;
 import io.cleave.core.table.Child;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
@@ -39,6 +41,7 @@ public final class PartitionLoads {
     private double measuredWeight;
     private double measuredRate;
 
+    private final Map<Incarnation, Heaviest> heaviest = new HashMap<>();
     private final SteadyLoads steady;
 
     public PartitionLoads(TermClock time) {
@@ -50,6 +53,9 @@ public final class PartitionLoads {
     }
 
     public void heard(Heartbeat heartbeat, TableIndex index) {
+        if (!heartbeat.loads().isEmpty() && !index.ownedBy(heartbeat.from()).isEmpty()) {
+            heaviest.put(heartbeat.from(), heartbeat.heaviest());
+        }
         for (PartitionLoad load : heartbeat.loads()) {
             Partition partition = index.partition(load.partition());
             if (partition != null
@@ -86,6 +92,7 @@ public final class PartitionLoads {
         }
         for (Partition partition : edits.removed()) {
             steady.ownerChanged(partition);
+            heaviest.remove(partition.owner());
             if (!staying.contains(partition.id())) {
                 steady.gone(partition);
                 count(partition, byPartition.remove(partition.id()), -1);
@@ -233,6 +240,11 @@ public final class PartitionLoads {
                 table.partitions(),
                 Comparator.comparingDouble(this::totalOf)
                         .thenComparingLong(partition -> of(partition).topics()));
+    }
+
+    /** One for each node that has reported since it last gave a partition away. */
+    public List<Heaviest> heaviest() {
+        return List.copyOf(heaviest.values());
     }
 
     public Map<Long, PartitionLoad> all() {

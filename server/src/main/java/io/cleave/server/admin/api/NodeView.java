@@ -1,6 +1,7 @@
 package io.cleave.server.admin.api;
 
 import io.cleave.core.log.DiskUsage;
+import java.util.Objects;
 
 /**
  * One member.
@@ -29,5 +30,10 @@ public record NodeView(
         long topics,
         TopicMemoryView topicMemory,
         double appendsPerSecond,
+        LoadView load,
         boolean refusingAppends,
-        DiskUsage disk) {}
+        DiskUsage disk) {
+    public NodeView {
+        load = Objects.requireNonNullElse(load, LoadView.NONE);
+    }
+}

@@ -1,5 +1,7 @@
 package io.cleave.server.admin.api;
 
+import java.util.Objects;
+
 /**
  * One partition and its last measured load.
  *
@@ -17,8 +19,13 @@ public record PartitionView(
         long topics,
         double appendsPerSecond,
         double bytesPerSecond,
+        LoadView load,
         String busiestTopic,
         double busiestTopicAppendsPerSecond) {
+
+    public PartitionView {
+        load = Objects.requireNonNullElse(load, LoadView.NONE);
+    }
 
     public enum State {
         SERVING,

@@ -1,6 +1,7 @@
 package io.cleave.server.admin.api;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -25,12 +26,17 @@ public record StatusView(
         int partitions,
         long topics,
         double appendsPerSecond,
+        ClusterLoadView load,
         int openSplits,
         FormatView format,
         List<NodeView> nodes,
         boolean mayBeOld) {
     private static final String UNCONFIRMED =
             "this table may be old: the store hasn't confirmed that this coordinator still holds the lease";
+
+    public StatusView {
+        load = Objects.requireNonNullElse(load, ClusterLoadView.NONE);
+    }
 
     public StatusView withProblems(List<String> more) {
         return with(Stream.concat(problems.stream(), more.stream()).toList(), mayBeOld);
@@ -54,6 +60,7 @@ public record StatusView(
                 partitions,
                 topics,
                 appendsPerSecond,
+                load,
                 openSplits,
                 format,
                 nodes,

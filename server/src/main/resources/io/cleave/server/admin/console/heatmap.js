@@ -33,7 +33,7 @@ export class HeatMap {
     $('#ramp').style.background = `linear-gradient(to right, ${ramp})`;
     addTooltip(this.#canvas, event => {
       const { sample, band } = this.#under(event) ?? {};
-      return sample && `${clock(sample.at_ms)} · ${hex(band)}… · ${grouped(sample.bands[band])} appends/s`;
+      return sample && `${clock(sample.at_ms)} · ${hex(band)}… · load ${grouped(sample.bands[band])}`;
     });
     this.#canvas.onclick = event => {
       const band = this.#under(event)?.band;
@@ -74,7 +74,7 @@ export class HeatMap {
 /** One pixel for each sample and band, stretched, because drawing 150,000 rectangles a second is slow. */
 function drawHeat(frame, samples) {
   const peak = Math.max(1, ...samples.map(sample => Math.max(...sample.bands)));
-  $('#peak').textContent = `${grouped(peak)} appends/s`;
+  $('#peak').textContent = `load ${grouped(peak)}`;
   const image = new ImageData(samples.length, BANDS);
   samples.forEach((sample, column) => sample.bands.forEach((rate, band) => {
     const at = 4 * (band * image.width + column);

@@ -4,6 +4,7 @@ import { get, post } from './api.js';
 import { $, toast } from './dom.js';
 import { HeatMap } from './heatmap.js';
 import { LatencyChart } from './latency.js';
+import { showLoad } from './load.js';
 import { openNode, showNodes } from './nodes.js';
 import { showGroups, showHistory, showPartitions, showStatus, showVerdict } from './panels.js';
 import { openPlanner } from './planner.js';
@@ -52,11 +53,12 @@ keepFresh(['#policy'], () => 1000, async () => showPolicy(await get('policy')));
 keepFresh(['#groups'], () => 2000, async () => showGroups(await get(`groups?limit=${GROUP_ROWS}`)));
 keepFresh(['#history'], () => 3000, async () => showHistory(await get(`history?limit=${ROWS}`)));
 
-const refreshStatus = keepFresh(['#figures', '#nodes', '#versions', '#disks'], () => 2000, async () => {
+const refreshStatus = keepFresh(['#figures', '#nodes', '#load', '#versions', '#disks'], () => 2000, async () => {
   try {
     const [status, recent] = await Promise.all([get('status'), get('latency/recent?busiest=1')]);
     showStatus(status, recent);
     showNodes(status, recent);
+    showLoad(status.load);
   } catch (failure) {
     showVerdict('bad', 'No status', [failure.message]);
     throw failure;

@@ -3,6 +3,7 @@
 import { post } from './api.js';
 import { $, bar, bytes, counted, grouped, h, p99, show, table } from './dom.js';
 import { colour } from './heatmap.js';
+import { PARTS } from './load.js';
 import { latencyOf } from './panels.js';
 
 const VERSIONS_SHOWN = 4;
@@ -39,18 +40,18 @@ const stateOf = node => (!node.live ? 'down' : node.draining ? 'draining' : node
 const usedShare = ({ disk }) => 1 - disk.free_bytes / disk.total_bytes;
 
 function showTiles() {
-  const peak = Math.max(1, ...nodes.map(node => node.appends_per_second));
+  const peak = Math.max(1, ...nodes.map(node => node.load.total));
   const roomy = nodes.length <= NODES_WITH_ROOM_FOR_FIGURES;
   const machines = new Map();
   nodes.forEach(node => machines.set(node.machine, [...(machines.get(node.machine) ?? []), node]));
   const tile = node => {
     const state = stateOf(node);
-    const rate = `${grouped(node.appends_per_second)}/s`;
+    const rate = `${grouped(node.load.total)}/s`;
     return h(`button.node.${state}`, {
       'data-action': 'node',
       'data-id': node.id,
       title: `node ${node.id} on ${node.machine}: ${state}, ${rate}, p99 ${p99(node.latency)}`,
-      style: `--heat: ${colour(0.06 + 0.94 * node.appends_per_second / peak)}`,
+      style: `--heat: ${colour(0.06 + 0.94 * node.load.total / peak)}`,
     }, roomy && [
       h('small', `node ${node.id}`),
       h('b', state === 'live' ? rate : state),
@@ -94,7 +95,8 @@ function showDetails() {
     ['partitions', grouped(node.partitions)],
     ['topics', grouped(node.topics)],
     ['ring', `v${node.ring_version}`],
-    ['appends/s', grouped(node.appends_per_second)],
+    ['load', grouped(node.load.total)],
+    ...PARTS.map(([name, value]) => [name.toLowerCase(), value(node.load)]),
     ['p99 latency', p99(node.latency)],
     ['disk free', bytes(node.disk.free_bytes)],
   ].map(([name, value]) => h('div', h('dt', name), h('dd', value))));

@@ -2,6 +2,7 @@
 
 import { $, bar, button, clock, counted, grouped, h, p99, show, table, word } from './dom.js';
 import { colour } from './heatmap.js';
+import { total } from './load.js';
 
 const GROUPS_OLD_MS = 10_000;
 
@@ -28,15 +29,16 @@ export function showVerdict(tone, verdict, problems, warnings = []) {
 }
 
 export function showPartitions(partitions, latency, filter) {
-  const peak = Math.max(1, ...partitions.map(partition => partition.appends_per_second));
-  const heat = ({ appends_per_second: rate }) => bar(rate / peak, colour(0.25 + 0.6 * rate / peak));
+  const peak = Math.max(1, ...partitions.map(partition => partition.load.total));
+  const heat = ({ load }) => bar(load.total / peak, colour(0.25 + 0.6 * load.total / peak));
   show($('#filter'), filter && button(`${filter} ✕`, 'unfilter'));
   show($('#partitions'), table([
     ['Id', partition => h('b', partition.id)],
     ['Hashes', hashes, 'code.optional'],
     ['Node', partition => (partition.owner < 0 ? 'none' : partition.owner)],
     ['Topics', partition => grouped(partition.topics), 'number.optional'],
-    ['Appends/s', partition => grouped(partition.appends_per_second), 'number'],
+    ['Appends/s', partition => grouped(partition.appends_per_second), 'number.optional'],
+    ['Load', partition => total(partition.load), 'number'],
     ['', heat, 'gauge.optional'],
     ['p99', partition => p99(latencyOf(partition, latency.partitions)), 'number'],
     ['Busiest topic', partition => h('span', { title: partition.busiest_topic }, partition.busiest_topic), 'code.rest.optional'],

@@ -2,6 +2,7 @@
 
 import { get, post } from './api.js';
 import { $, bar, grouped, h, show, table } from './dom.js';
+import { total } from './load.js';
 import { hashes } from './panels.js';
 
 const dialog = $('#planner');
@@ -64,14 +65,15 @@ async function neighbour(partition, side) {
 }
 
 function describe(split) {
-  const total = Math.max(1, split.children.reduce((sum, child) => sum + child.appends_per_second, 0));
+  const whole = Math.max(1, split.children.reduce((sum, child) => sum + child.load.total, 0));
   return [
     table([
       ['Hashes', hashes, 'code.optional'],
       ['Where', child => `${child.moves ? 'moves to' : 'stays on'} node ${child.node}`],
       ['Topics', child => grouped(child.topics), 'number'],
       ['Appends/s', child => grouped(child.appends_per_second), 'number'],
-      ['', child => bar(child.appends_per_second / total), 'rest.optional'],
+      ['Load', child => total(child.load), 'number'],
+      ['', child => bar(child.load.total / whole), 'rest.optional'],
     ], split.children),
     h('ul', split.notes.map(note => h('li', note))),
   ];
