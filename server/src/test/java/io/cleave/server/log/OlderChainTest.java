@@ -138,7 +138,9 @@ class OlderChainTest {
                 .contains("ends after 5 entries", "at least " + ENTRIES);
 
         // The sweeper would now take the later ledger for expired.
-        cluster.chains.update(log.id, chain -> chain.expire(any -> true, false)).join();
+        cluster.chains
+                .update(log.id, chain -> chain.expire(any -> true, false, Long.MAX_VALUE))
+                .join();
         witnesses.diskReports(3, restored);
         assertThat(cluster.bookie(3).bookie().store().ledgers()).contains(ledgerId);
         witnesses.dismissAll();

@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.space;
 
+import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.bookie.DistrustingBookie;
@@ -48,6 +49,7 @@ public final class DiskSweeper implements Sweeper {
     private long currentFile;
 
     private long fileBegunAtNanos;
+    private LogCut wantedForSize = LogCut.NONE;
 
     public DiskSweeper(int node, ChainStore chains, LocalBookie host, Losses losses, Scheduler scheduler) {
         this.node = node;
@@ -64,26 +66,36 @@ public final class DiskSweeper implements Sweeper {
     @Override
     public void sweep(Table table, List<Long> logIds)
             throws IOException, InterruptedException, ExecutionException, TimeoutException {
-        Retention retention = table.retention();
+        Retention retention = table.logRetention();
         finishFileIfOlderThan(retention.grain());
         ChainLookup lookup = new ChainLookup(logIds, chains, scheduler);
         Map<FileId, Set<Long>> oldFiles = store.filesUntouchedFor(retention.age());
         Set<Long> ledgers = store.ledgers();
         Set<Long> inTurn = worthAskingAbout(ledgers, oldFiles.values(), lookup);
         boolean cuts = retention.limitsSize() && (inTurn.size() == ledgers.size() || needsRoom(retention));
-        forgetExpiredLedgers(cuts ? ledgers : inTurn, lookup, table);
+        // A round on full disks may have released only the fronts of ledgers.
+        boolean scrapes = cuts || (table.rounds().gated() && bookie.space().isFull());
+        forgetExpiredLedgers(scrapes ? ledgers : inTurn, lookup, table);
+        wantedForSize = LogCut.NONE;
         if (cuts) {
-            new SizeLimiter(node, table, chains, lookup, bookie, scheduler)
+            wantedForSize = new SizeLimiter(node, table, chains, lookup, bookie, scheduler)
                     .dropOldest(keptStretches(retention, lookup));
             forgetExpiredLedgers(store.ledgers(), lookup, table);
+        }
+        if (scrapes) {
             deleteEmptiedFiles(retention, lookup);
         }
         for (Map.Entry<FileId, Set<Long>> file :
                 store.filesUntouchedFor(retention.age()).entrySet()) {
             if (oldFiles.containsKey(file.getKey()) && haveAllExpired(file.getValue(), lookup)) {
-                remove(file.getKey(), retention);
+                remove(file.getKey(), table.retention());
             }
         }
+    }
+
+    @Override
+    public LogCut wantedForSize() {
+        return wantedForSize;
     }
 
     /**
@@ -164,8 +176,10 @@ public final class DiskSweeper implements Sweeper {
 
     private List<Stretch> stretches(Retention retention) throws IOException {
         List<Stretch> all = new ArrayList<>();
+        long maxBytes =
+                retention.limitsSize() ? Math.max(1, retention.maxBytes() / STRETCHES_PER_LIMIT) : Integer.MAX_VALUE;
         for (FileId file : store.fileSizes().keySet()) {
-            all.addAll(store.stretchesIn(file, Math.max(1, retention.maxBytes() / STRETCHES_PER_LIMIT)));
+            all.addAll(store.stretchesIn(file, maxBytes));
         }
         return all;
     }
@@ -182,9 +196,9 @@ public final class DiskSweeper implements Sweeper {
         }
     }
 
-    /** A limit on size is about the disk, so under one no expired file is kept for reuse. */
+    /** No expired file is kept for reuse where an operator has limited the disk's bytes, or how long they stay. */
     private void remove(FileId file, Retention retention) throws IOException, InterruptedException {
-        if (retention.limitsSize()) {
+        if (retention.limitsSize() || retention.reclaimAfterMs() != Retention.AUTOMATIC) {
             store.delete(file);
         } else {
             store.recycle(file);

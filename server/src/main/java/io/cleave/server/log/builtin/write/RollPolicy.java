@@ -204,7 +204,7 @@ public final class RollPolicy {
         if (current.ledger().id() == damagedLedgerId) {
             return Optional.of("a bookie has lost entries, and only an ended ledger is repaired");
         }
-        LedgerLimits limits = LedgerLimits.of(table.retention(), ledgersInChain);
+        LedgerLimits limits = LedgerLimits.of(table.logRetention(), ledgersInChain);
         if (ageNanos >= limits.maxNanosWithHole() && hasRepairableHole(current, now)) {
             return Optional.of("a bookie has missed entries, and only an ended ledger is repaired");
         }

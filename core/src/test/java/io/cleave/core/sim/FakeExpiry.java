@@ -1,0 +1,131 @@
+package io.cleave.core.sim;
+
+import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.log.ExpiryWish;
+import io.cleave.core.table.Change;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.LogCut;
+import io.cleave.core.table.Table;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * Drops the oldest entries of {@link FakeLogs} by the server's rules: when they are old enough, no heir needs them, and the
+ * committed table allows it. Nothing expires until it is started.
+ */
+final class FakeExpiry {
+    private static final long LONGEST_PAUSE = 600 * World.MS;
+    private static final long LONGEST_STALENESS = World.SECOND;
+
+    private final World world;
+    private final LongUnaryOperator durable;
+    private final LongUnaryOperator replayFrom;
+    private final Map<Long, List<Long>> writtenAt = new TreeMap<>();
+
+    /** By log and by the time of the drop, the first entry that was kept. */
+    private final Map<Long, NavigableMap<Long, Long>> starts = new HashMap<>();
+
+    private final List<Consumer<LogCut>> releaseObservers = new ArrayList<>();
+    private ExpiryWish wish = ExpiryWish.NONE;
+    private int releases;
+
+    FakeExpiry(World world, LongUnaryOperator durable, LongUnaryOperator replayFrom) {
+        this.world = world;
+        this.durable = durable;
+        this.replayFrom = replayFrom;
+    }
+
+    /** Has the cluster's retention set to this age, and waits for that. */
+    void start(Cluster cluster, Duration age) {
+        var order = new OperatorRequest.SetRetention(age.toMillis(), null, true, "operator");
+        while (!cluster.store.table().retention().age().equals(age)) {
+            cluster.leader().request(order, answer -> {});
+            world.runFor(100 * World.MS);
+        }
+        cluster.store.observe((before, commit) -> {
+            if (commit.changes().stream().anyMatch(Change.ReleaseRound.class::isInstance)) {
+                releases++;
+                releaseObservers.forEach(
+                        each -> each.accept(cluster.store.table().rounds().released()));
+            }
+        });
+        pass(cluster);
+    }
+
+    /** The observer is shown all that is released, as the commit lands and before any more is dropped. */
+    void onRelease(Consumer<LogCut> observer) {
+        releaseObservers.add(observer);
+    }
+
+    int releases() {
+        return releases;
+    }
+
+    long entriesKept() {
+        return writtenAt.keySet().stream()
+                .mapToLong(logId -> durable.applyAsLong(logId) - firstKept(logId))
+                .sum();
+    }
+
+    void appended(long logId) {
+        writtenAt.computeIfAbsent(logId, id -> new ArrayList<>()).add(world.now());
+    }
+
+    ExpiryWish wish() {
+        return wish;
+    }
+
+    long firstKept(long logId) {
+        return firstKeptAt(logId, world.now());
+    }
+
+    /** As a process remembers it. */
+    long firstKeptLately(long logId) {
+        return firstKeptAt(logId, world.now() - LONGEST_STALENESS);
+    }
+
+    private long firstKeptAt(long logId, long time) {
+        NavigableMap<Long, Long> drops = starts.get(logId);
+        Map.Entry<Long, Long> last = drops == null ? null : drops.floorEntry(time);
+        return last == null ? 0 : last.getValue();
+    }
+
+    private void pass(Cluster cluster) {
+        Table table = cluster.store.table();
+        Map<Long, Long> wanted = new HashMap<>();
+        List<Long> removed = new ArrayList<>();
+        writtenAt.forEach((logId, times) -> {
+            boolean mayBeReplayed = table.mayReplay(Incarnation.ofLog(logId));
+            long needed = (mayBeReplayed ? replayFrom : durable).applyAsLong(logId);
+            long oldBefore = world.now() - table.logRetention().ageMs() * World.MS;
+            long old = firstKept(logId);
+            while (old < needed && times.get((int) old) <= oldBefore) {
+                old++;
+            }
+            wanted.put(logId, old > firstKept(logId) ? old : 0);
+            dropBelow(logId, Math.min(old, table.rounds().droppableBelow(logId)));
+            if (!mayBeReplayed
+                    && firstKept(logId) >= needed
+                    && table.rounds().cut().of(logId) > 0) {
+                removed.add(logId);
+            }
+        });
+        wish = new ExpiryWish(LogCut.below(wanted), LogCut.NONE, removed);
+        world.after(world.between(10 * World.MS, LONGEST_PAUSE), () -> pass(cluster));
+    }
+
+    /** Each log has a keeper of its own, which may be slow. */
+    private void dropBelow(long logId, long entry) {
+        if (entry > firstKept(logId) && world.chance(0.5)) {
+            world.trace(() -> "log " + Incarnation.ofLog(logId) + " drops the entries below " + entry);
+            starts.computeIfAbsent(logId, id -> new TreeMap<>()).put(world.now(), entry);
+        }
+    }
+}
