@@ -1,5 +1,6 @@
 package io.cleave.lab.check;
 
+import io.cleave.core.load.Load;
 import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.Entry.Fate;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ final class AppendHistory {
 
     final long number;
     final int writer;
+    final int bytes;
     final long dueAt;
     final long sentAt;
 
@@ -28,13 +30,21 @@ final class AppendHistory {
     long seenOffset = NOWHERE;
 
     long seenAt = NEVER;
+    /** How many live readers got it. */
+    int deliveries;
+
     long readBackOffset = NOWHERE;
 
-    AppendHistory(long number, int writer, long dueAt, long sentAt) {
+    AppendHistory(long number, int writer, int bytes, long dueAt, long sentAt) {
+        this.bytes = bytes;
         this.number = number;
         this.writer = writer;
         this.dueAt = dueAt;
         this.sentAt = sentAt;
+    }
+
+    Load load() {
+        return new Load(1, 1, bytes, (double) deliveries * bytes, deliveries, 0);
     }
 
     boolean isAcknowledged() {

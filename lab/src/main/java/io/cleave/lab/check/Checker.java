@@ -1,5 +1,6 @@
 package io.cleave.lab.check;
 
+import io.cleave.core.load.Load;
 import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.History;
 import io.cleave.lab.history.LabClock;
@@ -89,6 +90,11 @@ public final class Checker {
                 if (rebalance.at() >= run.clockStart()) {
                     tally.count(Findings.Count.REBALANCES);
                 }
+            } else if (entry instanceof Entry.Deleted deleted) {
+                tally.count(Findings.Count.TOPICS_DELETED);
+                if (deleted.end() > 0) {
+                    tally.violations.add(Violation.REVIVED, () -> deleted.name() + " still has its record");
+                }
             } else if (entry instanceof Entry.Named named && !stories.containsKey(named.topic())) {
                 stories.put(named.topic(), new TopicHistory(named, ownership, livesCutShort::contains, tally));
             } else {
@@ -99,20 +105,28 @@ public final class Checker {
                 stories.values().stream().mapToLong(story -> story.lastHeardAt).reduce(run.trafficEnd(), Math::max);
         for (TopicHistory story : stories.values()) {
             new TopicAudit(story, tally).run(gaveUpAt);
-            countChildTraffic(story, tally);
+            countLoad(story, tally);
         }
         synchronized (total) {
             total.add(tally);
         }
     }
 
-    private void countChildTraffic(TopicHistory story, Tally tally) {
-        for (SplitHistory.Offspring child : children) {
-            if (child.range().contains(story.topic.hash())) {
-                long appends = story.appends.values().stream()
-                        .filter(append -> append.dueAt >= child.since())
-                        .count();
-                tally.childAppends.merge(child, appends, Long::sum);
+    private void countLoad(TopicHistory story, Tally tally) {
+        List<SplitHistory.Offspring> homes = children.stream()
+                .filter(child -> child.range().contains(story.topic.hash()))
+                .toList();
+        for (AppendHistory append : story.appends.values()) {
+            tally.nodeLoads.count(append, story.grants);
+            if (append.isAcknowledged()
+                    && append.answeredAt >= run.clockStart()
+                    && append.answeredAt < run.trafficEnd()) {
+                tally.timedTraffic = tally.timedTraffic.plus(append.load());
+            }
+            for (SplitHistory.Offspring child : homes) {
+                if (append.dueAt >= child.since()) {
+                    tally.childLoads.merge(child, append.load(), Load::plus);
+                }
             }
         }
     }

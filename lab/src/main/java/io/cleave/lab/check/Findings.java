@@ -1,5 +1,6 @@
 package io.cleave.lab.check;
 
+import io.cleave.core.load.Load;
 import io.cleave.core.ring.HashRange;
 import io.cleave.lab.history.Entry;
 import java.util.List;
@@ -14,6 +15,8 @@ public record Findings(
         List<Second> seconds,
         List<AckSpan> ackSpans,
         List<ChildTraffic> childTraffic,
+        Load timedTraffic,
+        List<double[]> nodeLoads,
         List<Entry.RingTaken> clientRings) {
 
     /** What is counted. The names, in lower case, are keys of the report. */
@@ -32,7 +35,8 @@ public record Findings(
         RECORDS_REPLAYED,
         ENDS_CHECKED,
         COMMITS_CHECKED,
-        REBALANCES
+        REBALANCES,
+        TOPICS_DELETED
     }
 
     public record Total(Count of, long value) {}
@@ -50,6 +54,6 @@ public record Findings(
      */
     public record AckSpan(HashRange range, long epoch, int node, long firstAnsweredAt, long lastSentAt) {}
 
-    /** How many appends were due to a child's topics after its split. */
-    public record ChildTraffic(long split, long child, long appends) {}
+    /** What was due to a child's topics after its split. */
+    public record ChildTraffic(long split, long child, Load load) {}
 }

@@ -1,5 +1,6 @@
 package io.cleave.lab.check;
 
+import io.cleave.core.load.Load;
 import io.cleave.lab.check.Findings.Count;
 import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.RunRecord;
@@ -15,7 +16,9 @@ final class Tally {
     final Violations violations = new Violations();
     final Acknowledgements acknowledgements;
     final Waits waits;
-    final Map<SplitHistory.Offspring, Long> childAppends = new HashMap<>();
+    final Map<SplitHistory.Offspring, Load> childLoads = new HashMap<>();
+    final NodeLoads nodeLoads;
+    Load timedTraffic = Load.NONE;
     final List<Entry.RingTaken> clientRings = new ArrayList<>();
     private final long[] counts = new long[Count.values().length];
 
@@ -23,6 +26,7 @@ final class Tally {
         moments = new Timestamps(run.clockStart());
         acknowledgements = new Acknowledgements(violations, moments);
         waits = new Waits(run);
+        nodeLoads = new NodeLoads(run);
     }
 
     void count(Count what) {
@@ -37,7 +41,9 @@ final class Tally {
         violations.addAll(other.violations.byKind());
         acknowledgements.add(other.acknowledgements);
         waits.add(other.waits);
-        other.childAppends.forEach((child, appends) -> childAppends.merge(child, appends, Long::sum));
+        other.childLoads.forEach((child, load) -> childLoads.merge(child, load, Load::plus));
+        nodeLoads.add(other.nodeLoads.packed());
+        timedTraffic = timedTraffic.plus(other.timedTraffic);
         clientRings.addAll(other.clientRings);
         Arrays.setAll(counts, i -> counts[i] + other.counts[i]);
     }
@@ -50,10 +56,12 @@ final class Tally {
                         .toList(),
                 waits.packed(),
                 acknowledgements.spans(),
-                childAppends.entrySet().stream()
+                childLoads.entrySet().stream()
                         .map(each -> new Findings.ChildTraffic(
                                 each.getKey().split(), each.getKey().partition(), each.getValue()))
                         .toList(),
+                timedTraffic,
+                nodeLoads.packed(),
                 List.copyOf(clientRings));
     }
 }

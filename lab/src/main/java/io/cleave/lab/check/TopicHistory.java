@@ -39,7 +39,7 @@ final class TopicHistory {
     /** The group's acknowledged commits. Its members only ever read on, so each is at least the one before. */
     private final List<Entry.Committed> commits = new ArrayList<>();
 
-    private final List<Ownership.Grant> grants;
+    final List<Ownership.Grant> grants;
     private final IntPredicate wasCutShort;
     private final Tally tally;
 
@@ -53,7 +53,9 @@ final class TopicHistory {
 
     void add(Entry entry) {
         if (entry instanceof Entry.Sent sent) {
-            appends.put(sent.number(), new AppendHistory(sent.number(), sent.writer(), sent.dueAt(), sent.at()));
+            appends.put(
+                    sent.number(),
+                    new AppendHistory(sent.number(), sent.writer(), sent.bytes(), sent.dueAt(), sent.at()));
             tally.recordWait(Waits.Of.LATENESS, sent.dueAt(), sent.at());
         } else if (entry instanceof Entry.Attempted attempt) {
             attempted(attempt);
@@ -170,7 +172,7 @@ final class TopicHistory {
         if (append == null && read.intact() && wasCutShort.test((int) (read.number() / Entry.NUMBERS_PER_LIFE))) {
             // It was sent, as its payload proves, but the note of that died with the load machine.
             append = new AppendHistory(
-                    read.number(), AppendHistory.UNKNOWN_WRITER, Long.MIN_VALUE / 2, Long.MIN_VALUE / 2);
+                    read.number(), AppendHistory.UNKNOWN_WRITER, 0, Long.MIN_VALUE / 2, Long.MIN_VALUE / 2);
             appends.put(read.number(), append);
         }
         return append;
@@ -198,7 +200,8 @@ final class TopicHistory {
                     () -> "readers saw append %d at offsets %d and %d"
                             .formatted(append.number, append.seenOffset, read.offset()));
         }
-        if (read.reader() == Reader.TAIL) {
+        if (read.reader() != Reader.REPLAY) {
+            append.deliveries++;
             tally.count(Count.RECORDS_TAILED);
             tally.recordWait(Waits.Of.TAIL, append.dueAt, read.at());
         } else {

@@ -12,6 +12,8 @@ public enum Violation {
     /** A reader saw a record, or was told of one, that later wasn't there. */
     VANISHED,
     UNREADABLE,
+    /** A topic whose deletion was confirmed had its record later. */
+    REVIVED,
     /** A live reader was never given an acknowledged record, though it was waited for once all faults were over. */
     LEFT_BEHIND,
     STORED_THOUGH_REFUSED,

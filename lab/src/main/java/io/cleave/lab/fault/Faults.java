@@ -82,6 +82,8 @@ public final class Faults {
             return cut(victims, cut);
         } else if (action instanceof Action.Slow slow) {
             return slow(victims, slow);
+        } else if (action instanceof Action.RollingRestart rolling) {
+            return Optional.of(new RollingRestart(cluster).fault(rolling.gap()));
         }
         return Optional.of(restartAll(victims, (Action.RestartAll) action));
     }

@@ -23,6 +23,7 @@ final class Block {
     private static final int COMMITTED = 9;
     private static final int COMMIT_FETCHED = 10;
     private static final int REBALANCED = 11;
+    private static final int DELETED = 12;
 
     /** The tag's low bits hold the kind of entry, then come a fate or a reader, and last a flag. */
     private static final int CHOICE_SHIFT = 4;
@@ -51,7 +52,7 @@ final class Block {
 
         void add(Entry entry) {
             if (entry instanceof Entry.Sent sent) {
-                begin(SENT, 0, sent).varint(sent.number()).varint(sent.writer());
+                begin(SENT, 0, sent).varint(sent.number()).varint(sent.writer()).varint(sent.bytes());
                 time(sent.at()).signedVarint(sent.at() - sent.dueAt());
             } else if (entry instanceof Entry.Attempted tried) {
                 begin(ATTEMPTED, tried.fate().ordinal(), tried)
@@ -85,6 +86,8 @@ final class Block {
             } else if (entry instanceof Entry.Rebalanced rebalance) {
                 begin(REBALANCED, 0, rebalance).varint(rebalance.generation());
                 time(rebalance.at());
+            } else if (entry instanceof Entry.Deleted deleted) {
+                begin(DELETED, 0, deleted).string(deleted.name()).varint(deleted.end());
             } else {
                 Entry.RingTaken ring = (Entry.RingTaken) entry;
                 begin(RING_TAKEN, 0, ring).varint(ring.client()).varint(ring.version());
@@ -124,7 +127,8 @@ final class Block {
             int topic = (int) in.varint();
             return switch (tag & ((1 << CHOICE_SHIFT) - 1)) {
                 case NAMED -> new Entry.Named(topic, in.string(), in.int64(), flag);
-                case SENT -> new Entry.Sent(topic, in.varint(), (int) in.varint(), earlierTime(), time);
+                case SENT ->
+                    new Entry.Sent(topic, in.varint(), (int) in.varint(), (int) in.varint(), earlierTime(), time);
                 case ATTEMPTED ->
                     new Entry.Attempted(
                             topic, in.varint(), (int) in.signedVarint(), FATES.get(choice), earlierTime(), time);
@@ -143,6 +147,7 @@ final class Block {
                 case COMMITTED -> new Entry.Committed(topic, in.varint(), nextTime());
                 case COMMIT_FETCHED -> new Entry.CommitFetched(topic, in.signedVarint(), nextTime());
                 case REBALANCED -> new Entry.Rebalanced((int) in.varint(), nextTime());
+                case DELETED -> new Entry.Deleted(in.string(), in.varint());
                 default -> throw new MalformedException("a history has an entry with the unknown tag " + tag);
             };
         }

@@ -17,7 +17,7 @@ public sealed interface Entry {
     record Named(int topic, String name, long hash, boolean hot) implements Entry {}
 
     /** @param at when the generator handed it to the client */
-    record Sent(int topic, long number, int writer, long dueAt, long at) implements Entry {}
+    record Sent(int topic, long number, int writer, int bytes, long dueAt, long at) implements Entry {}
 
     /** One try by the client, and what that node answered. */
     record Attempted(int topic, long number, int node, Fate fate, long sentAt, long at) implements Entry {
@@ -66,6 +66,14 @@ public sealed interface Entry {
         }
     }
 
+    /** Where a topic ended after the traffic, whose deletion had been confirmed. */
+    record Deleted(String name, long end) implements Entry {
+        @Override
+        public int topic() {
+            return 0;
+        }
+    }
+
     enum Fate {
         STORED,
         NOT_STORED,
@@ -75,6 +83,8 @@ public sealed interface Entry {
     enum Reader {
         TAIL,
         REPLAY,
-        READ_BACK
+        READ_BACK,
+        /** One of a hot partition's many live readers. Each checks its own order. */
+        FURTHER_TAIL
     }
 }

@@ -25,6 +25,10 @@ public enum Figure {
     SPLITS_ABORTED,
     REBALANCES,
     LARGEST_CHILD_SHARE,
+    LARGEST_CHILD_BYTE_SHARE,
+    LARGEST_CHILD_READ_SHARE,
+    IMBALANCE,
+    EVEN_S,
     TOPICS_COPIED_TWICE,
     RECOVERY_S,
     RING_VERSIONS_AT_ONCE,
@@ -36,6 +40,9 @@ public enum Figure {
 
     // These help to explain them.
     ACHIEVED_RATE,
+    MB_IN_PER_S,
+    MB_OUT_PER_S,
+    TOPICS_DELETED,
     P50_MS,
     P99_MS,
     P999_MS,

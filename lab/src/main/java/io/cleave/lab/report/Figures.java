@@ -2,6 +2,7 @@ package io.cleave.lab.report;
 
 import static io.cleave.lab.report.Timeline.ALL;
 
+import io.cleave.core.load.Load;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Phase;
 import io.cleave.lab.check.Findings;
@@ -14,9 +15,9 @@ import io.cleave.lab.history.RunRecord.ProcessUse;
 import io.cleave.lab.report.Timeline.Span;
 import java.util.EnumMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 
@@ -38,6 +39,7 @@ final class Figures {
         measureWaits();
         measureSplits(parts);
         measureFaults();
+        measureLoad(parts);
         measureServers();
         put(Figure.RING_VERSIONS_AT_ONCE, RingVersions.mostAtOnce(run, parts));
     }
@@ -90,23 +92,37 @@ final class Figures {
                                 (double) story.last().split().timeline().pauseMicros() / LabClock.MILLISECOND)));
         put(Figure.MOVES, SplitHistory.allOf(run).size() - timeline.splits.size());
         put(Figure.TOPICS_COPIED_TWICE, run.topicsCopiedTwice());
-        Map<Long, Map<Long, Long>> bySplitAndChild = parts.stream()
+        put(Figure.LARGEST_CHILD_SHARE, largestChildShare(parts, Load::appends));
+        put(Figure.LARGEST_CHILD_BYTE_SHARE, largestChildShare(parts, Load::bytesIn));
+        put(Figure.LARGEST_CHILD_READ_SHARE, largestChildShare(parts, Load::reads));
+    }
+
+    private static double largestChildShare(List<Findings> parts, ToDoubleFunction<Load> amount) {
+        Map<Long, Map<Long, Double>> bySplitAndChild = parts.stream()
                 .flatMap(part -> part.childTraffic().stream())
                 .collect(Collectors.groupingBy(
                         Findings.ChildTraffic::split,
-                        Collectors.toMap(Findings.ChildTraffic::child, Findings.ChildTraffic::appends, Long::sum)));
-        put(
-                Figure.LARGEST_CHILD_SHARE,
-                highest(bySplitAndChild.values().stream()
-                        .map(children -> children.values().stream()
-                                .mapToLong(appends -> appends)
-                                .summaryStatistics())
-                        .filter(children -> children.getSum() > 0)
-                        .mapToDouble(Figures::largestShare)));
+                        Collectors.toMap(
+                                Findings.ChildTraffic::child,
+                                child -> amount.applyAsDouble(child.load()),
+                                Double::sum)));
+        return highest(bySplitAndChild.values().stream()
+                .map(children ->
+                        children.values().stream().mapToDouble(each -> each).summaryStatistics())
+                .filter(children -> children.getSum() > 0)
+                .mapToDouble(children -> children.getMax() / children.getSum()));
     }
 
-    private static double largestShare(LongSummaryStatistics children) {
-        return (double) children.getMax() / children.getSum();
+    private void measureLoad(List<Findings> parts) {
+        Load traffic = parts.stream()
+                .map(Findings::timedTraffic)
+                .reduce(Load.NONE, Load::plus)
+                .times(1 / timeline.secondsAt(run.trafficEnd()));
+        put(Figure.MB_IN_PER_S, traffic.bytesIn() / 1e6);
+        put(Figure.MB_OUT_PER_S, traffic.bytesOut() / 1e6);
+        Imbalance imbalance = new Imbalance(run, parts);
+        put(Figure.IMBALANCE, imbalance.atTheEnd());
+        put(Figure.EVEN_S, imbalance.secondsUntilEven());
     }
 
     private long splitsIn(Phase phase) {

@@ -52,10 +52,10 @@ final class Operator {
 
     private final AdminClient admin;
     private final TableHistory history;
-    private final List<Long> hotPartitions;
+    private final List<Partition> hotPartitions;
     private final List<Order> orders = new CopyOnWriteArrayList<>();
 
-    Operator(AdminClient admin, TableHistory history, List<Long> hotPartitions) {
+    Operator(AdminClient admin, TableHistory history, List<Partition> hotPartitions) {
         this.admin = admin;
         this.history = history;
         this.hotPartitions = hotPartitions;
@@ -84,10 +84,16 @@ final class Operator {
                 Long.toString(partitions
                         .get(new SplittableRandom(seed).nextInt(partitions.size()))
                         .id());
-            default ->
-                hotPartitions
-                        .get(Integer.parseInt(split.partition().substring("hot".length())))
-                        .toString();
+            default -> {
+                Partition hot =
+                        hotPartitions.get(Integer.parseInt(split.partition().substring("hot".length())));
+                // A move has given it another id, if any partition still has its range.
+                yield Long.toString(partitions.stream()
+                        .filter(each -> each.range().equals(hot.range()))
+                        .findFirst()
+                        .orElse(hot)
+                        .id());
+            }
         };
     }
 

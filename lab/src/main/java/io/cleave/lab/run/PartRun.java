@@ -1,5 +1,6 @@
 package io.cleave.lab.run;
 
+import io.cleave.core.table.Partition;
 import io.cleave.core.table.Table;
 import io.cleave.lab.check.Checker;
 import io.cleave.lab.check.Findings;
@@ -119,7 +120,7 @@ public final class PartRun {
 
     private RunRecord play(RunningCluster stage) throws InterruptedException {
         ScheduledExecutorService helpers = Executors.newScheduledThreadPool(2, Threads.named("part"));
-        List<Long> hot = duty.operates() ? Load.hotPartitions(workload, awaitDealt(stage)) : List.of();
+        List<Partition> hot = duty.operates() ? Load.hotPartitions(workload, awaitDealt(stage)) : List.of();
         Operator operator = new Operator(stage.cluster().admin(), stage.history(), hot);
         CoreAssignment cores =
                 new CoreAssignment(stage.cluster(), workload.cluster().coresPerNode());

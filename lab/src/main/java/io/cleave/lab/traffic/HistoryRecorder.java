@@ -10,6 +10,8 @@ import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.Entry.Fate;
 import io.cleave.lab.history.HistoryWriter;
 import io.cleave.lab.history.LabClock;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Turns what clients are told into entries of the history. It judges nothing. Any thread may use it. */
@@ -63,6 +65,30 @@ final class HistoryRecorder {
                     history.add(
                             new Entry.Unreadable(plan.numberOf(topic), reader, String.valueOf(failure.getMessage())));
                 }
+            }
+        };
+    }
+
+    /** For one of many readers of these topics, which the history doesn't tell apart. It begins at the given offsets. */
+    RecordHandler furtherTail(Map<String, Long> offsets, Runnable afterEach) {
+        RecordHandler noting = handler(Entry.Reader.FURTHER_TAIL, afterEach);
+        Map<String, Long> next = new HashMap<>(offsets);
+        return new RecordHandler() {
+            @Override
+            public void onRecord(TopicRecord record) {
+                Long expected = next.put(record.topic(), record.offset() + 1);
+                if (expected == null || expected != record.offset()) {
+                    history.add(new Entry.Unreadable(
+                            plan.numberOf(record.topic()),
+                            Entry.Reader.FURTHER_TAIL,
+                            "it got offset %d when %d was next".formatted(record.offset(), expected)));
+                }
+                noting.onRecord(record);
+            }
+
+            @Override
+            public void onFailure(String topic, CleaveException failure) {
+                noting.onFailure(topic, failure);
             }
         };
     }

@@ -4,6 +4,7 @@ import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.workload.Workload;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -27,7 +28,7 @@ final class Lane {
     private final int[] sentTo;
     private final SplittableRandom random;
     private final Schedule schedule;
-    private final Weights sizes;
+
     private final Overflow overflow = new Overflow();
     private volatile int latestTopic = -1;
     private volatile boolean abandoned;
@@ -43,8 +44,6 @@ final class Lane {
         sentTo = new int[plan.total() / lanes + 1];
         random = new SplittableRandom(HashCommon.murmurHash3(workload.seed()) + lane);
         schedule = new Schedule(workload, plan, lane, lanes, random.split());
-        sizes = new Weights(
-                traffic.sizes().stream().mapToDouble(Workload.Size::share).toArray());
     }
 
     /**
@@ -100,9 +99,18 @@ final class Lane {
 
     private void send(int topic, long dueAt) {
         long number = firstNumber + sentTo[topic / lanes]++;
-        int size = traffic.sizes().get(sizes.draw(random)).bytes();
+        int size = drawSize(plan.sizesOf(topic).isEmpty() ? traffic.sizes() : plan.sizesOf(topic));
         int writer = (topic / lanes + lane + random.nextInt(traffic.writersPerTopic())) % writers.count();
         overflow.send(topic, new DueAppend(writer, topic, number, size, dueAt));
+    }
+
+    private int drawSize(List<Workload.Size> sizes) {
+        double left = random.nextDouble();
+        int drawn = 0;
+        while (drawn < sizes.size() - 1 && left >= sizes.get(drawn).share()) {
+            left -= sizes.get(drawn++).share();
+        }
+        return sizes.get(drawn).bytes();
     }
 
     /** Its payload is made only when its turn comes, since a long outage leaves millions waiting. */
@@ -126,7 +134,7 @@ final class Lane {
         public boolean getAsBoolean() {
             if (payload == null) {
                 payload = payloads.make(topic, number, size);
-                writers.noteSent(writer, topic, number, dueAt);
+                writers.noteSent(writer, topic, number, payload.length, dueAt);
             }
             return writers.offer(writer, topic, plan.nameOf(topic), number, payload);
         }

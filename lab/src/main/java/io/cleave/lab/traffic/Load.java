@@ -72,11 +72,9 @@ public final class Load implements AutoCloseable {
         return new Load(workload, share, new TopicPlan(workload, share, hot), endpoints, history);
     }
 
-    /** The ids of the partitions called hot0, hot1, and so on, given the same table as {@link #connect}. */
-    public static List<Long> hotPartitions(Workload workload, Table table) {
-        return TopicPlan.hotPartitions(workload, table).stream()
-                .map(Partition::id)
-                .toList();
+    /** The partitions called hot0, hot1, and so on, given the same table as {@link #connect}. */
+    public static List<Partition> hotPartitions(Workload workload, Table table) {
+        return TopicPlan.hotPartitions(workload, table);
     }
 
     private static long expectedAppends(Workload.Traffic traffic, TopicPlan plan) {

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Everybody who reads while traffic runs: live tails, replays from the first offset, and probes of topics' ends. */
 final class Readers implements AutoCloseable {
@@ -61,6 +63,12 @@ final class Readers implements AutoCloseable {
     private final LongAdder tailedUpTo = new LongAdder();
     private final List<String> tailed;
     private final CleaveClient replayer;
+    private final @Nullable ShortLivedTopics shortLived;
+
+    /** The topics that have a hot partition's further readers. */
+    private final List<String> widelyRead;
+
+    private final LongAdder widelyReadUpTo = new LongAdder();
 
     Readers(Workload workload, TopicPlan plan, Endpoints endpoints, HistoryWriter history, HistoryRecorder recorder) {
         this.workload = workload;
@@ -72,6 +80,13 @@ final class Readers implements AutoCloseable {
                 .mapToObj(plan::nameOf)
                 .toList();
         replayer = connect(otherThreads, recorder.newBystanderListener());
+        shortLived = workload.traffic().deletedTopicsPerSecond() > 0
+                ? new ShortLivedTopics(connect(otherThreads, new ClientListener() {}), plan, history, workload.seed())
+                : null;
+        widelyRead = plan.own(0, plan.initial())
+                .filter(topic -> plan.furtherReadersOf(topic) > 0)
+                .mapToObj(plan::nameOf)
+                .toList();
     }
 
     private CleaveClient connect(ClientThreads threads, ClientListener listener) {
@@ -85,8 +100,7 @@ final class Readers implements AutoCloseable {
 
     /** Follows the tailed topics from where they end now. */
     void follow() throws InterruptedException {
-        Map<String, Long> ends =
-                endsOfTailed().orElseThrow(() -> new IllegalStateException("the cluster doesn't answer readers"));
+        Map<String, Long> ends = startsOf(tailed);
         int topicsEach = workload.traffic().groupMembers() > 0 ? tailed.size() : TOPICS_PER_TAIL;
         for (int first = 0; first < tailed.size(); first += topicsEach) {
             Map<String, Long> some = new LinkedHashMap<>();
@@ -98,8 +112,33 @@ final class Readers implements AutoCloseable {
             }
             startTail(some, recorder.handler(Reader.TAIL, tailedUpTo::increment));
         }
+        startFurtherTails();
         if (workload.traffic().smallGroups() > 0) {
             startSmallGroups();
+        }
+    }
+
+    private void startFurtherTails() throws InterruptedException {
+        Map<String, Long> offsets = new HashMap<>(startsOf(widelyRead));
+        for (int started = 1; !offsets.isEmpty(); started++) {
+            offsets.values().forEach(widelyReadUpTo::add);
+            offsets.forEach(connect(tailThreads, recorder.newListener())
+                    .tail(recorder.furtherTail(offsets, widelyReadUpTo::increment))::follow);
+            int enough = started;
+            offsets.keySet().removeIf(topic -> plan.furtherReadersOf(plan.numberOf(topic)) == enough);
+        }
+    }
+
+    private void drainFurtherTails() throws InterruptedException {
+        long owed = endsOf(widelyRead).orElse(Map.of()).entrySet().stream()
+                .mapToLong(end -> end.getValue() * plan.furtherReadersOf(plan.numberOf(end.getKey())))
+                .sum();
+        if (!ProgressWait.await(() -> widelyReadUpTo.sum() >= owed, widelyReadUpTo::sum, TAIL_QUIET)) {
+            history.add(new Entry.Unreadable(
+                    plan.numberOf(widelyRead.get(0)),
+                    Reader.FURTHER_TAIL,
+                    "such readers of this and other topics never got %d records"
+                            .formatted(owed - widelyReadUpTo.sum())));
         }
     }
 
@@ -142,9 +181,13 @@ final class Readers implements AutoCloseable {
         }
     }
 
-    private Optional<Map<String, Long>> endsOfTailed() throws InterruptedException {
+    private Map<String, Long> startsOf(List<String> topics) throws InterruptedException {
+        return endsOf(topics).orElseThrow(() -> new IllegalStateException("the cluster doesn't answer readers"));
+    }
+
+    private Optional<Map<String, Long>> endsOf(List<String> topics) throws InterruptedException {
         try {
-            return Optional.of(replayer.endOffsets(tailed).get(ProgressWait.FOR_ANSWERS.toSeconds(), TimeUnit.SECONDS));
+            return Optional.of(replayer.endOffsets(topics).get(ProgressWait.FOR_ANSWERS.toSeconds(), TimeUnit.SECONDS));
         } catch (ExecutionException | TimeoutException e) {
             return Optional.empty();
         }
@@ -162,6 +205,14 @@ final class Readers implements AutoCloseable {
                     () -> replay(topics[random.nextInt(topics.length)], room),
                     delay,
                     Math.max(1, (long) (LabClock.SECOND / replaysPerSecond)),
+                    TimeUnit.MICROSECONDS);
+        }
+        if (shortLived != null) {
+            double perSecond = workload.traffic().deletedTopicsPerSecond() * topics.length / plan.initial();
+            timer.scheduleAtFixedRate(
+                    shortLived::startOne,
+                    delay,
+                    Math.max(1, (long) (LabClock.SECOND / perSecond)),
                     TimeUnit.MICROSECONDS);
         }
         Deque<String> busy = new ArrayDeque<>();
@@ -199,10 +250,14 @@ final class Readers implements AutoCloseable {
     /** Starts no more reads, and lets the tails catch up with writers that have finished. */
     void drain() throws InterruptedException {
         timer.shutdownNow();
-        long owed = endsOfTailed().orElse(Map.of()).values().stream()
+        long owed = endsOf(tailed).orElse(Map.of()).values().stream()
                 .mapToLong(end -> end)
                 .sum();
         ProgressWait.await(() -> tailedUpTo.sum() >= owed, tailedUpTo::sum, TAIL_QUIET);
+        drainFurtherTails();
+        if (shortLived != null) {
+            shortLived.lookAtDeleted();
+        }
     }
 
     @Override

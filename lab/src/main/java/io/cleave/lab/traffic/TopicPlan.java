@@ -22,6 +22,7 @@ import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A run's topics, numbered from 0: each hot partition's, then the rest, then those made while traffic runs. Every load
@@ -39,8 +40,14 @@ final class TopicPlan {
     private final int initial;
     private final int total;
     private final List<Group> groups;
+    private final List<Workload.Hot> hotSpecs;
+    private final List<HashRange> hotRanges;
     private final String[] names;
     private final boolean[] hot;
+
+    /** For each topic, the hot partition in whose focus it lies. */
+    private final Workload.@Nullable Hot[] focused;
+
     private final Object2IntMap<String> numbers = new Object2IntOpenHashMap<>();
 
     TopicPlan(Workload workload, Share share, List<HashRange> hotRanges) {
@@ -52,6 +59,9 @@ final class TopicPlan {
         groups = groupsOf(workload, hotRanges);
         names = new String[total / share.count() + 1];
         hot = new boolean[names.length];
+        focused = new Workload.Hot[names.length];
+        hotSpecs = workload.topics().hot();
+        this.hotRanges = hotRanges;
         numbers.defaultReturnValue(-1);
 
         // New topics follow the traffic, so that some are born in a range that is being split.
@@ -66,7 +76,7 @@ final class TopicPlan {
             Group group = groups.get(index);
             IntStream born = IntStream.range(initial, total).filter(topic -> groupOfNew[topic - initial] == index);
             name(
-                    group,
+                    index,
                     IntStream.concat(IntStream.range(group.first(), group.first() + group.count()), born)
                             .toArray(),
                     pattern);
@@ -114,7 +124,8 @@ final class TopicPlan {
         return groups;
     }
 
-    private void name(Group group, int[] topics, NamePattern pattern) {
+    private void name(int index, int[] topics, NamePattern pattern) {
+        Group group = groups.get(index);
         int[] own = Arrays.stream(topics)
                 .filter(topic -> topic % share.count() == share.index())
                 .toArray();
@@ -127,7 +138,26 @@ final class TopicPlan {
             names[own[i] / share.count()] = name;
             hot[own[i] / share.count()] = group.hot();
             numbers.put(name, own[i]);
+            if (group.hot() && isInFocus(index, TopicNames.hash(name))) {
+                focused[own[i] / share.count()] = hotSpecs.get(index);
+            }
         }
+    }
+
+    private boolean isInFocus(int index, long hash) {
+        HashRange range = hotRanges.get(index);
+        return new HashRange(range.first(), hash).share() <= hotSpecs.get(index).focus() * range.share();
+    }
+
+    /** Empty if it has the traffic's. */
+    List<Workload.Size> sizesOf(int topic) {
+        Workload.Hot spec = focused[topic / share.count()];
+        return spec == null ? List.of() : spec.sizes();
+    }
+
+    int furtherReadersOf(int topic) {
+        Workload.Hot spec = focused[topic / share.count()];
+        return spec == null ? 0 : spec.readers();
     }
 
     List<Group> groups() {

@@ -78,8 +78,8 @@ final class Writers implements AutoCloseable {
     }
 
     /** Call it once for each append, before it is first offered. */
-    void noteSent(int writer, int topic, long number, long dueAt) {
-        history.add(new Entry.Sent(topic, number, writer, dueAt, LabClock.now()));
+    void noteSent(int writer, int topic, long number, int bytes, long dueAt) {
+        history.add(new Entry.Sent(topic, number, writer, bytes, dueAt, LabClock.now()));
         sent.increment();
     }
 

@@ -31,6 +31,9 @@ public sealed interface Action {
     /** @param cutFromStore the share of the nodes that can't reach the store for {@code cutFor} after they start */
     record RestartAll(Duration length, double cutFromStore, Duration cutFor) implements Action {}
 
+    /** @param gap from when the cluster is healthy again until the next node is stopped */
+    record RollingRestart(Duration gap) implements Action {}
+
     /** What a killed process finds when it comes back. */
     enum Disk {
         KEPT,

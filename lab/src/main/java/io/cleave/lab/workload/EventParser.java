@@ -54,8 +54,11 @@ final class EventParser {
                         target(in), in.duration("for"), in.duration("delay", Duration.ZERO), in.share("loss", 0));
             case "readdress" -> new Action.Readdress(mortal(in), in.duration("for"));
             case "restart_all" -> restartAll(in);
+            case "rolling_restart" -> new Action.RollingRestart(in.duration("gap", Duration.ZERO));
             default ->
-                throw in.wrong("do", "one of split, abort, pause, kill, readdress, cut, slow, add_node, restart_all");
+                throw in.wrong(
+                        "do",
+                        "one of split, abort, pause, kill, readdress, cut, slow, add_node, restart_all, rolling_restart");
         };
     }
 

@@ -48,7 +48,12 @@ public record Workload(
      */
     public record Topics(int count, String name, int history, List<Hot> hot) {}
 
-    public record Hot(int topics, double share, int history) {}
+    /**
+     * @param sizes in place of the traffic's, unless it is empty
+     * @param readers further live readers, each of which follows every topic
+     * @param focus the sizes and the readers are only for the topics in this first share of the partition's hashes
+     */
+    public record Hot(int topics, double share, int history, List<Size> sizes, int readers, double focus) {}
 
     /**
      * @param clientSettings for every stock producer and consumer
@@ -66,6 +71,7 @@ public record Workload(
             Duration reshuffleEvery,
             List<Size> sizes,
             double newTopicsPerSecond,
+            double deletedTopicsPerSecond,
             List<Burst> bursts,
             int tailedTopics,
             int groupMembers,

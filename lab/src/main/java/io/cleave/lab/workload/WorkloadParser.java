@@ -70,7 +70,12 @@ final class WorkloadParser {
         List<Workload.Hot> hot = in.list(
                 "hot",
                 one -> new Workload.Hot(
-                        one.count("topics", 1, 0), one.share("share"), one.count("history", 0, history)));
+                        one.count("topics", 1, 0),
+                        one.share("share"),
+                        one.count("history", 0, history),
+                        one.section("sizes", WorkloadParser::sizes),
+                        one.count("readers", 0, 0),
+                        one.share("focus", 1)));
         in.check(hot.size() <= cluster.partitions(), "hot", "no longer than cluster.partitions");
         in.check(hot.stream().mapToLong(Workload.Hot::topics).sum() <= count, "hot", "within topics.count, " + count);
         in.check(hot.stream().mapToDouble(Workload.Hot::share).sum() <= 1 + 1e-9, "hot", "within a total share of 1");
@@ -95,6 +100,7 @@ final class WorkloadParser {
                 in.duration("reshuffle_every", Duration.ZERO),
                 sizes.isEmpty() ? List.of(new Workload.Size(200, 1)) : sizes,
                 in.number("new_topics_per_s", 0),
+                in.number("deleted_topics_per_s", 0),
                 in.list("bursts", one -> burst(one, hotPartitions)),
                 in.count("tailed_topics", 0, 100),
                 in.count("group_members", 0, 0),

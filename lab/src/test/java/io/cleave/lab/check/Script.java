@@ -78,7 +78,7 @@ public final class Script {
     }
 
     public Script send(long number, int writer, long millis) {
-        return add(new Entry.Sent(topic, number, writer, at(millis), at(millis)));
+        return add(new Entry.Sent(topic, number, writer, 100, at(millis), at(millis)));
     }
 
     Script attempt(long number, int node, Fate fate, long sent, long answered) {

@@ -21,7 +21,8 @@ class HistoryTest {
         for (long time = 1_800_000_000_000_000L; entries.size() < 10_000; time += 17) {
             entries.addAll(List.of(
                     new Entry.Named(0, "a/b", -time, true),
-                    new Entry.Sent(0, 5, 3, time - 40, time),
+                    new Entry.Sent(0, 5, 3, 200, time - 40, time),
+                    new Entry.Deleted("gone", 0),
                     new Entry.Attempted(0, 5, 399, Entry.Fate.UNKNOWN, time - 9, time - 1),
                     new Entry.Answered(0, 5, Entry.Fate.NOT_STORED, -1, time + 3),
                     new Entry.Followed(0, 8),

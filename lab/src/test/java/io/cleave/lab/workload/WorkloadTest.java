@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,7 +26,7 @@ class WorkloadTest {
         Workload workload = Workload.parse(
                 "{topics: {history: 3, hot: [{topics: 5, share: 0.5}]}, events: [{at: 1s, do: kill, target: node}]}");
         assertThat(workload.cluster().nodes()).isEqualTo(9);
-        assertThat(workload.topics().hot()).containsExactly(new Workload.Hot(5, 0.5, 3));
+        assertThat(workload.topics().hot()).containsExactly(new Workload.Hot(5, 0.5, 3, List.of(), 0, 1));
         assertThat(workload.traffic().sizes()).containsExactly(new Workload.Size(200, 1));
         assertThat(workload.events().get(0).action()).isEqualTo(new Action.Kill(Target.NODE, null, Action.Disk.KEPT));
     }

@@ -1,0 +1,13 @@
+# A machine with a quarter of the nodes is lost for good. The partitions differ in appends, bytes and readers.
+name: even-after-failover
+cluster: {nodes: 8, machines: 4, partitions: 96}
+topics:
+  count: 50000
+  hot:
+    - {topics: 1000, share: 0.02, sizes: {2000: 1.0}}
+    - {topics: 1000, share: 0.02, readers: 2}
+    - {topics: 2000, share: 0.06}
+traffic: {rate: 20000, duration: 65s, zipf: 0.8, sizes: {100: 0.4, 400: 0.5, 1500: 0.1}, tailed_topics: 1000, small_groups: 200}
+events:
+  - {at: 5s, do: kill, target: machine}
+expect: {imbalance: 1.3, even_s: 60, moves: 20}
