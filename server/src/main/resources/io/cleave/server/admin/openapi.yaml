@@ -622,7 +622,8 @@ components:
       type: object
       properties:
         at_ms: {type: integer}
-        bands: {type: array, items: {type: integer}, description: "for 256 equal parts of the ring, the load of the busiest partition there"}
+        bands: {type: array, items: {type: integer}, description: "for 256 equal parts of the ring, the appends a second of the busiest partition there"}
+        loads: {type: array, items: {type: integer}, description: "the same for the load's total"}
     LatencySummary:
       type: object
       description: Accurate to an eighth. All of it is 0 if there were no appends.

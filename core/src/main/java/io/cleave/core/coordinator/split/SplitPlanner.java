@@ -9,6 +9,7 @@ import io.cleave.core.coordinator.request.RefusedException;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.SplitEdits;
 import io.cleave.core.coordinator.state.TableIndex;
+import io.cleave.core.load.Load;
 import io.cleave.core.load.NamedLoad;
 import io.cleave.core.protocol.Control.Slice;
 import io.cleave.core.protocol.Control.Surveyed;
@@ -26,6 +27,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** Turns a request and a survey into an intent. A dry run goes through exactly this. */
 public final class SplitPlanner {
@@ -166,13 +169,25 @@ public final class SplitPlanner {
             return Optional.empty();
         }
         return survey.busiest().stream()
-                .max(Comparator.comparingDouble(NamedLoad::total))
-                .filter(topic -> topic.total() > Math.max(1, whole.load().total() / ways) && !topic.isGroup())
-                .map(topic -> String.format(
+                .filter(topic -> !topic.isGroup())
+                .flatMap(topic -> Stream.concat(
+                        ifOverItsShare(topic, "load", Load::total, whole, ways),
+                        ifOverItsShare(topic, "appends", Load::appends, whole, ways)))
+                .findFirst();
+    }
+
+    private static Stream<String> ifOverItsShare(
+            NamedLoad topic, String what, ToDoubleFunction<Load> amount, Slice whole, int ways) {
+        double own = amount.applyAsDouble(topic.load());
+        double all = amount.applyAsDouble(whole.load());
+        return own <= Math.max(1, all / ways)
+                ? Stream.empty()
+                : Stream.of(String.format(
                         Locale.ROOT,
-                        "topic %s alone is %.0f%% of the load, and no cut can divide a topic; --isolate %1$s gives it a partition of its own",
+                        "topic %s alone is %.0f%% of the %s, and no cut can divide a topic; --isolate %1$s gives it a partition of its own",
                         topic.name(),
-                        100 * Math.min(1, topic.total() / whole.load().total())));
+                        100 * Math.min(1, own / all),
+                        what));
     }
 
     /**

@@ -18,8 +18,8 @@ public final class HeatHistory {
     private static final long EVERY_MS = 1000;
     private static final int KEPT = 600;
 
-    /** For each band in hash order, the load of the busiest partition that reaches into it. */
-    public record Sample(long atMs, List<Integer> bands) {}
+    /** For each band in hash order, the most appends a second and the highest load of any partition that reaches into it. */
+    public record Sample(long atMs, List<Integer> bands, List<Integer> loads) {}
 
     private final Clock clock;
     private final TermClock time;
@@ -39,20 +39,25 @@ public final class HeatHistory {
         }
         sampledAt = time.now();
         int[] bands = new int[BANDS];
+        int[] totals = new int[BANDS];
         for (Partition partition : table.partitions()) {
-            int rate = (int) Math.round(loads.totalOf(partition));
+            int rate = (int) Math.round(loads.rateOf(partition));
+            int total = (int) Math.round(loads.totalOf(partition));
             // Rounded inwards where it can be, since seeded ranges overhang a band's edge by a few hashes.
             long trim = (partition.range().last() - partition.range().first()) >>> 16;
             int last = HashRange.evenShareOf(partition.range().last() - trim, BANDS);
             for (int band = HashRange.evenShareOf(partition.range().first() + trim, BANDS); band <= last; band++) {
                 bands[band] = Math.max(bands[band], rate);
+                totals[band] = Math.max(totals[band], total);
             }
         }
         if (samples.size() == KEPT) {
             samples.removeFirst();
         }
-        samples.addLast(
-                new Sample(clock.wallMillis(), Arrays.stream(bands).boxed().toList()));
+        samples.addLast(new Sample(
+                clock.wallMillis(),
+                Arrays.stream(bands).boxed().toList(),
+                Arrays.stream(totals).boxed().toList()));
     }
 
     public List<Sample> after(long wallMillis) {

@@ -33,7 +33,7 @@ export class HeatMap {
     $('#ramp').style.background = `linear-gradient(to right, ${ramp})`;
     addTooltip(this.#canvas, event => {
       const { sample, band } = this.#under(event) ?? {};
-      return sample && `${clock(sample.at_ms)} · ${hex(band)}… · load ${grouped(sample.bands[band])}`;
+      return sample && `${clock(sample.at_ms)} · ${hex(band)}… · load ${grouped(sample.loads[band])} · ${grouped(sample.bands[band])} appends/s`;
     });
     this.#canvas.onclick = event => {
       const band = this.#under(event)?.band;
@@ -66,17 +66,18 @@ export class HeatMap {
     }
     const centre = Math.floor(BANDS * (offsetY - frame.top) / frame.height);
     const band = [0, -1, 1, -2, 2].map(offset => centre + offset)
-      .reduce((best, other) => (sample.bands[other] > sample.bands[best] ? other : best));
+      .reduce((best, other) => (sample.loads[other] > sample.loads[best] ? other : best));
     return { sample, band };
   }
 }
 
 /** One pixel for each sample and band, stretched, because drawing 150,000 rectangles a second is slow. */
 function drawHeat(frame, samples) {
-  const peak = Math.max(1, ...samples.map(sample => Math.max(...sample.bands)));
-  $('#peak').textContent = `load ${grouped(peak)}`;
+  const peak = Math.max(1, ...samples.map(sample => Math.max(...sample.loads)));
+  const appends = Math.max(0, ...samples.map(sample => Math.max(...sample.bands)));
+  $('#peak').textContent = `load ${grouped(peak)} · ${grouped(appends)} appends/s`;
   const image = new ImageData(samples.length, BANDS);
-  samples.forEach((sample, column) => sample.bands.forEach((rate, band) => {
+  samples.forEach((sample, column) => sample.loads.forEach((rate, band) => {
     const at = 4 * (band * image.width + column);
     image.data.set(shade(rate / peak), at);
     image.data[at + 3] = 255;
