@@ -54,7 +54,7 @@ warmth starts the wait again, and the same test makes two splits and one merge.
 
 ## Limits
 
-- It counts appends, not bytes or readers.
+- It first counted only appends. It now goes by [the measure of load](measure-of-load.md), and [notices hot nodes](even-nodes.md).
 - Streaks and regrets live in the lease holder's memory. A successor starts counting again, which only delays it.
 - A topic's rate is an average over about 5 s. One that has just become busy is underrated, and may be isolated once
   when nothing needed doing.

@@ -15,12 +15,12 @@ public record Load(
 
     // What each costs its owner in CPU time, against an append of one empty record. workloads/extra/calibrate-load
     // measures them, and journal/measure-of-load.md has its results.
-    private static final double RECORD = 0.03;
+    private static final double RECORD = 0.15;
     private static final double BATCH = 1 - RECORD;
-    private static final double BYTE_IN = 1.0 / 1000;
-    private static final double BYTE_OUT = 1.0 / 2000;
-    private static final double READ = 1;
-    private static final double GROUP_REQUEST = 5;
+    private static final double BYTE_IN = 1.3 / 1000;
+    private static final double BYTE_OUT = 0.5 / 1000;
+    private static final double READ = 1.3;
+    private static final double GROUP_REQUEST = 20;
 
     public enum Part {
         APPENDS("appends"),

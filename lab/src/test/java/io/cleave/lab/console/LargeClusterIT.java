@@ -71,7 +71,7 @@ class LargeClusterIT {
     private static void assertLabelsKeepApart(Browser browser) {
         assertThat(browser.run("""
                 return import('/console/heatmap.js').then(({ HeatMap }) => {
-                  const samples = Array.from({ length: 90 }, (_, i) => ({ at_ms: 1000 * i, bands: Array(256).fill(1) }));
+                  const samples = Array.from({ length: 90 }, (_, i) => ({ at_ms: 1000 * i, bands: Array(256).fill(1), loads: Array(256).fill(1) }));
                   const children = [{ first: '6000000000000000', last: '67ffffffffffffff' }, { first: '6800000000000000', last: '6fffffffffffffff' }];
                   const splits = Array.from({ length: 40 }, (_, id) =>
                     ({ id, kind: 'SPLIT', phase: 'DONE', intent_at_ms: 1000 * (id + 30), ended_at_ms: 1000 * (id + 30) + 300, children }));

@@ -32,6 +32,9 @@ import java.util.stream.Stream;
 
 /** Turns a request and a survey into an intent. A dry run goes through exactly this. */
 public final class SplitPlanner {
+    /** A topic with this much of a child's even share often leaves no even cut. */
+    private static final double TELLING_SHARE = 0.75;
+
     private final OperatorRequest.Start request;
     private final Partition parent;
     private final TableIndex index;
@@ -171,16 +174,16 @@ public final class SplitPlanner {
         return survey.busiest().stream()
                 .filter(topic -> !topic.isGroup())
                 .flatMap(topic -> Stream.concat(
-                        ifOverItsShare(topic, "load", Load::total, whole, ways),
-                        ifOverItsShare(topic, "appends", Load::appends, whole, ways)))
+                        ifDominant(topic, "load", Load::total, whole, ways),
+                        ifDominant(topic, "appends", Load::appends, whole, ways)))
                 .findFirst();
     }
 
-    private static Stream<String> ifOverItsShare(
+    private static Stream<String> ifDominant(
             NamedLoad topic, String what, ToDoubleFunction<Load> amount, Slice whole, int ways) {
         double own = amount.applyAsDouble(topic.load());
         double all = amount.applyAsDouble(whole.load());
-        return own <= Math.max(1, all / ways)
+        return own <= Math.max(1, TELLING_SHARE * all / ways)
                 ? Stream.empty()
                 : Stream.of(String.format(
                         Locale.ROOT,

@@ -1,0 +1,36 @@
+# Keeping nodes even
+
+## The problem
+
+The rebalancer only filled nodes that had under half their share of the partitions. A failover gave a node's load to three heirs, and there it stayed. The policy saw only partitions.
+Each move took three or four commits of its own, and 400 nodes made one a second, so a returning zone would have taken the best part of an hour.
+
+## When to move
+
+| option | why not |
+| --- | --- |
+| whenever a node is over a threshold | with Zipf's law some node always is, and which one changes with the traffic |
+| only after nodes come or go | load that arrives later, or a change of lease holder, would leave it uneven for good |
+| split partitions to fit | a split can't be undone cheaply, and the policy is there for that |
+
+These were argued, not built. We use two horizons: seconds just after nodes have come or gone, when unevenness is their doing, and five unbroken minutes otherwise.
+[The manual](../docs/concepts/load.md) has the rules. A move must help by the 20 s average and by the latest report.
+
+## In the simulator
+
+`EvenLoadTest` runs the real coordinator among scripted nodes: 96 partitions, 50,000 topics with Zipf's law at 0.9, and 15% of noise on every report. These are 200 seeds of each, a minute after the event.
+No run made a move in the six minutes after that.
+
+| event | moves: mean, most | busiest node over the mean: mean, worst |
+| --- | --- | --- |
+| one of nine nodes fails | 1.1, 5 | 1.13, 1.20 |
+| a tenth node joins | 4.0, 7 | 1.12, 1.22 |
+| five nodes become ten | 38.6, 41 | 1.09, 1.11 |
+| nine nodes restart in turn, the drains included | 152, 193 | 1.10, 1.15 |
+
+## What went wrong
+
+- **Choosing followers was quadratic.** The first count at 1,000 busy nodes was 2,226 million calls in 20 s, against 194 million at 250. None of it was the rebalancer's: `FollowerPlanner` ranked all nodes
+  for each busy one, every second. No earlier count had any load. It is now 229 million against 66.
+- **A newcomer lowers the mean before it can take anything.** When 20 of 60 nodes came back, the other 40 all looked overloaded, and passed 34 partitions among themselves. Relief now waits for the newcomers.
+- **A node that had its share of the load, but not of the partitions, stayed on the list.** Minutes later noise let one more partition fit. It is now tried again only if its load falls.

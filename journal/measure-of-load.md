@@ -1,0 +1,47 @@
+# One measure of load
+
+## The problem
+
+Only appends were counted. With eight topics of 100 KB records among 200 small ones, a split left one child 99.4% of the bytes, and `busiest` preferred a partition
+with 16 KB/s to one with 4 MB/s. Readers and groups weren't counted at all.
+
+## Where the load lies
+
+A cut needs the load at each hash. Every topic had a fading counter of appends: 16 bytes, and two calls of `exp` for each append.
+
+| option | cost | verdict |
+| --- | --- | --- |
+| six counters in every topic and group | 8 to 16 more bytes a topic, and a cache miss for each read, whose topic isn't at hand when the answer leaves | argued, not built |
+| one counter of weighted cost | the same miss, and no parts to show | argued, not built |
+| a sample of the requests, drawn in proportion to cost | a random number for each request, and a tree operation for about 2,000 a second | built |
+
+The sample serves every kind of item, and gives the heaviest topics and tenants for nothing. Each partition's sums stay exact, in six plain fields.
+
+## The weights
+
+`workloads/extra/calibrate-load` gives one node 10,000 appends a second, adds one ingredient at a time, and solves for what each costs the node's process. These are costs at the margin.
+The figures are microseconds of CPU in three rounds, on a 32-core machine that other work kept about half busy.
+
+| part | first guess, against a batch | first run | its median, against a batch |
+| --- | ---: | --- | ---: |
+| a batch of one record | 1 | 7.5, 8.6, 9.9 | 1 |
+| a further record | 0.03 | 0.8, 1.3, 1.5 | 0.15 |
+| 1,000 bytes in | 1 | 10, 11, 22 | 1.3 |
+| a read | 1 | 9, 11, 16 | 1.3 |
+| 1,000 bytes out | 0.5 | 1.6, 4.6, 6.3 | 0.5 |
+| a commit | 5 | 138, 177, 204 | 20 |
+
+The guesses for bytes and reads were close. A group's request costs four times the guess, since each is a request of its own while appends share theirs.
+A heartbeat is counted like a commit, and an empty read as a quarter of a read. Neither was measured.
+
+## The cut
+
+Halving the total doesn't halve what is scarce. If bytes are 70% of the load and lie apart from the appends, an even cut gives one child 71% of the bytes. So each part counts by the square of its share.
+In that example one child then has 59% of the bytes, and the other 59% of the total.
+
+## What went wrong
+
+- **One large record decided a cut.** The simulator sends a batch of 260 KB now and then. Once bytes counted, the policy cut a partition into 101 and 5 appends a second, and had to split again.
+  One request is no rate. It now counts for at most four times the costliest of late, so large records that keep coming are believed after a handful.
+- **A topic with most of the appends may not have most of the load,** because its records share batches. The plan's note about one dominant topic fell silent, and now covers both.
+- **The policy's limit was in appends a second.** Large batches have less load than appends, so an existing limit would have stopped firing. It is compared with the larger of the two.
