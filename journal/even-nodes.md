@@ -34,3 +34,5 @@ No run made a move in the six minutes after that.
   for each busy one, every second. No earlier count had any load. It is now 229 million against 66.
 - **A newcomer lowers the mean before it can take anything.** When 20 of 60 nodes came back, the other 40 all looked overloaded, and passed 34 partitions among themselves. Relief now waits for the newcomers.
 - **A node that had its share of the load, but not of the partitions, stayed on the list.** Minutes later noise let one more partition fit. It is now tried again only if its load falls.
+- **An operator's merge lost its partition.** A node had restarted half a minute earlier, and the rebalancer moved a fresh child of the operator's split, which gave it a new id. Children now stay for five minutes,
+  and the quick horizon ends once the nodes have been even for 5 s. Letting an order follow the id through the move was dropped: a late order about the old id wouldn't have been overtaken by one about the new.

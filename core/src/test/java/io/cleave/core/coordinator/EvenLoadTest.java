@@ -172,6 +172,17 @@ class EvenLoadTest {
         assertThat(cluster.stage.ownedBy(2)).containsAll(moved);
     }
 
+    @Test
+    void loadThatComesAfterARestartHasSettledIsNotItsDoing() {
+        LoadedCluster cluster = flat();
+        cluster.restart(5);
+        cluster.stage.run(20_000);
+        long moves = cluster.moves();
+        cluster.stage.ownedBy(2).forEach(partition -> cluster.loadOfRange[cluster.rangeOf(partition)] *= 3);
+        cluster.stage.run(MINUTE);
+        assertThat(cluster.moves()).isEqualTo(moves);
+    }
+
     private static void assertEvenAndAtRest(LoadedCluster cluster, int mostMoves) {
         long moves = cluster.moves();
         assertThat(cluster.imbalance()).isLessThan(EVEN);

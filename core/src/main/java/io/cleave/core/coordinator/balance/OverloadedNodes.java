@@ -22,18 +22,22 @@ final class OverloadedNodes {
     private static final long WAIT_AFTER_DEPARTURE_MS = 15_000;
 
     private static final long UPHEAVAL_MS = 60_000;
+    /** Load that becomes uneven after it has been even for so long is no longer the upheaval's doing. */
+    private static final long CALM_MS = 5000;
+
     private static final long LASTING_MS = 300_000;
 
     private final TermClock time;
     private final Map<Incarnation, Long> overloadedSince = new HashMap<>();
     private final Set<Incarnation> due = new HashSet<>();
 
-    /** When each range was last moved for its load. It isn't moved again in the same upheaval, nor for long otherwise. */
-    private final Map<HashRange, Long> movedAt = new HashMap<>();
+    /** By first hash, when each partition was last moved for its load, split or merged. It then stays for minutes, or until the next upheaval. */
+    private final Map<Long, Long> placedAt = new HashMap<>();
 
     private long upheavalFrom;
     private long upheavalUntil;
     private long lookedAt;
+    private long unevenAt;
 
     OverloadedNodes(TermClock time) {
         this.time = time;
@@ -51,9 +55,10 @@ final class OverloadedNodes {
         return time.since(lookedAt) >= LOOK_EVERY_MS;
     }
 
-    void look(List<Member> nodes, Evenness evenness) {
+    /** @param settled whether every partition has reached the node that is to have it */
+    void look(List<Member> nodes, Evenness evenness, boolean settled) {
         lookedAt = time.now();
-        movedAt.values().removeIf(at -> time.since(at) >= LASTING_MS);
+        placedAt.values().removeIf(at -> time.since(at) >= LASTING_MS);
         boolean inUpheaval = time.now() >= upheavalFrom && time.now() < upheavalUntil;
         Map<Incarnation, Long> earlier = Map.copyOf(overloadedSince);
         Set<Incarnation> begun = Set.copyOf(due);
@@ -69,6 +74,11 @@ final class OverloadedNodes {
                     || (begun.contains(node) && evenness.isAboveItsShare(member, Evenness.LEAST_EXCESS))) {
                 due.add(node);
             }
+        }
+        if (!settled || !overloadedSince.isEmpty() || time.now() < upheavalFrom) {
+            unevenAt = time.now();
+        } else if (time.since(unevenAt) >= CALM_MS) {
+            upheavalUntil = 0;
         }
     }
 
@@ -93,18 +103,18 @@ final class OverloadedNodes {
         return due.contains(member.incarnation());
     }
 
-    void moved(Partition partition) {
-        movedAt.put(partition.range(), time.now());
+    void placed(HashRange range) {
+        placedAt.put(range.first(), time.now());
     }
 
     boolean mayMove(Partition partition) {
-        return !movedAt.containsKey(partition.range());
+        return !placedAt.containsKey(partition.range().first());
     }
 
     private void beginUpheaval(long afterMs) {
         upheavalFrom = time.now() + afterMs;
         due.clear();
         upheavalUntil = time.now() + UPHEAVAL_MS;
-        movedAt.clear();
+        placedAt.clear();
     }
 }

@@ -114,7 +114,10 @@ public final class Rebalancer {
         }
         if (overloaded.isTimeToLook()) {
             Evenness evenness = new Evenness(sharing, index, loads);
-            overloaded.look(sharing, evenness);
+            overloaded.look(
+                    sharing,
+                    evenness,
+                    index.table().evicted().isEmpty() && index.unsettled().isEmpty() && !awaitsFilling(index));
             full.keySet().retainAll(filling);
             full.entrySet()
                     .removeIf(found -> time.since(found.getValue()) >= fillAfterMs
@@ -122,7 +125,7 @@ public final class Rebalancer {
         }
     }
 
-    /** Takes note of nodes that have come or gone, once the ring has been dealt out. */
+    /** Takes note of nodes that have come or gone, once the ring has been dealt out, and of what others have placed. */
     public void landed(Commit commit, TableIndex index) {
         for (Change change : commit.changes()) {
             if (change instanceof Change.PutMember put
@@ -132,6 +135,11 @@ public final class Rebalancer {
                 } else {
                     overloaded.nodeDeparted();
                 }
+            } else if (change instanceof Change.PutSplit put && put.split().kind() != Split.Kind.REBALANCE) {
+                put.split()
+                        .children()
+                        .forEach(child -> overloaded.placed(
+                                index.table().partitionOf(child.range().first()).range()));
             }
         }
     }
@@ -209,7 +217,7 @@ public final class Rebalancer {
         Optional<Move> move = planner.relieve(from, to -> mayTake(to.incarnation(), table), overloaded::mayMove);
         if (move.isPresent()) {
             planner.take(move.get());
-            overloaded.moved(move.get().partition());
+            overloaded.placed(move.get().partition().range());
         } else if (planner.areAllFree()) {
             overloaded.giveUpOn(from.incarnation());
         }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What an operator can ask of the lease holder. */
 public sealed interface OperatorRequest {
-    /** In place of a partition's id: the one with the most appends a second. */
+    /** In place of a partition's id: the one with the most load. */
     long BUSIEST = -1;
 
     /** Who asks, for the table's history. */
