@@ -16,6 +16,7 @@ import java.util.Objects;
 public record NodeView(
         int id,
         String machine,
+        String zone,
         String kafka,
         String incarnation,
         boolean live,
@@ -33,7 +34,9 @@ public record NodeView(
         LoadView load,
         boolean refusingAppends,
         DiskUsage disk) {
+    /** An older server names neither a zone nor a load. */
     public NodeView {
+        zone = Objects.requireNonNullElse(zone, "");
         load = Objects.requireNonNullElse(load, LoadView.NONE);
     }
 }
