@@ -25,8 +25,8 @@ public final class Rewrite {
     /** A long rewrite publishes as it goes, so that the next owner needn't move everything again. */
     private static final int SEGMENTS_PER_PUBLICATION = 4;
 
-/** Each writes the whole catalogue. */
-private static final int MAX_PUBLICATIONS = 32;
+    /** Each writes the whole catalogue. */
+    private static final int MAX_PUBLICATIONS = 32;
 
     private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
 
@@ -143,8 +143,10 @@ private static final int MAX_PUBLICATIONS = 32;
 
     /** An archive says that its partition is secured, which one that is being secured is only at the end. */
     private CompletableFuture<Void> publishIfDue() {
-        long step = Math.max((long) SEGMENTS_PER_PUBLICATION * site.limits().segmentBytes(), view.estimatedBytesFrom(start) / MAX_PUBLICATIONS);
-boolean due = writer.bytesAdded() - bytesPublished >= step;
+        long step = Math.max(
+                (long) SEGMENTS_PER_PUBLICATION * site.limits().segmentBytes(),
+                view.estimatedBytesFrom(start) / MAX_PUBLICATIONS);
+        boolean due = writer.bytesAdded() - bytesPublished >= step;
         return due && plan.standing() == RewritePlan.Standing.SECURED && !source.hasWrittenOff()
                 ? publish(false)
                 : DONE;

@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 class KeptSimulationTest {
     static final long LEAST_RETENTION_MS = 1000;
 
-/** At the tiniest limits a pass reads a thousand batches one at a time, sixteen times over. */
-private static final long REWRITING_BOUND = 900 * SECOND;
+    /** At the tiniest limits a pass reads a thousand batches one at a time, sixteen times over. */
+    private static final long REWRITING_BOUND = 900 * SECOND;
 
     @Test
     void everyKeptRecordOutlivesItsLogAndNoDeletedKeyReturns() throws IOException {

@@ -10,9 +10,9 @@ import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.Entry.Fate;
 import io.cleave.lab.history.HistoryWriter;
 import io.cleave.lab.history.LabClock;
-import java.util.Objects;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Turns what clients are told into entries of the history. It judges nothing. Any thread may use it. */

@@ -10,6 +10,7 @@ import io.cleave.lab.os.Threads;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -61,7 +62,8 @@ final class LateTail implements RecordHandler {
 
     @Override
     public void onRecord(TopicRecord record) {
-        evidence.steps.add(new Evidence.Got(name, record.topic(), record.offset(), Evidence.Value.of(record.value())));
+        evidence.steps.add(new Evidence.Got(
+                name, record.topic(), record.offset(), Evidence.Value.of(Objects.requireNonNull(record.value()))));
         positions.put(record.topic(), record.offset() + 1);
     }
 

@@ -214,7 +214,8 @@ final class OwnClients {
     }
 
     private void got(String reader, TopicRecord record) {
-        evidence.steps.add(new Got(reader, record.topic(), record.offset(), Value.of(record.value())));
+        evidence.steps.add(
+                new Got(reader, record.topic(), record.offset(), Value.of(Objects.requireNonNull(record.value()))));
     }
 
     CleaveClient connect(String name, Duration timeout) {

@@ -228,9 +228,11 @@ class PartitionsIT {
 
             long written = rounds * PARTITIONS;
             until(() -> followed.size() == written);
-            assertThat(followed).allMatch(record -> record.value()[0] == record.partition());
+            assertThat(followed).allMatch(record -> Objects.requireNonNull(record.value())[0] == record.partition());
             assertThat(client.endOffset("own", 5).get()).isEqualTo(rounds);
-            assertThat(client.read("own", 5, 0).get()).isNotEmpty().allMatch(record -> record.value()[0] == 5);
+            assertThat(client.read("own", 5, 0).get())
+                    .isNotEmpty()
+                    .allMatch(record -> Objects.requireNonNull(record.value())[0] == 5);
             var fifth = new io.cleave.client.TopicPartition("own", 5);
             client.commitPartitions("own", Map.of(fifth, 1L)).get();
             assertThat(client.committedPartitions("own").get()).containsOnly(Map.entry(fifth, 1L));

@@ -45,7 +45,8 @@ class BatchCheckerTest {
 
         assertThat(checker.check(PartitionRef.named("a"), true, batch)).isNull();
 
-        assertThat(checker.accepted()).containsExactly(new Append("a", TopicNames.hash("a"), 7, 1, 40, 3, 30, batch).withKeys());
+        assertThat(checker.accepted())
+                .containsExactly(new Append("a", TopicNames.hash("a"), 7, 1, 40, 3, 30, batch).withKeys());
         StoredBatch stored = new StoredBatch(100, 3, Arrays.copyOf(batch.array(), batch.limit()));
         assertThat(Batches.firstAtOrAfter(stored, 15, 0)).isEqualTo(new Batches.Stamp(101, 30));
         assertThat(Batches.firstAtOrAfter(stored, 0, 101)).isEqualTo(new Batches.Stamp(101, 30));
