@@ -2,11 +2,13 @@ package io.cleave.cli.cluster;
 
 import io.cleave.cli.terminal.ExitCodes;
 import io.cleave.cli.terminal.Terminal;
+import io.cleave.core.Units;
 import io.cleave.core.table.Retention;
 import io.cleave.server.admin.api.AdminClient;
 import io.cleave.server.admin.api.RetentionOrder;
 import io.cleave.server.admin.api.RetentionView;
 import io.cleave.server.util.ConfigException;
+import java.time.Duration;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -41,15 +43,23 @@ public final class RetentionCommands {
                                     "How much disk each node may use for records before the oldest are deleted, or 'off'.")
                     @Nullable
                     Long maxBytes,
+            @Option(
+                            names = "--reclaim-after",
+                            paramLabel = "TIME",
+                            description =
+                                    "The age at which the bytes of deleted and superseded records are reclaimed, or 'auto'. Live records are rewritten that often.")
+                    @Nullable
+                    String reclaimAfter,
             @Option(names = "--dry-run", description = "Only say what would be deleted.") boolean dryRun,
             @Option(names = "--yes", description = "Accept that records are deleted, without being asked.") boolean yes,
             @Mixin Terminal terminal) {
-        if (age == null && maxBytes == null) {
-            throw new ConfigException("give --age, --max-size or both");
+        if (age == null && maxBytes == null && reclaimAfter == null) {
+            throw new ConfigException("give --age, --max-size or --reclaim-after");
         }
         Long ageMs = age == null ? null : terminal.duration(age).toMillis();
+        Long reclaimAfterMs = reclaimAfter == null ? null : reclaimAfterMs(reclaimAfter, terminal);
         AdminClient admin = terminal.connect();
-        RetentionView plan = admin.setRetention(new RetentionOrder(ageMs, maxBytes, false, true));
+        RetentionView plan = admin.setRetention(new RetentionOrder(ageMs, maxBytes, reclaimAfterMs, false, true));
         String deletes = String.join("\n", plan.deletes());
         if (dryRun) {
             terminal.show(plan, unused -> deletes.isEmpty() ? "Nothing more would be deleted." : deletes);
@@ -63,13 +73,30 @@ public final class RetentionCommands {
             }
         }
         terminal.show(
-                admin.setRetention(new RetentionOrder(ageMs, maxBytes, yes || !deletes.isEmpty(), false)),
+                admin.setRetention(
+                        new RetentionOrder(ageMs, maxBytes, reclaimAfterMs, yes || !deletes.isEmpty(), false)),
                 RetentionCommands::describe);
         return ExitCodes.OK;
     }
 
     private static String describe(RetentionView view) {
-        return "Records are kept for %s.".formatted(new Retention(view.ageMs(), view.maxBytes()).describe());
+        String text = "Records are kept for %s.".formatted(new Retention(view.ageMs(), view.maxBytes()).describe());
+        boolean automatic = view.reclaimAfterMs() == Retention.AUTOMATIC;
+        if (!automatic || view.keptBytes() > 0 || (view.reclaimAgeMs() > 0 && view.reclaimAgeMs() < view.ageMs())) {
+            text += "%nDead bytes are reclaimed after %s%s, and about %s of records are rewritten that often."
+                    .formatted(
+                            Units.duration(Duration.ofMillis(view.reclaimAgeMs())),
+                            automatic ? ", as the cluster has chosen" : "",
+                            Units.bytes(view.keptBytes()));
+        }
+        return text;
+    }
+
+    private static long reclaimAfterMs(String text, Terminal terminal) {
+        // No time at all mustn't pass for 'auto'.
+        return text.equals("auto")
+                ? Retention.AUTOMATIC
+                : Math.max(1, terminal.duration(text).toMillis());
     }
 
     /** Sizes such as {@code 800GB} or {@code 1.5TiB}. A bare number is refused, since a forgotten unit deletes records. */

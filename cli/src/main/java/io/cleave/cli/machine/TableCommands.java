@@ -113,6 +113,7 @@ public final class TableCommands {
                             description =
                                     "Goes on although something that doesn't answer listens at the old store's addresses.")
                     boolean oldStoreIsGone,
+            @Option(names = "--dry-run", description = "Only say what could be lost.") boolean dryRun,
             @Mixin Stopped stopped) {
         try {
             Backup backup = Disk.load(file, Backup.FORMAT);
@@ -121,6 +122,15 @@ public final class TableCommands {
                 return refused(
                         "the cluster was running when this backup was taken, at %s; only --accept-loss restores it"
                                 .formatted(taken));
+            }
+            if (since.acceptLoss || dryRun) {
+                done(
+                        since.acceptLoss
+                                ? RestoreForecast.of(backup.table(), taken, Instant.now())
+                                : "Nothing is lost if the cluster has stayed stopped.");
+            }
+            if (dryRun) {
+                return ExitCodes.OK;
             }
             try (StoreSession store = OwnMembers.require(connect(config), Config.read(config))) {
                 Restoration restoration = new Restoration(store.repeatingLostCalls());
@@ -161,7 +171,8 @@ public final class TableCommands {
             @Mixin Stopped stopped) {
         if (!yes) {
             return refused(
-                    "this loses the records that the store doesn't know of, can empty the topics that have moved since, and"
+                    "this loses the records that the store doesn't know of, can empty the topics that have moved since,"
+                            + " can cost compacted and long-lived topics records of any age, and"
                             + " can't be undone. If the store's newest data can be"
                             + " put back, do that instead; otherwise repeat this with --yes");
         }

@@ -35,7 +35,7 @@ final class SweepReporter {
             return;
         }
         Sweep sweep = sweeps.get();
-        if (!table.rounds().gated() && !sweep.wantsGate() && sweep.fleetingBytes() == 0) {
+        if (!table.rounds().gated() && !sweep.wantsGate()) {
             return;
         }
         ExpiryWish wish = environment.logs().expiryWish();

@@ -2,6 +2,7 @@ package io.cleave.core.rollback;
 
 import io.cleave.core.access.Token;
 import io.cleave.core.table.Change;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Snapshot;
 import java.util.ArrayList;
@@ -16,11 +17,13 @@ import java.util.Map;
  *
  * @param version of the table that they come from
  * @param tokens those that differ from the epoch's first table, revoked ones first
+ * @param gated whether expiry went in rounds, so that the logs may hold records that must outlive them
  */
-public record LostSettings(long version, Retention retention, List<Token> tokens) {
+public record LostSettings(long version, Retention retention, List<Token> tokens, boolean gated) {
     /** What an epoch that goes on from this table gets if nobody remembers more. */
     public static LostSettings of(Snapshot table) {
-        return new LostSettings(table.version(), table.retention(), List.of());
+        return new LostSettings(
+                table.version(), table.retention(), List.of(), table.rounds().gated());
     }
 
     /**
@@ -46,7 +49,10 @@ public record LostSettings(long version, Retention retention, List<Token> tokens
                 .forEach(token -> changed.add(token.asRevoked()));
         changed.sort(Comparator.comparing(token -> !token.revoked()));
         return new LostSettings(
-                remembered.version(), longerOf(retention, remembered.retention()), List.copyOf(changed));
+                remembered.version(),
+                longerOf(retention, remembered.retention()),
+                List.copyOf(changed),
+                gated || remembered.rounds().gated());
     }
 
     /** The remembered tokens that are revoked, and that servers with a table of those present ones would accept. */
@@ -65,6 +71,18 @@ public record LostSettings(long version, Retention retention, List<Token> tokens
     public List<Change> changes() {
         List<Change> changes = new ArrayList<>(List.of(new Change.PutRetention(retention)));
         tokens.forEach(token -> changes.add(new Change.PutToken(token)));
+        if (gated) {
+            changes.add(new Change.GateExpiry());
+        }
+        return changes;
+    }
+
+    /** The same, for a table that may be from before the level was raised. */
+    public List<Change> changesAt(int formatLevel) {
+        List<Change> changes = changes();
+        if (gated && formatLevel < FormatLevel.THIRD) {
+            changes.add(new Change.RaiseFormatLevel(FormatLevel.THIRD));
+        }
         return changes;
     }
 
@@ -74,16 +92,18 @@ public record LostSettings(long version, Retention retention, List<Token> tokens
                 version,
                 ((Change.PutRetention) changes.get(0)).retention(),
                 changes.stream()
-                        .skip(1)
+                        .filter(Change.PutToken.class::isInstance)
                         .map(change -> ((Change.PutToken) change).token())
-                        .toList());
+                        .toList(),
+                changes.contains(new Change.GateExpiry()));
     }
 
-    private static Retention longerOf(Retention one, Retention other) {
+    private static Retention longerOf(Retention one, Retention later) {
         return new Retention(
-                Math.max(one.ageMs(), other.ageMs()),
-                one.limitsSize() && other.limitsSize()
-                        ? Math.max(one.maxBytes(), other.maxBytes())
-                        : Retention.UNLIMITED);
+                Math.max(one.ageMs(), later.ageMs()),
+                one.limitsSize() && later.limitsSize()
+                        ? Math.max(one.maxBytes(), later.maxBytes())
+                        : Retention.UNLIMITED,
+                later.reclaimAfterMs());
     }
 }

@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param ageMs records are kept for at least this long, unless the size limit removes them sooner
  * @param maxBytes how much disk one node may use for records before the oldest are deleted, or {@link #UNLIMITED}
- * @param reclaimAfterMs the age at which a log's bytes are reclaimed at the latest, once the records among them that are
+ * @param reclaimAfterMs the age at which a log's bytes are reclaimed, once the records among them that are
  *     still wanted have been rewritten, or {@link #AUTOMATIC}
  */
 public record Retention(long ageMs, long maxBytes, long reclaimAfterMs) {
@@ -19,7 +19,8 @@ public record Retention(long ageMs, long maxBytes, long reclaimAfterMs) {
     public static final long AUTOMATIC = 0;
     public static final Retention DEFAULT = of(Duration.ofDays(7));
 
-    public static final String RULE = "the retention's age is from 1s to 36500d, and a size limit is 64 MiB or more";
+    public static final String RULE = "the retention's age is from 1s to 36500d, and a size limit is 64 MiB or more;"
+            + " a time for reclaiming is from 1s to 36500d too, and can't be combined with a size limit";
 
     private static final Duration MIN_AGE = Duration.ofSeconds(1);
     private static final Duration MAX_AGE = Duration.ofDays(36_500);
@@ -42,7 +43,8 @@ public record Retention(long ageMs, long maxBytes, long reclaimAfterMs) {
         return ageMs >= MIN_AGE.toMillis()
                 && ageMs <= MAX_AGE.toMillis()
                 && (reclaimAfterMs == AUTOMATIC
-                        || of(Duration.ofMillis(reclaimAfterMs)).isValid())
+                        || (!limitsSize()
+                                && of(Duration.ofMillis(reclaimAfterMs)).isValid()))
                 && (!limitsSize() || maxBytes >= MIN_SIZE_LIMIT);
     }
 
@@ -51,10 +53,15 @@ public record Retention(long ageMs, long maxBytes, long reclaimAfterMs) {
     }
 
     /** @param earlyAgeMs as in {@link Rounds} */
-    Retention ofLogs(long earlyAgeMs) {
+    public Retention ofLogs(long earlyAgeMs) {
         long latestMs = reclaimAfterMs == AUTOMATIC ? ageMs : Math.min(ageMs, reclaimAfterMs);
         long reclaimAgeMs = earlyAgeMs == 0 ? latestMs : Math.min(latestMs, earlyAgeMs);
         return reclaimAgeMs == ageMs ? this : new Retention(reclaimAgeMs, maxBytes);
+    }
+
+    /** Whether the lease holder may shorten the reclaim age. Every topic is then kept, and a size limit deletes nothing of those. */
+    public boolean allowsEarlyReclaim() {
+        return reclaimAfterMs == AUTOMATIC && !limitsSize();
     }
 
     public boolean limitsSize() {
@@ -95,6 +102,10 @@ public record Retention(long ageMs, long maxBytes, long reclaimAfterMs) {
     }
 
     public String describe() {
-        return Units.duration(age()) + (limitsSize() ? ", or " + Units.bytes(maxBytes) + " on each node" : "");
+        return Units.duration(age())
+                + (limitsSize() ? ", or " + Units.bytes(maxBytes) + " on each node" : "")
+                + (reclaimAfterMs == AUTOMATIC
+                        ? ""
+                        : ", with dead bytes reclaimed after " + Units.duration(Duration.ofMillis(reclaimAfterMs)));
     }
 }

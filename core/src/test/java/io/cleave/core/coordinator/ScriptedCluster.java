@@ -89,6 +89,7 @@ final class ScriptedCluster implements Clock {
         List<HashRange> warnedOf = List.of();
         Incarnation following = Incarnation.NONE;
         TopicMemory memory = ROOMY;
+        Control.Storage storage = Control.Storage.UNKNOWN;
 
         Actor(int id) {
             this(id, Address.ANY_DISK);
@@ -391,7 +392,7 @@ final class ScriptedCluster implements Clock {
                                         child.partition(), (long) (copied * child.topics()), steps(child), copied >= 1))
                                 .toList(),
                 node.memory,
-                Control.Storage.UNKNOWN,
+                node.storage,
                 node.following,
                 node.machineBusyPercent);
     }

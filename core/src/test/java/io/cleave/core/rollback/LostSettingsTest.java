@@ -7,9 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.access.Right;
 import io.cleave.core.access.Token;
 import io.cleave.core.table.Change;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class LostSettingsTest {
@@ -45,9 +49,35 @@ class LostSettingsTest {
         assertThat(restoredWith(SEEDED).retention()).isEqualTo(SMALL);
     }
 
+    @Test
+    void aBackupFromBeforeTheLevelWasRaisedGetsTheGateBack() {
+        Table later = after(BACKED_UP, new Change.RaiseFormatLevel(FormatLevel.THIRD), new Change.GateExpiry());
+
+        assertThat(BACKED_UP.formatLevel()).isLessThan(FormatLevel.THIRD);
+        assertThat(restoredWith(later).rounds().gated()).isTrue();
+    }
+
+    @Test
+    void aNewEpochHasTheGateAndNoRelease() {
+        Table ungated = after(BACKED_UP, new Change.RaiseFormatLevel(FormatLevel.THIRD));
+        Table begun = after(
+                ungated, new Change.GateExpiry(), new Change.BeginRound(LogCut.below(Map.of(1L, 9L)), List.of(), 0));
+        Table released = after(begun, new Change.ReleaseRound(begun.version()));
+
+        for (Table table : List.of(ungated, released)) {
+            assertThat(table.rounds().droppableBelow(1)).isPositive();
+            assertThat(EpochChange.after(table.snapshot(), TableMark.NONE, 1)
+                            .rounds()
+                            .droppableBelow(1))
+                    .isZero();
+            assertThat(EpochChange.forked(table.snapshot(), "copy", 1).rounds().droppableBelow(1))
+                    .isZero();
+        }
+    }
+
     private static Table restoredWith(Table remembered) {
         LostSettings settings = LostSettings.of(BACKED_UP.snapshot()).with(remembered.snapshot(), BACKED_UP.tokens());
         Table first = new Table(EpochChange.keepingEverything(BACKED_UP.snapshot()));
-        return after(first, settings.changes().toArray(Change[]::new));
+        return after(first, settings.changesAt(first.formatLevel()).toArray(Change[]::new));
     }
 }

@@ -14,10 +14,10 @@ import java.util.OptionalLong;
 import java.util.stream.IntStream;
 
 /** Small tables and stores for this package's tests. A commit's id is a hundred times its version. */
-final class Tables {
+public final class Tables {
     static final String CLUSTER = "test";
     static final Address HOLDER = new Address("holder", 9000);
-    static final Table SEEDED = after(
+    public static final Table SEEDED = after(
             Table.UNSEEDED, new Change.Seed(CLUSTER, 2), new Change.Lead(new Leader(1, "holder", HOLDER, HOLDER)));
 
     /** @param commitIds by version, as far back as its history reaches */
@@ -31,7 +31,7 @@ final class Tables {
 
     private Tables() {}
 
-    static Table after(Table before, Change... changes) {
+    public static Table after(Table before, Change... changes) {
         long version = before.version() + 1;
         return before.apply(new Commit(
                 version, Math.max(1, before.ringVersion()), 1, 100 * version, 0, "test", "test", List.of(changes)));

@@ -1,5 +1,8 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.log.ExpiryWish;
+import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Sweep;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
@@ -111,6 +114,19 @@ public final class Cluster {
     /** The coordinator with the highest fence, or any if none has one. */
     public CoordinatorHost leader() {
         return Collections.max(coordinators, Comparator.comparingLong(CoordinatorHost::fence));
+    }
+
+    /** As the owner of a first kept topic does, until the gate is on. */
+    public void askForTheGate() {
+        Table table = store.table();
+        if (!table.rounds().gated()) {
+            Sweep sweep = new Sweep(0, List.of(), true, "", false, 0, 0);
+            NodeHost asker = world.any(nodes);
+            asker.execute(() -> asker.send(
+                    table.leader().peer(),
+                    new Control.Swept(Incarnation.NONE, table.tableEpoch(), sweep, ExpiryWish.NONE)));
+            world.after(100 * World.MS, this::askForTheGate);
+        }
     }
 
     void showVanishing(Host host) {

@@ -41,6 +41,11 @@ final class ClusterMetrics {
         samples.add(Metric.TOPICS, status.topics());
         samples.add(Metric.RETENTION_SECONDS, table.retention().ageMs() / 1000);
         samples.add(Metric.RETENTION_MAX_BYTES, table.retention().maxBytes());
+        samples.add(Metric.RECLAIM_AGE_SECONDS, table.logRetention().ageMs() / 1000);
+        samples.add(Metric.KEPT_BYTES, health.views().overview().expiry().keptBytes());
+        samples.add(
+                Metric.EXPIRY_WAITING_SECONDS,
+                health.views().overview().expiry().waitedMs() / 1000);
         samples.add(Metric.LOGS_CLOSING, table.evicted().size());
         samples.add(Metric.FALSE_SUSPICIONS, health.views().overview().falseSuspicions());
         samples.add(Metric.POLICY_SPLIT_ABOVE_APPENDS_PER_SECOND, table.policy().splitAbove());

@@ -29,13 +29,15 @@ final class RetentionApi {
     }
 
     RetentionView show() {
-        return view(leaseHolder.overview().table().retention(), List.of());
+        Overview overview = leaseHolder.overview();
+        return view(overview, overview.table().retention(), List.of());
     }
 
     /** The coordinator checks for confirmation too, since the retention may change while this is at work. */
     RetentionView set(HttpCall call) {
         RetentionOrder order = Json.read(call.body(), RetentionOrder.class);
-        var request = new OperatorRequest.SetRetention(order.ageMs(), order.maxBytes(), order.confirm(), call.caller());
+        var request = new OperatorRequest.SetRetention(
+                order.ageMs(), order.maxBytes(), order.reclaimAfterMs(), order.confirm(), call.caller());
         Overview overview = leaseHolder.overview();
         Retention wanted = request.applyTo(overview.table().retention());
         if (!wanted.isValid()) {
@@ -47,7 +49,7 @@ final class RetentionApi {
                             .formatted(overview.table().logEngine().key()));
         }
         if (order.dryRun()) {
-            return view(wanted, deletions(overview, wanted));
+            return view(overview, wanted, deletions(overview, wanted));
         }
         if (!order.confirm() && wanted.keepsLessThan(overview.table().retention())) {
             throw new AdminException(
@@ -56,7 +58,7 @@ final class RetentionApi {
                     String.join(" ", deletions(overview, wanted))
                             + " Nothing was changed. To go ahead, repeat the request with \"confirm\": true.");
         }
-        return view(((OperatorAnswer.OfRetention) leaseHolder.ask(request, call)).retention(), List.of());
+        return view(overview, ((OperatorAnswer.OfRetention) leaseHolder.ask(request, call)).retention(), List.of());
     }
 
     private List<String> deletions(Overview overview, Retention wanted) {
@@ -67,6 +69,10 @@ final class RetentionApi {
             ExpiryForecast forecast = leaseHolder.forecastExpiry(wanted.age());
             sentences.add("Records older than %s would be deleted from every topic, where they are now kept for %s."
                     .formatted(Units.duration(wanted.age()), Units.duration(current.age())));
+            if (overview.table().logRetention().ageMs() < current.ageMs()) {
+                sentences.add(
+                        "Old records have been rewritten into young ledgers, so more may go than these figures say.");
+            }
             sentences.add("Up to %d of %d ledgers are that old already."
                     .formatted(forecast.oldLedgers(), forecast.ledgers()));
             sentences.add("They hold about %.0f%% of all entries.".formatted(100 * forecast.share()));
@@ -92,6 +98,10 @@ final class RetentionApi {
                                 .formatted(away));
             }
         }
+        if (!sentences.isEmpty() && overview.table().rounds().gated()) {
+            sentences.add("Compacted topics, and those whose own retention.ms is longer than %s, would lose nothing."
+                    .formatted(Units.duration(wanted.age())));
+        }
         return sentences;
     }
 
@@ -115,7 +125,13 @@ final class RetentionApi {
                 .mapToLong(node -> node.storage().disk().recordBytes());
     }
 
-    private static RetentionView view(Retention retention, List<String> deletes) {
-        return new RetentionView(retention.ageMs(), retention.maxBytes(), deletes);
+    private static RetentionView view(Overview overview, Retention retention, List<String> deletes) {
+        return new RetentionView(
+                retention.ageMs(),
+                retention.maxBytes(),
+                retention.reclaimAfterMs(),
+                retention.ofLogs(overview.table().rounds().earlyAgeMs()).ageMs(),
+                overview.expiry().keptBytes(),
+                deletes);
     }
 }

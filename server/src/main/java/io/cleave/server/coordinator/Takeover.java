@@ -197,7 +197,7 @@ final class Takeover {
             LOG.info(
                     "the new epoch has a retention of {}, and takes over {} later changes of tokens",
                     after.retention().describe(),
-                    settings.size() - 1);
+                    settings.stream().filter(Change.PutToken.class::isInstance).count());
         }
         pending.filter(each -> !each.unheard(before).isEmpty())
                 .ifPresent(each -> LOG.warn(

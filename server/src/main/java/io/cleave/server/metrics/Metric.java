@@ -113,6 +113,16 @@ public enum Metric {
     RETENTION_SECONDS(Source.LEASE_HOLDER, Type.GAUGE, "How long records are kept."),
     RETENTION_MAX_BYTES(
             Source.LEASE_HOLDER, Type.GAUGE, "How much disk each node may use for records, or 0 for no limit."),
+    RECLAIM_AGE_SECONDS(
+            Source.LEASE_HOLDER, Type.GAUGE, "The age at which dead bytes are reclaimed, and live records rewritten."),
+    KEPT_BYTES(
+            Source.LEASE_HOLDER,
+            Type.GAUGE,
+            "Live bytes in topics whose records outlive the reclaim age, each counted once."),
+    EXPIRY_WAITING_SECONDS(
+            Source.LEASE_HOLDER,
+            Type.GAUGE,
+            "For how long expiry has been waiting for owners to rewrite such records."),
     LOGS_CLOSING(Source.LEASE_HOLDER, Type.GAUGE, "Evicted incarnations whose partitions have no heirs yet."),
     FALSE_SUSPICIONS(
             Source.LEASE_HOLDER,

@@ -44,7 +44,8 @@ public final class CarriedSettings {
         /** A deletion can't be undone, so unless every node was heard, everything is kept until an operator decides. */
         public List<Change> changesTo(Table first) {
             Retention safe = unheard(first).isEmpty() ? settings.retention() : Retention.LONGEST;
-            return new LostSettings(settings.version(), safe, settings.tokens()).changes();
+            return new LostSettings(settings.version(), safe, settings.tokens(), settings.gated())
+                    .changesAt(first.formatLevel());
         }
     }
 
@@ -137,6 +138,7 @@ public final class CarriedSettings {
                 : encode(new LostSettings(
                         settings.version(),
                         settings.retention(),
-                        settings.tokens().subList(0, kept)));
+                        settings.tokens().subList(0, kept),
+                        settings.gated()));
     }
 }

@@ -7,6 +7,7 @@ import io.cleave.core.coordinator.request.RefusedException;
 import io.cleave.core.coordinator.state.CommitDraft;
 import io.cleave.core.coordinator.state.SplitEdits;
 import io.cleave.core.table.Change;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
@@ -149,7 +150,17 @@ final class ClusterChanges {
                     "changing the retention from %s to %s deletes records, so it must be confirmed"
                             .formatted(before.describe(), after.describe()));
         }
+        if (after.reclaimAfterMs() != Retention.AUTOMATIC && !table.rounds().gated()) {
+            if (table.formatLevel() < FormatLevel.THIRD) {
+                throw RefusedException.conflict(
+                        "a time for reclaiming needs format level 3; upgrade every process, and then run 'cleave format raise'");
+            }
+            draft.add(new Change.GateExpiry());
+        }
         if (!after.equals(before)) {
+            if (!after.allowsEarlyReclaim() && table.rounds().earlyAgeMs() > 0) {
+                draft.add(new Change.ReclaimEarly(0));
+            }
             draft.add(new Change.PutRetention(after));
             draft.because("the retention is %s, and was %s".formatted(after.describe(), before.describe()));
         }

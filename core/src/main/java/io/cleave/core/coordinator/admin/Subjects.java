@@ -40,6 +40,7 @@ record Subjects(List<String> set, List<String> assumed) {
             List<String> given = new ArrayList<>();
             addIfGiven(retention.ageMs(), "retention/age", given);
             addIfGiven(retention.maxBytes(), "retention/size", given);
+            addIfGiven(retention.reclaimAfterMs(), "retention/reclaim", given);
             return new Subjects(List.copyOf(given), List.of());
         } else if (request instanceof OperatorRequest.AddFamily add) {
             return setting("family/" + add.family().prefix());

@@ -56,7 +56,6 @@ final class EarlyReclaim {
         }
         long wantedMs = ReclaimAge.choose(table, usage(table, measured), hasMemoryToKeepAll(measured));
         if (wantedMs != table.rounds().earlyAgeMs()) {
-            draft.add(new Change.GateExpiry());
             draft.add(new Change.ReclaimEarly(wantedMs));
             draft.because(
                     wantedMs == 0

@@ -41,8 +41,8 @@ final class ReclaimAge {
      */
     static long choose(Table table, Usage usage, boolean hasMemory) {
         Retention retention = table.retention();
-        if (retention.limitsSize()) {
-            return 0; // That limit deletes nothing that is kept.
+        if (!retention.allowsEarlyReclaim()) {
+            return 0;
         }
         long presentMs = table.logRetention().ageMs();
         double cost = usage.liveBytes() + usage.topics() * BYTES_PER_TOPIC;

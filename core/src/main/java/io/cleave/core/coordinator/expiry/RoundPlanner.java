@@ -74,7 +74,8 @@ final class RoundPlanner {
     }
 
     boolean isSpaceShort(Table table) {
-        return anyDiskIsFilling() || (waitsForSize(table) && !keptRecordsCrowdTheLimit(table.retention()));
+        return reports.disks().stream().anyMatch(disk -> disk.level() == DiskUsage.Level.FULL)
+                || (waitsForSize(table) && !keptRecordsCrowdTheLimit(table.retention()));
     }
 
     boolean waitsForSize(Table table) {

@@ -66,7 +66,7 @@ public final class RoundRunner {
             lookedAt = time.now();
             reports.forgetTheEvicted(table);
             advance(draft, table);
-            if (draft.isEmpty() && contentAt == time.now() && !reports.all().isEmpty()) {
+            if (draft.isEmpty() && contentAt == time.now() && table.rounds().gated()) {
                 early.adjust(draft, table);
             }
         }

@@ -51,16 +51,25 @@ public sealed interface OperatorRequest {
     record SetPolicy(Policy policy, String who) implements OperatorRequest {}
 
     /**
-     * Changes the age, the size limit or both. What is null stays as it is.
+     * Changes some parts of the retention. What is null stays as it is.
      *
      * @param confirmed whether the operator accepts that records may be deleted
      */
-    record SetRetention(@Nullable Long ageMs, @Nullable Long maxBytes, boolean confirmed, String who)
-            implements OperatorRequest {
+    record SetRetention(
+            @Nullable Long ageMs,
+            @Nullable Long maxBytes,
+            @Nullable Long reclaimAfterMs,
+            boolean confirmed,
+            String who) implements OperatorRequest {
+        public SetRetention(@Nullable Long ageMs, @Nullable Long maxBytes, boolean confirmed, String who) {
+            this(ageMs, maxBytes, null, confirmed, who);
+        }
+
         public Retention applyTo(Retention current) {
             return new Retention(
                     Objects.requireNonNullElse(ageMs, current.ageMs()),
-                    Objects.requireNonNullElse(maxBytes, current.maxBytes()));
+                    Objects.requireNonNullElse(maxBytes, current.maxBytes()),
+                    Objects.requireNonNullElse(reclaimAfterMs, current.reclaimAfterMs()));
         }
     }
 

@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The table in which this process last saw the retention or the tokens change, for the {@link LostSettings} of a new
+ * The table in which this process last saw the retention, the gate of expiry or the tokens change, for the {@link LostSettings} of a new
  * epoch. A revocation stays in it for as long as the cluster's table lacks it. It is saved in the background. Thread-safe.
  */
 public final class SettingsFile implements AutoCloseable {
@@ -99,6 +99,7 @@ public final class SettingsFile implements AutoCloseable {
         boolean same = latest != null
                 && latest.clusterId().equals(table.clusterId())
                 && latest.retention().equals(table.retention())
+                && latest.rounds().gated() == table.rounds().gated()
                 && latest.tokens().equals(table.tokens());
         if (!same && !saver.isShutdown()) {
             latest = table;

@@ -12,6 +12,7 @@ import io.cleave.core.sim.ClusterShape;
 import io.cleave.core.sim.Operator;
 import io.cleave.core.sim.World;
 import io.cleave.core.table.Member;
+import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.retention.CopyReport;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,25 +44,38 @@ final class LogSimulation {
     private final RealLogs logs;
     private final Set<StorageNemesis.Fault> struck = EnumSet.noneOf(StorageNemesis.Fault.class);
 
-    private LogSimulation(World world) {
+    private LogSimulation(World world, Function<World, Setup> setups) {
         this.world = world;
         ClusterShape shape = Setup.drawShape(world);
-        setup = Setup.draw(world);
+        setup = setups.apply(world);
         world.trace(() -> shape + " " + setup);
         logs = RealLogs.underNewCluster(world, shape, setup);
         cluster = logs.cluster;
     }
 
     static Reach run(long seed, @Nullable Consumer<String> trace) {
-        LogSimulation simulation = new LogSimulation(new World(seed, trace));
+        return run(new LogSimulation(new World(seed, trace), Setup::draw), false);
+    }
 
+    /** Something expires in every such run, and from some moment on it goes in rounds. */
+    static Reach runWithRounds(long seed, @Nullable Consumer<String> trace) {
+        return run(new LogSimulation(new World(seed, trace), Setup::drawExpiring), true);
+    }
+
+    private static Reach run(LogSimulation simulation, boolean withRounds) {
         simulation.await("the ring is dealt out", simulation.cluster::isAtRest);
+        if (withRounds) {
+            simulation.world.after(simulation.world.between(MS, 12 * SECOND), simulation.cluster::askForTheGate);
+        }
         // Once repair is done the next disk may fail, which shows whether the copies were really made.
         do {
             StorageNemesis nemesis = new StorageNemesis(simulation.logs, simulation.struck);
             simulation.runWithFaults(nemesis);
             simulation.requireRecovery(nemesis);
         } while (simulation.world.chance(0.15));
+        if (withRounds) {
+            simulation.requireExpiry();
+        }
         return new Reach(
                 simulation.logs.moments.seen(),
                 simulation.struck,
@@ -109,10 +124,24 @@ final class LogSimulation {
         readEveryEntry();
     }
 
+    /** Rounds must finish, so that every log but the live ones goes, and leaves the table's cut too. */
+    private void requireExpiry() {
+        shortenRetention();
+        await("the logs of evicted nodes are gone", () -> {
+            Table table = cluster.store.table();
+            return table.rounds().gated()
+                    && logs.audit.logIds().stream()
+                            .allMatch(logId -> table.hasEvicted(logId)
+                                    ? logs.audit.chainOf(logId).isSpent()
+                                            && table.rounds().cut().of(logId) == 0
+                                    : logs.audit.chainOf(logId).firstKept() > 0);
+        });
+    }
+
     /** What an operator does about full disks. Up to here, reads and failovers have had to do without room. */
     private void shortenRetention() {
-        OperatorRequest shorten =
-                new OperatorRequest.SetRetention(Setup.drawShortAge(world).toMillis(), null, true, "operator");
+        OperatorRequest shorten = new OperatorRequest.SetRetention(
+                Setup.drawShortAge(world).toMillis(), Retention.UNLIMITED, true, "operator");
         await("the retention is shortened", () -> {
             boolean done = cluster.store.table().retention().age().compareTo(Setup.LONG_AGE) < 0;
             if (!done) {

@@ -47,6 +47,19 @@ class LogSimulationTest {
     }
 
     @Test
+    void underTheGateOnlyWhatIsReleasedGoesAndRoundsFinish() throws IOException {
+        Tally tally = new Tally();
+        Seeds.runAll(
+                300,
+                "mvn -Dquick -pl server -am test -Dtest=LogSimulationTest#under*",
+                (seed, trace) -> tally.add(LogSimulation.runWithRounds(seed, trace)));
+
+        if (!Seeds.isReplay()) {
+            assertThat(tally.moments).containsKeys(LogMoment.EXPIRED, LogMoment.DROPPED_FOR_SIZE, LogMoment.DISKS_FULL);
+        }
+    }
+
+    @Test
     void aSeedAlwaysTakesTheSameCourse() {
         for (long seed = 0; seed < 20; seed++) {
             List<String> once = new ArrayList<>();

@@ -33,6 +33,11 @@ record Setup(Retention retention, Duration repairDelay, long roomBytes, boolean 
                 world.chance(0.4));
     }
 
+    static Setup drawExpiring(World world) {
+        Setup drawn = draw(world);
+        return drawn.retention().equals(Retention.of(LONG_AGE)) && !drawn.hasSmallDisks() ? drawExpiring(world) : drawn;
+    }
+
     static Duration drawShortAge(World world) {
         return Duration.ofMillis(world.between(6_000, 16_000));
     }
