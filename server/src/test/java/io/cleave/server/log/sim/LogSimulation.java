@@ -64,7 +64,7 @@ final class LogSimulation {
         simulation.cluster.nodes.forEach(Host::crash);
         simulation.cluster.nodes.forEach(Host::start);
         return run(simulation, false);
->>>>>>> next
+    }
 
     /** Something expires in every such run, and from some moment on it goes in rounds. */
     static Reach runWithRounds(long seed, @Nullable Consumer<String> trace) {
