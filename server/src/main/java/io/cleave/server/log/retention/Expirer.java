@@ -5,6 +5,7 @@ import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Member;
+import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.repair.RepairPlan;
 import io.cleave.server.log.builtin.space.DiskSweeper;
@@ -32,6 +33,9 @@ import java.util.function.UnaryOperator;
 public final class Expirer {
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration CATCH_UP_POLL = Duration.ofMillis(50);
+
+    /** A round waits for a grain, and so may the one before it. */
+    private static final int GRAINS_AHEAD = 2;
 
     private final int self;
 
@@ -80,9 +84,7 @@ public final class Expirer {
                 }
                 ages.note(logId, left);
                 if (table.rounds().gated()) {
-                    long oldBelow =
-                            withoutOld(left, writer, table, Long.MAX_VALUE).firstKept();
-                    wantedBelow.put(logId, oldBelow > left.firstKept() ? oldBelow : 0);
+                    wantedBelow.put(logId, soonOldBelow(left, writer, table));
                 }
                 if (left.isSpent() && !withOlderLogs.contains(writer.node()) && isForgotten(writer, table)) {
                     Map<Long, Chain> spent = removable.computeIfAbsent(writer.node(), node -> new TreeMap<>());
@@ -103,9 +105,17 @@ public final class Expirer {
         return survey.logIds();
     }
 
-    /** What the last pass found old enough, and not released. */
+    /** What the last pass found nearly old enough. */
     ExpiryWish wish(LogCut forSize) {
         return new ExpiryWish(wanted, forSize, removedLogs);
+    }
+
+    /** Asks ahead of time, so that a ledger has usually been released when it is old enough. Gives 0 if none is near that. */
+    private static long soonOldBelow(Chain chain, Incarnation writer, Table table) {
+        Retention retention = table.logRetention();
+        long ageMs = retention.ageMs() - GRAINS_AHEAD * retention.grain().toMillis();
+        Chain left = chain.expire(ledger -> ledger.ageMs() >= ageMs, table.mayReplay(writer), Long.MAX_VALUE);
+        return left.equals(chain) ? 0 : left.firstKept();
     }
 
     /** A round on full disks may release only the front of an old ledger, where the engine can drop that. */
