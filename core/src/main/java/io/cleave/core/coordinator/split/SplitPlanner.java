@@ -9,6 +9,7 @@ import io.cleave.core.coordinator.request.RefusedException;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.SplitEdits;
 import io.cleave.core.coordinator.state.TableIndex;
+import io.cleave.core.load.Load;
 import io.cleave.core.load.NamedLoad;
 import io.cleave.core.protocol.Control.Slice;
 import io.cleave.core.protocol.Control.Surveyed;
@@ -26,9 +27,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** Turns a request and a survey into an intent. A dry run goes through exactly this. */
 public final class SplitPlanner {
+    /** A topic with this much of a child's even share often leaves no even cut. */
+    private static final double TELLING_SHARE = 0.75;
+
     private final OperatorRequest.Start request;
     private final Partition parent;
     private final TableIndex index;
@@ -166,13 +172,25 @@ public final class SplitPlanner {
             return Optional.empty();
         }
         return survey.busiest().stream()
-                .max(Comparator.comparingDouble(NamedLoad::total))
-                .filter(topic -> topic.total() > Math.max(1, whole.load().total() / ways) && !topic.isGroup())
-                .map(topic -> String.format(
+                .filter(topic -> !topic.isGroup())
+                .flatMap(topic -> Stream.concat(
+                        ifDominant(topic, "load", Load::total, whole, ways),
+                        ifDominant(topic, "appends", Load::appends, whole, ways)))
+                .findFirst();
+    }
+
+    private static Stream<String> ifDominant(
+            NamedLoad topic, String what, ToDoubleFunction<Load> amount, Slice whole, int ways) {
+        double own = amount.applyAsDouble(topic.load());
+        double all = amount.applyAsDouble(whole.load());
+        return own <= Math.max(1, TELLING_SHARE * all / ways)
+                ? Stream.empty()
+                : Stream.of(String.format(
                         Locale.ROOT,
-                        "topic %s alone is %.0f%% of the load, and no cut can divide a topic; --isolate %1$s gives it a partition of its own",
+                        "topic %s alone is %.0f%% of the %s, and no cut can divide a topic; --isolate %1$s gives it a partition of its own",
                         topic.name(),
-                        100 * Math.min(1, topic.total() / whole.load().total())));
+                        100 * Math.min(1, own / all),
+                        what));
     }
 
     /**

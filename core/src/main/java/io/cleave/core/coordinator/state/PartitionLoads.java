@@ -1,10 +1,12 @@
 package io.cleave.core.coordinator.state;
 
+import io.cleave.core.load.Heaviest;
 import io.cleave.core.load.Load;
 import io.cleave.core.load.NamedLoad;
 import io.cleave.core.protocol.Control.Heartbeat;
 import io.cleave.core.protocol.Control.PartitionLoad;
 import io.cleave.core.table.Child;
+import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Partition;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
@@ -39,13 +41,28 @@ public final class PartitionLoads {
     private double measuredWeight;
     private double measuredRate;
 
+    private final Map<Incarnation, Heaviest> heaviest = new HashMap<>();
+    private final SteadyLoads steady;
+
+    public PartitionLoads(TermClock time) {
+        steady = new SteadyLoads(time);
+    }
+
+    public SteadyLoads steady() {
+        return steady;
+    }
+
     public void heard(Heartbeat heartbeat, TableIndex index) {
+        if (!heartbeat.loads().isEmpty() && !index.ownedBy(heartbeat.from()).isEmpty()) {
+            heaviest.put(heartbeat.from(), heartbeat.heaviest());
+        }
         for (PartitionLoad load : heartbeat.loads()) {
             Partition partition = index.partition(load.partition());
             if (partition != null
                     && partition.owner().equals(heartbeat.from())
                     && !justChanged.remove(partition.id())) {
                 put(partition, load);
+                steady.reported(partition, load.load().total());
             }
         }
     }
@@ -61,14 +78,23 @@ public final class PartitionLoads {
             staying.add(partition.id());
             Partition was = before.partition(partition.id());
             if (was == null) {
-                fresh.put(partition, estimate(partition, before));
+                PartitionLoad estimated = estimate(partition, before);
+                fresh.put(partition, estimated);
+                steady.derived(
+                        partition,
+                        estimated.load().total(),
+                        before.table().partitionOf(partition.range().first()));
             }
+            steady.ownerChanged(partition);
             if (was == null || (isMeasured(was) && was.epoch() != partition.epoch())) {
                 justChanged.add(partition.id());
             }
         }
         for (Partition partition : edits.removed()) {
+            steady.ownerChanged(partition);
+            heaviest.remove(partition.owner());
             if (!staying.contains(partition.id())) {
+                steady.gone(partition);
                 count(partition, byPartition.remove(partition.id()), -1);
                 justChanged.remove(partition.id());
             }
@@ -214,6 +240,11 @@ public final class PartitionLoads {
                 table.partitions(),
                 Comparator.comparingDouble(this::totalOf)
                         .thenComparingLong(partition -> of(partition).topics()));
+    }
+
+    /** One for each node that has reported since it last gave a partition away. */
+    public List<Heaviest> heaviest() {
+        return List.copyOf(heaviest.values());
     }
 
     public Map<Long, PartitionLoad> all() {
