@@ -43,12 +43,17 @@ public interface Logs extends LogReader, LogEnds {
         /** No heir will replay anything before this entry, so what lies there may go once it is old enough. */
         void checkpointed(long replayFrom);
 
+        /** A log that can be {@linkplain Listener#full full} must. */
+        default boolean canCheckOpen() {
+            return false;
+        }
+
         /**
          * Finds out, without storing anything, whether the log is still open. It is answered by {@link Listener#checked}, and
-         * may be called only on a log that has been {@linkplain Listener#full full}.
+         * may be called only if it {@link #canCheckOpen}.
          */
         default void checkOpen() {
-            throw new UnsupportedOperationException("this log is never full");
+            throw new UnsupportedOperationException("this log can only be written");
         }
 
         /** The nodes whose bookies lack entries that are durable, and that the log's chain still counts on them for. */

@@ -28,7 +28,12 @@ public final class OwnLog {
     /** With this many writes unanswered the disks are the limit, so waiting for a larger entry costs nothing. */
     private static final int MAX_PARTIAL_ENTRIES_IN_FLIGHT = 3;
 
-    private record Waiter(long entries, long checks, Runnable durable, Runnable lost) {}
+    /** A check that takes this much longer than a linger is followed by a write, which finds out what is wrong with the bookies. */
+    private static final long CHECK_PATIENCE_NANOS = Duration.ofMillis(10).toNanos();
+
+    private record InFlight(long sinceNanos, int bytes, boolean queued, long proofs) {}
+
+    private record Waiter(long entries, long proofs, Runnable durable, Runnable lost) {}
 
     private final long logId;
     private final Logs.Writer writer;
@@ -37,7 +42,10 @@ public final class OwnLog {
     private final LatencyTotal writeLatency;
     private final ByteWriter open = new ByteWriter(4096);
     private final Queue<Waiter> waiters = new ArrayDeque<>();
-    private final Queue<Long> inFlightSinceNanos = new ArrayDeque<>();
+    private final Queue<InFlight> inFlight = new ArrayDeque<>();
+    private final OwnershipProofs proofs = new OwnershipProofs();
+    private final WriteBacklog backlog;
+    private final long lingerNanos;
     private long entriesCut;
     private long entriesDurable;
     private long bytesCut;
@@ -49,9 +57,6 @@ public final class OwnLog {
     private int recordStart;
     private boolean wanted = true;
     private boolean outOfSpace;
-    private long checksAsked;
-    private long checksDone;
-    private long checkAwaitedSinceNanos;
     private boolean expedited;
 
     public OwnLog(long logId, Logs.Writer writer, Clock clock, Duration linger) {
@@ -65,7 +70,9 @@ public final class OwnLog {
         this.writer = writer;
         this.clock = clock;
         schedule = new WriteSchedule(linger);
-        lastCutNanos = clock.nanos() - linger.toNanos();
+        backlog = new WriteBacklog(clock.nanos());
+        lingerNanos = linger.toNanos();
+        lastCutNanos = clock.nanos() - lingerNanos;
         lastDurableNanos = clock.nanos();
         EntryHeader.reserve(open);
     }
@@ -129,10 +136,10 @@ public final class OwnLog {
     /** Runs one of the two, once everything added so far is durable or never will be known to be. */
     public void afterDurable(Runnable durable, Runnable lost) {
         long entries = wanted ? entriesCut + 1 : entriesCut;
-        if (entries <= entriesDurable && checksAsked == checksDone) {
+        if (entries <= entriesDurable && proofs.wanted() == proofs.done()) {
             durable.run();
         } else {
-            waiters.add(new Waiter(entries, checksAsked, durable, lost));
+            waiters.add(new Waiter(entries, proofs.wanted(), durable, lost));
         }
     }
 
@@ -149,21 +156,24 @@ public final class OwnLog {
         wanted |= lastCutNanos - nanos <= 0;
     }
 
-    /** Proves the same as {@link #writeAfter}. On full disks it does so without a write, or readers would use up the reserve. */
+    /** Proves the same as {@link #writeAfter}, to those who then wait with {@link #afterDurable}. If it can, it writes nothing. */
     public void confirmAfter(long nanos) {
-        if (!outOfSpace || wanted) {
+        if (!writer.canCheckOpen()) {
             writeAfter(nanos);
-            return;
+        } else if (!wanted && lastCutNanos - nanos <= 0) {
+            proofs.want(clock.nanos());
         }
-        if (checksAsked++ == checksDone) {
-            checkAwaitedSinceNanos = clock.nanos();
+    }
+
+    /** Call it after each batch of work, and after cutting any entry that is due, since that makes the check needless. */
+    public void checkIfWanted() {
+        if (proofs.beginCheck()) {
+            writer.checkOpen();
         }
-        writer.checkOpen();
     }
 
     public void checked(long checks) {
-        checksDone = Math.max(checksDone, checks);
-        checkAwaitedSinceNanos = clock.nanos();
+        proofs.checked(checks, clock.nanos());
         releaseWaiters();
     }
 
@@ -180,10 +190,17 @@ public final class OwnLog {
         return writer.laggingNodes();
     }
 
-    /** A client's request waits for what has been added so far. */
-    public void requestWaits() {
+    /** A request with so many appends waits for what has been added so far. */
+    public void appendsWait(int appends) {
         if (wanted) {
-            schedule.requestWaits(entriesCut > entriesDurable);
+            schedule.requestWaits(appends, !inFlight.isEmpty());
+        }
+    }
+
+    /** What was added so far waits for no linger, since a reader or some other request than an append is waiting for it. */
+    public void hurry() {
+        if (wanted) {
+            schedule.hurry();
         }
     }
 
@@ -197,13 +214,23 @@ public final class OwnLog {
         if (expedited) {
             return lastCutNanos;
         }
-        boolean mayWrite = wanted && entriesCut - entriesDurable < MAX_PARTIAL_ENTRIES_IN_FLIGHT;
-        return mayWrite ? lastCutNanos + schedule.gapNanos(open.size()) : Long.MAX_VALUE;
+        if (wanted) {
+            return nextWriteNanos();
+        }
+        return proofs.dependOnChecks() && !outOfSpace
+                ? Math.max(nextWriteNanos(), proofs.progressAtNanos() + lingerNanos + CHECK_PATIENCE_NANOS)
+                : Long.MAX_VALUE;
     }
 
-    /** Whether something waits for the next write, so that more may join it without hurry. */
-    public boolean isGathering() {
-        return wanted;
+    /** Until then, or until an entry becomes durable, a few more appends would only join the open entry. */
+    public long gathersUntilNanos() {
+        return schedule.awaitsLoneWriter() ? lastCutNanos : nextWriteNanos();
+    }
+
+    private long nextWriteNanos() {
+        return inFlight.size() < MAX_PARTIAL_ENTRIES_IN_FLIGHT
+                ? lastCutNanos + schedule.gapNanos(open.size(), !inFlight.isEmpty())
+                : Long.MAX_VALUE;
     }
 
     public boolean isFull() {
@@ -212,11 +239,13 @@ public final class OwnLog {
 
     public void flushEntry() {
         new EntryHeader(formatLevel, stamp++, clock.wallMillis(), replayFrom).fillIn(open);
-        lastCutNanos = clock.nanos();
-        inFlightSinceNanos.add(lastCutNanos);
+        long now = clock.nanos();
+        schedule.written();
+        lastCutNanos = now;
+        inFlight.add(new InFlight(now, open.size(), !inFlight.isEmpty(), proofs.beginWrite()));
+        backlog.written(open.size());
         entriesCut++;
         int entryBytes = open.size();
-        schedule.written(entryBytes);
         expedited = false;
         bytesCut += entryBytes;
         wanted = false;
@@ -230,7 +259,11 @@ public final class OwnLog {
     public void durable(long entries) {
         for (; entriesDurable < entries; entriesDurable++) {
             lastDurableNanos = clock.nanos();
-            writeLatency.record(lastDurableNanos - inFlightSinceNanos.remove(), 1);
+            InFlight written = inFlight.remove();
+            long took = lastDurableNanos - written.sinceNanos();
+            writeLatency.record(took, 1);
+            backlog.durable(written.bytes(), took, written.queued(), lastDurableNanos);
+            proofs.completed(written.proofs(), lastDurableNanos);
         }
         releaseWaiters();
     }
@@ -238,9 +271,14 @@ public final class OwnLog {
     private void releaseWaiters() {
         while (!waiters.isEmpty()
                 && waiters.peek().entries() <= entriesDurable
-                && waiters.peek().checks() <= checksDone) {
+                && waiters.peek().proofs() <= proofs.done()) {
             waiters.remove().durable().run();
         }
+    }
+
+    /** How much has been written and only queues for the disks. */
+    public long backlogBytes() {
+        return backlog.bytes();
     }
 
     public long entriesDurable() {
@@ -257,9 +295,10 @@ public final class OwnLog {
 
     /** A log that is working through a backlog isn't stalled: an heir would get the same load, and a replay on top. */
     public long stalledNanos() {
-        Long oldest = inFlightSinceNanos.peek();
-        long writing = oldest == null ? 0 : Math.min(clock.nanos() - oldest, clock.nanos() - lastDurableNanos);
-        return Math.max(writing, checksAsked == checksDone ? 0 : clock.nanos() - checkAwaitedSinceNanos);
+        InFlight oldest = inFlight.peek();
+        long writing =
+                oldest == null ? 0 : Math.min(clock.nanos() - oldest.sinceNanos(), clock.nanos() - lastDurableNanos);
+        return Math.max(writing, proofs.wanted() == proofs.done() ? 0 : clock.nanos() - proofs.progressAtNanos());
     }
 
     public void abandon() {

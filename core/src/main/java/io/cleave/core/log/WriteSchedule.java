@@ -3,20 +3,33 @@ package io.cleave.core.log;
 import java.time.Duration;
 
 /**
- * How long a log waits between two writes. A write costs about the same whatever its size, so waiting pays only if it
- * gathers requests, and writes are spent where many appends would otherwise wait.
+ * How long a log waits between two writes. A busy log writes again when its last write is durable. But a write costs about the
+ * same CPU whatever its size, so a log whose entries hold only a few appends waits for more, for up to one linger.
  */
-public final class WriteSchedule {
-    /** The gap between the writes of the busiest log. */
-    public static final long SHORTEST_GAP_NANOS = Duration.ofMillis(2).toNanos();
-    /** A log writes once more in each linger for every so many bytes in its entries. */
-    public static final int BYTES_WORTH_A_WRITE = 8 << 10;
+final class WriteSchedule {
+    /** Each append in an entry shortens the linger by this much. */
+    private static final long NANOS_PER_APPEND = 500_000;
+
+    /** So many bytes wait for no linger. */
+    private static final int BYTES_WORTH_A_WRITE = 16 << 10;
+
+    private static final int ENTRIES_AVERAGED = 8;
+
+    /** However quick the disks are. */
+    private static final int MOST_WRITES_PER_LINGER = 10;
+
+    /** Where writes take longer than this, as between zones, the next one doesn't wait for the last. */
+    private static final long OVERLAP_AFTER_NANOS = Duration.ofMillis(2).toNanos();
 
     private static final int LONE_WRITES_BEFORE_SKIPPING = 3;
 
     private final long lingerNanos;
-    private int lastEntryBytes;
+
+    private long shortenedNanos;
+    private long usuallyShortenedNanos;
     private int requests;
+    private boolean hurried;
+
     /** How many entries in a row had one request, which met no other on its way. */
     private int loneWrites;
 
@@ -25,24 +38,38 @@ public final class WriteSchedule {
     }
 
     /** @param duringWrite whether an earlier entry is still on its way to the disks */
-    void requestWaits(boolean duringWrite) {
+    void requestWaits(int appends, boolean duringWrite) {
+        shortenedNanos = Math.min(2 * lingerNanos, shortenedNanos + appends * NANOS_PER_APPEND);
         if (++requests > 1 || duringWrite) {
             loneWrites = -1;
         }
     }
 
-    void written(int entryBytes) {
-        lastEntryBytes = entryBytes;
+    void hurry() {
+        hurried = true;
+    }
+
+    void written() {
+        usuallyShortenedNanos += (shortenedNanos - usuallyShortenedNanos) / ENTRIES_AVERAGED;
+        shortenedNanos = 0;
         loneWrites = Math.min(LONE_WRITES_BEFORE_SKIPPING, loneWrites + Math.min(1, requests));
         requests = 0;
+        hurried = false;
+    }
+
+    boolean awaitsLoneWriter() {
+        return requests == 0 && loneWrites >= LONE_WRITES_BEFORE_SKIPPING;
     }
 
     /** From the last write to the next. A writer that awaits each answer can't be joined by itself, so it doesn't wait. */
-    long gapNanos(int openBytes) {
+    long gapNanos(int openBytes, boolean duringWrite) {
         if (requests == 1 && loneWrites >= LONE_WRITES_BEFORE_SKIPPING) {
             return 0;
         }
-        int writesPerLinger = 1 + Math.max(openBytes, lastEntryBytes) / BYTES_WORTH_A_WRITE;
-        return Math.max(Math.min(lingerNanos, SHORTEST_GAP_NANOS), lingerNanos / writesPerLinger);
+        long gathering = hurried || openBytes >= BYTES_WORTH_A_WRITE
+                ? 0
+                : lingerNanos - Math.max(shortenedNanos, usuallyShortenedNanos);
+        long least = duringWrite ? Math.min(lingerNanos, OVERLAP_AFTER_NANOS) : 0;
+        return Math.max(Math.max(gathering, least), lingerNanos / MOST_WRITES_PER_LINGER);
     }
 }

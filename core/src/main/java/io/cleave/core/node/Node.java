@@ -128,10 +128,16 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         return latencies;
     }
 
-    /** Whether a log write is being put off, so that an append which comes now would only join it. */
-    public boolean isGathering() {
+    /** Until when the log's next write is put off, so that an append which comes earlier would only join it. */
+    public long gathersUntilNanos() {
         Owner current = owner();
-        return current != null && current.state.log.isGathering();
+        return current == null ? Long.MIN_VALUE : current.state.log.gathersUntilNanos();
+    }
+
+    /** See {@link OwnLog#backlogBytes}. */
+    public long logBacklogBytes() {
+        Owner current = owner();
+        return current == null ? 0 : current.state.log.backlogBytes();
     }
 
     /** Whether the coordinator that it knows of has stopped answering, so that the store should be asked for news. */

@@ -157,6 +157,7 @@ public final class Owner implements Logs.Listener {
         if (state.log.isFull() || state.log.dueAtNanos() <= now) {
             checkpointer.cutEntry();
         }
+        state.log.checkIfWanted();
         if (checkpointer.dueAtNanos() > now) {
             wakeAt = Math.min(wakeAt, checkpointer.dueAtNanos());
         }

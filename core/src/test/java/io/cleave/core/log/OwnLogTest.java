@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class OwnLogTest implements Clock, Logs.Writer {
     private long nanos;
+    private int checks;
     private final OwnLog log = new OwnLog(1, this, this, Duration.ofMillis(5));
 
     @Test
@@ -21,10 +22,12 @@ class OwnLogTest implements Clock, Logs.Writer {
         for (String request : List.of("first", "second")) {
             log.confirmAfter(nanos);
             log.afterDurable(() -> answered.add(request));
+            log.checkIfWanted();
         }
         assertThat(log.dueAtNanos()).isEqualTo(Long.MAX_VALUE);
 
         log.checked(1);
+        log.checkIfWanted();
         assertThat(answered).as("before the earlier entry is durable").isEmpty();
         log.durable(1);
         assertThat(answered).containsExactly("first");
@@ -62,7 +65,7 @@ class OwnLogTest implements Clock, Logs.Writer {
         log.flushEntry();
 
         request();
-        assertThat(log.dueAtNanos()).isEqualTo(nanos + 5_000_000);
+        assertThat(log.dueAtNanos()).isEqualTo(nanos + 4_500_000);
     }
 
     @Test
@@ -76,10 +79,97 @@ class OwnLogTest implements Clock, Logs.Writer {
         assertThat(log.dueAtNanos()).isEqualTo(nanos);
     }
 
+    @Test
+    void readersOfOneTurnShareOneCheckAndCauseNoWrite() {
+        List<String> answered = twoReadersOfAQuietLog();
+        assertThat(checks).isOne();
+        assertThat(answered).isEmpty();
+
+        log.checked(1);
+        assertThat(answered).hasSize(2);
+        assertThat(log.dueAtNanos()).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void aCheckThatStaysUnansweredIsFollowedByAWriteWhichProvesTheSame() {
+        List<String> answered = twoReadersOfAQuietLog();
+        assertThat(log.dueAtNanos()).isEqualTo(nanos + 15_000_000);
+
+        log.flushEntry();
+        assertThat(log.dueAtNanos()).isEqualTo(Long.MAX_VALUE);
+        log.durable(2);
+        assertThat(answered).hasSize(2);
+        assertThat(log.stalledNanos()).isZero();
+    }
+
+    @Test
+    void aBusyLogWritesWhenItsLastWriteIsDurableAndAQuietOneGathers() {
+        writeEntriesOf(30);
+        request();
+        log.flushEntry();
+        request();
+        assertThat(log.dueAtNanos()).as("while a slow write is under way").isEqualTo(nanos + 2_000_000);
+        nanos += 1_000_000;
+        log.durable(log.entriesCut());
+        assertThat(log.dueAtNanos()).isLessThanOrEqualTo(nanos);
+
+        writeEntriesOf(2);
+        request();
+        assertThat(log.dueAtNanos()).isGreaterThan(nanos + 3_000_000);
+        log.hurry();
+        assertThat(log.dueAtNanos()).isLessThan(nanos + 1_000_000);
+    }
+
+    @Test
+    void whatDistantDisksNeedToBeKeptBusyIsNoBacklog() {
+        for (int write = 0; write < 50; write++) {
+            writeLargeEntry();
+            nanos += 30_000_000;
+            log.durable(log.entriesCut());
+        }
+        writeLargeEntry();
+        assertThat(log.backlogBytes()).isZero();
+
+        for (int write = 0; write < 9; write++) {
+            writeLargeEntry();
+        }
+        assertThat(log.backlogBytes()).isBetween(750_000L, 850_000L);
+    }
+
+    private void writeLargeEntry() {
+        log.begin(RecordKind.TOPICS).sized(new byte[100_000]);
+        log.end();
+        log.flushEntry();
+    }
+
+    private void writeEntriesOf(int appends) {
+        for (int write = 0; write < 50; write++) {
+            for (int append = 0; append < appends; append++) {
+                request();
+            }
+            log.flushEntry();
+            log.durable(log.entriesCut());
+        }
+    }
+
+    private List<String> twoReadersOfAQuietLog() {
+        log.flushEntry();
+        log.durable(1);
+        nanos += 1000;
+        List<String> answered = new ArrayList<>();
+        for (String reader : List.of("first", "second")) {
+            log.confirmAfter(nanos);
+            log.hurry();
+            log.afterDurable(() -> answered.add(reader));
+        }
+        log.checkIfWanted();
+        return answered;
+    }
+
     private void request() {
         log.begin(RecordKind.TOPICS);
         log.end();
-        log.requestWaits();
+        log.appendsWait(1);
     }
 
     @Override
@@ -99,7 +189,14 @@ class OwnLogTest implements Clock, Logs.Writer {
     public void checkpointed(long replayFrom) {}
 
     @Override
-    public void checkOpen() {}
+    public boolean canCheckOpen() {
+        return true;
+    }
+
+    @Override
+    public void checkOpen() {
+        checks++;
+    }
 
     @Override
     public void abandon() {}

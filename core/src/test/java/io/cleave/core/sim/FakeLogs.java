@@ -364,11 +364,27 @@ final class FakeLogs implements LogLayer {
         }
 
         @Override
+        public boolean canCheckOpen() {
+            return true;
+        }
+
+        @Override
         public void checkOpen() {
-            long checks = ++checksAsked;
-            world.after(World.MS, () -> {
-                if (!log.closed) {
-                    life.execute(() -> listener.checked(checks));
+            check(++checksAsked);
+        }
+
+        /** As with an entry, the log may be closed while a good answer is on its way. */
+        private void check(long checks) {
+            world.after(wire.latency(), () -> {
+                if (stopped) {
+                    return;
+                }
+                if (wire.reaches(host.address(), SimulatedNetwork.LOGS)
+                        && wire.reaches(SimulatedNetwork.LOGS, host.address())) {
+                    Runnable answer = log.closed ? listener::fenced : () -> listener.checked(checks);
+                    world.after(wire.latency(), () -> life.execute(answer));
+                } else {
+                    world.after(RETRY, () -> life.execute(() -> check(checks)));
                 }
             });
         }

@@ -11,6 +11,7 @@ import io.cleave.server.store.BackupFile;
 import io.cleave.server.store.StoreSession;
 import io.cleave.server.store.verify.OwnLedgers;
 import io.cleave.server.util.ConfigException;
+import io.netty.channel.EventLoop;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -86,7 +87,7 @@ public interface LogEngine extends AutoCloseable {
     /** The id of the disk that this node runs on, which tells it from another node at the same address. */
     long claimDisk();
 
-    NodeLogs forNode(StoreSession store, Supplier<Table> tables);
+    NodeLogs forNode(StoreSession store, Supplier<Table> tables, EventLoop nodeThread);
 
     CoordinatorLogs forCoordinator(StoreSession store, Supplier<Table> tables);
 

@@ -91,7 +91,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
         AppendGate gate = new AppendGate();
         thread = new NodeThread(config.duration(Setting.LOG_LINGER), gate);
         background.allowCoreThreadTimeOut(true);
-        logs = process.logEngine().forNode(process.store(), process.tables()::current);
+        logs = process.logEngine().forNode(process.store(), process.tables()::current, thread.loop());
         witness = new WriterWitness(config.dataDir(), process.store(), process.tables()::current);
         front = new KafkaFront(process, thread, thread, thread, gate, logs.logs());
         NodeEnvironment environment = new NodeEnvironment(
@@ -302,7 +302,8 @@ public final class NodeRole implements Monitored, AutoCloseable {
     public void close() {
         witness.close();
         front.close();
-        thread.close();
+        thread.stopNode();
         logs.close();
+        thread.close();
     }
 }

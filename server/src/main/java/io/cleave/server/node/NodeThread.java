@@ -5,7 +5,6 @@ import io.cleave.core.group.GroupBroker;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.load.Delivery;
-import io.cleave.core.log.WriteSchedule;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.Relayed;
@@ -20,41 +19,53 @@ import io.cleave.core.topic.PartitionPage;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.server.kafka.memory.AppendGate;
+import io.cleave.server.kafka.memory.BulkAppends;
+import io.cleave.server.net.Sockets;
+import io.cleave.server.process.FailStop;
+import io.cleave.server.util.Alarm;
+import io.cleave.server.util.Timers;
+import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The one thread that calls a {@link Node}. Everybody else posts to it, and bounds what they have outstanding.
+ * The one thread that calls a {@link Node}. Everybody else posts to it, and bounds what they have outstanding. Between the
+ * node's turns it carries the log's entries to the bookies and reads their answers.
  *
  * <p>It has two queues. Table changes, peers' messages and the log's confirmations go ahead of clients' requests, so a
  * hand-over never waits behind the load that it is meant to relieve.
  */
 final class NodeThread implements Broker, GroupBroker, Relaying, AutoCloseable {
-    /** So that heartbeats and log writes go out on time however much is queued. */
-    private static final int MAX_TASKS_PER_TICK = 64;
-    /** In a backlog, each task may be a request of a thousand topics. */
+    /** For each queue, so that heartbeats and log writes go out on time however much is queued. */
     private static final long MAX_NANOS_PER_TICK = Duration.ofMillis(1).toNanos();
     /** Beyond the linger, for which requests may be left in the queue on purpose. */
     private static final long MAX_QUEUE_DELAY_NANOS = Duration.ofMillis(20).toNanos();
     /** Enough to bring the log's next write well forward. */
-    private static final int BURST_BYTES = 4 * WriteSchedule.BYTES_WORTH_A_WRITE;
+    private static final int BURST_BYTES = 32 << 10;
 
     private record ClientTask(long queuedAtNanos, Consumer<Node> work) {}
 
     private final long lingerNanos;
     private final AppendGate gate;
+    private final BulkAppends bulk = new BulkAppends(this::wake);
     private final AtomicLong bytesWhileAsleep = new AtomicLong();
     private final Queue<Consumer<Node>> controlTasks = new ConcurrentLinkedQueue<>();
     private final Queue<ClientTask> clientTasks = new ConcurrentLinkedQueue<>();
-    private volatile @Nullable Thread sleeper;
+    private final EventLoop loop = Sockets.thread("node", false);
+
+    /** Whether a turn will come without being asked for. Before the start and after the end, nobody is to ask. */
+    private final AtomicBoolean awake = new AtomicBoolean(true);
+
+    private final Alarm alarm = new Alarm(Timers.on(loop), this::wake);
+    private volatile Runnable turn = () -> {};
     private volatile long wakeAtNanos;
     private volatile boolean gathering;
     private volatile Relayed.Advice advice = Relayed.Advice.DIRECT;
@@ -63,21 +74,27 @@ final class NodeThread implements Broker, GroupBroker, Relaying, AutoCloseable {
     NodeThread(Duration linger, AppendGate gate) {
         lingerNanos = linger.toNanos();
         this.gate = gate;
+        gate.pace(bulk);
     }
 
     void start(Node node, Runnable afterTick) {
-        new Thread(() -> run(node, afterTick), "node").start();
+        turn = FailStop.guarded(() -> takeTurn(node, afterTick));
+        loop.execute(turn);
+    }
+
+    EventLoop loop() {
+        return loop;
     }
 
     /** Ahead of every client's request that hasn't begun. */
     void post(Consumer<Node> task) {
         controlTasks.add(task);
-        LockSupport.unpark(sleeper);
+        wake();
     }
 
     /** In turn with clients' requests. */
     void postRelayed(Relayed message, Consumer<Node> task) {
-        postForClient(task, message instanceof Relayed.Requests && gathering ? WriteSchedule.SHORTEST_GAP_NANOS : 0);
+        postForClient(task, message instanceof Relayed.Requests && gathering ? RelaySender.LINGER_NANOS : 0);
     }
 
     private void postForClient(Consumer<Node> task, long timeoutNanos) {
@@ -87,37 +104,50 @@ final class NodeThread implements Broker, GroupBroker, Relaying, AutoCloseable {
     /** A wake-up costs more than most requests do, so a thread that will wake within that delay is left asleep. */
     private void postForClient(Consumer<Node> task, long now, long timeoutNanos) {
         clientTasks.add(new ClientTask(now, task));
-        Thread asleep = sleeper;
-        if (asleep != null && wakeAtNanos - now > timeoutNanos) {
-            LockSupport.unpark(asleep);
+        if (timeoutNanos == 0 || wakeAtNanos - now > timeoutNanos) {
+            wake();
         }
     }
 
-    private void run(Node node, Runnable afterTick) {
-        while (!closed) {
-            for (int i = 0; i < MAX_TASKS_PER_TICK && !controlTasks.isEmpty(); i++) {
-                controlTasks.remove().accept(node);
-            }
-            serveClients(node);
-            wakeAtNanos = node.tick();
-            gathering = node.isGathering();
-            advice = node.advice();
-            afterTick.run();
-            bytesWhileAsleep.set(0);
-            // Set before looking at the queues, so that a task posted in between finds somebody to wake.
-            sleeper = Thread.currentThread();
-            if (controlTasks.isEmpty() && clientTasks.isEmpty()) {
-                gate.open();
-                LockSupport.parkNanos(wakeAtNanos - System.nanoTime());
-            }
-            sleeper = null;
+    private void wake() {
+        if (!awake.get() && !awake.getAndSet(true) && !closed) {
+            loop.execute(turn);
+        }
+    }
+
+    private void takeTurn(Node node, Runnable afterTick) {
+        if (closed) {
+            return;
+        }
+        long clientsAt = System.nanoTime() + MAX_NANOS_PER_TICK;
+        while (!controlTasks.isEmpty() && System.nanoTime() < clientsAt) {
+            controlTasks.remove().accept(node);
+        }
+        serveClients(node);
+        long dueAt = node.tick();
+        long now = System.nanoTime();
+        dueAt = Math.min(dueAt, bulk.update(node.logBacklogBytes(), now));
+        long gathersUntil = Math.min(node.gathersUntilNanos(), now + lingerNanos);
+        gathering = gathersUntil > now;
+        wakeAtNanos = gathering ? Math.min(dueAt, gathersUntil) : dueAt;
+        advice = node.advice();
+        afterTick.run();
+        bytesWhileAsleep.set(0);
+        // Before looking at the queues, so that a task posted in between finds somebody to wake.
+        awake.set(false);
+        if (controlTasks.isEmpty() && clientTasks.isEmpty()) {
+            gate.open();
+            alarm.set(wakeAtNanos);
+        } else if (!awake.getAndSet(true)) {
+            // Unlike a plain task, this lets the sockets be served first.
+            loop.schedule(turn, 0, TimeUnit.NANOSECONDS);
         }
     }
 
     private void serveClients(Node node) {
         long now = System.nanoTime();
         long tickAt = now + MAX_NANOS_PER_TICK;
-        for (int i = 0; i < MAX_TASKS_PER_TICK && now < tickAt && !clientTasks.isEmpty(); i++) {
+        while (now < tickAt && !clientTasks.isEmpty()) {
             ClientTask task = clientTasks.remove();
             if (now - task.queuedAtNanos() > lingerNanos + MAX_QUEUE_DELAY_NANOS) {
                 gate.shut();
@@ -132,16 +162,24 @@ final class NodeThread implements Broker, GroupBroker, Relaying, AutoCloseable {
     @Override
     public void append(long ringVersion, List<Append> appends, Consumer<List<Appended>> answer) {
         long now = System.nanoTime();
-        postForClient(node -> node.append(ringVersion, now, appends, answer), now, timeoutNanos(appends));
+        long bytes = Append.bytesOf(appends);
+        Consumer<Node> task = node -> {
+            node.append(ringVersion, now, appends, answer);
+            if (bytes >= BulkAppends.MIN_BYTES) {
+                bulk.update(node.logBacklogBytes(), now);
+                bulk.arrived();
+            }
+        };
+        postForClient(task, now, timeoutNanos(bytes));
     }
 
     /** The log writes sooner once it has enough, but a sleeping node can't see a burst arrive, such as a split's child. */
-    private long timeoutNanos(List<Append> appends) {
+    private long timeoutNanos(long bytes) {
         if (!gathering) {
             return 0;
         }
-        boolean isBurst = bytesWhileAsleep.addAndGet(Append.bytesOf(appends)) >= BURST_BYTES;
-        return isBurst ? WriteSchedule.SHORTEST_GAP_NANOS : lingerNanos;
+        boolean isBurst = bytesWhileAsleep.addAndGet(bytes) >= BURST_BYTES;
+        return isBurst ? 0 : lingerNanos;
     }
 
     @Override
@@ -200,8 +238,13 @@ final class NodeThread implements Broker, GroupBroker, Relaying, AutoCloseable {
         postForClient(node -> node.relay(request, answer), RelaySender.LINGER_NANOS);
     }
 
+    /** The log can still use the thread. */
+    void stopNode() {
+        closed = true;
+    }
+
     @Override
     public void close() {
-        closed = true;
+        loop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     }
 }

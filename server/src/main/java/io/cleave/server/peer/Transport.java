@@ -1,14 +1,10 @@
 package io.cleave.server.peer;
 
+import io.cleave.server.net.Sockets;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollChannelOption;
-import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import java.nio.ByteBuffer;
 
 /** The sockets under {@link Peers}, and how frames are laid on them: a 32-bit length, then that many bytes. */
@@ -28,15 +24,7 @@ final class Transport {
     private Transport() {}
 
     static Bootstrap dialer(EventLoopGroup thread) {
-        Bootstrap dialer = new Bootstrap()
-                .group(thread)
-                .option(ChannelOption.TCP_NODELAY, true)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS);
-        return Epoll.isAvailable()
-                ? dialer.channel(EpollSocketChannel.class)
-                        .option(EpollChannelOption.TCP_USER_TIMEOUT, TIMEOUT_MS)
-                        .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
-                : dialer.channel(NioSocketChannel.class);
+        return Sockets.dialer(thread, CONNECT_TIMEOUT_MS, TIMEOUT_MS);
     }
 
     /** Copies nothing. The first part begins with the frame's length. */

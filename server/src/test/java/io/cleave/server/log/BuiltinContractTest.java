@@ -20,8 +20,8 @@ class BuiltinContractTest extends LogsContract {
 
             @Override
             public BookieLogs newLogs(Supplier<Table> tables) {
-                return cluster.closedAtEnd(
-                        new BookieLogs(cluster.config(Map.of("node.id", "0")), cluster.session, tables));
+                return cluster.closedAtEnd(new BookieLogs(
+                        cluster.config(Map.of("node.id", "0")), cluster.session, tables, cluster.newAppender()));
             }
 
             @Override

@@ -33,7 +33,10 @@ class GivenUpWriterTest {
         StoreSession own = cluster.closedAtEnd(new StoreSession(
                 new Config(Map.of("store.members", link.address().toString()))));
         Table stale = cluster.members.table();
-        log = cluster.write(0, cluster.closedAtEnd(new BookieLogs(cluster.config(Map.of()), own, () -> stale)))
+        log = cluster.write(
+                        0,
+                        cluster.closedAtEnd(
+                                new BookieLogs(cluster.config(Map.of()), own, () -> stale, cluster.newAppender())))
                 .save(ENTRIES);
         link.hold();
         cluster.forgetChainOf(log);

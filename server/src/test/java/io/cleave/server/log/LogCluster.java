@@ -9,6 +9,7 @@ import io.cleave.core.table.Table;
 import io.cleave.server.config.Config;
 import io.cleave.server.log.builtin.BookieLogs;
 import io.cleave.server.log.builtin.bookie.BookieHost;
+import io.cleave.server.log.builtin.wire.AddLinks;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.LogResources;
 import io.cleave.server.log.chain.Chain;
@@ -16,7 +17,9 @@ import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.PausedChains;
 import io.cleave.server.log.time.Scheduler;
+import io.cleave.server.net.Sockets;
 import io.cleave.server.store.StoreSession;
+import io.netty.channel.EventLoop;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -33,6 +36,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.apache.commons.io.FileUtils;
 import org.apache.zookeeper.CreateMode;
@@ -105,7 +109,7 @@ public final class LogCluster implements AutoCloseable {
 
     /** A client with nothing cached, as in another process. */
     public BookieLogs newLogs() {
-        return closedAtEnd(new BookieLogs(config(Map.of()), session, members::table));
+        return closedAtEnd(new BookieLogs(config(Map.of()), session, members::table, newAppender()));
     }
 
     /** Makes the store say that the table has reached this version. */
@@ -162,8 +166,8 @@ public final class LogCluster implements AutoCloseable {
     }
 
     public BookieLogs logsOf(int node) {
-        return closedAtEnd(
-                new BookieLogs(config(Map.of("node.id", "" + node, "repair.delay", "300ms")), session, members::table));
+        return closedAtEnd(new BookieLogs(
+                config(Map.of("node.id", "" + node, "repair.delay", "300ms")), session, members::table, newAppender()));
     }
 
     public BookieLogs repairing(int node) {
@@ -185,7 +189,7 @@ public final class LogCluster implements AutoCloseable {
                 members::table,
                 Scheduler.SYSTEM,
                 store,
-                Bookies.forWriting(Optional.empty(), members::table, budget, budget.newAllocator()),
+                new AddLinks(newAppender(), Optional.empty(), members::table, budget, budget.newAllocator()),
                 Bookies.forReading(Optional.empty(), members::table, budget, budget.newAllocator())));
     }
 
@@ -197,7 +201,7 @@ public final class LogCluster implements AutoCloseable {
     /** A writer whose table stays as it is now, like one that is cut off. */
     public BookieLogs newStaleLogs() {
         Table table = members.table();
-        return closedAtEnd(new BookieLogs(config(Map.of()), session, () -> table));
+        return closedAtEnd(new BookieLogs(config(Map.of()), session, () -> table, newAppender()));
     }
 
     public Bookies newBookies() {
@@ -288,6 +292,19 @@ public final class LogCluster implements AutoCloseable {
         values.put("small", "true");
         values.put("store.members", storeGate.address().toString());
         return new Config(values);
+    }
+
+    public AddLinks newAddLinks() {
+        LogResources budget = LogResources.of(config(Map.of()));
+        return closedAtEnd(
+                new AddLinks(newAppender(), Optional.empty(), members::table, budget, budget.newAllocator()));
+    }
+
+    /** In place of a node's thread. */
+    EventLoop newAppender() {
+        EventLoop thread = Sockets.thread("appender", true);
+        opened.push(() -> thread.shutdownGracefully(0, 0, TimeUnit.SECONDS));
+        return thread;
     }
 
     <T extends AutoCloseable> T closedAtEnd(T resource) {

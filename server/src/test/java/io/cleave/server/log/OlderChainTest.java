@@ -196,6 +196,7 @@ class OlderChainTest {
                                 .inheritingFrom(Incarnation.ofLog(log.id))
                                 .snapshot(),
                         TableMark.NONE,
-                        0))));
+                        0)),
+                cluster.newAppender()));
     }
 }

@@ -42,6 +42,11 @@ abstract class ClientRequest<T, R> {
     /** What a served item is told if the log is fenced before the answer may be given. */
     abstract R deposed();
 
+    /** Tells the log how urgent its open entry has become. */
+    void waitFor(OwnLog log) {
+        log.hurry();
+    }
+
     /** Called just before the answer is given. */
     void answering(List<R> results) {}
 
@@ -77,7 +82,7 @@ abstract class ClientRequest<T, R> {
     private void answerWhenSafe(OwnLog log) {
         if (servedAny) {
             log.confirmAfter(askedAtNanos);
-            log.requestWaits();
+            waitFor(log);
             log.afterDurable(this::answer, this::abandon);
         } else {
             answer();

@@ -1,5 +1,6 @@
 package io.cleave.core.node.serve;
 
+import io.cleave.core.log.OwnLog;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
@@ -67,6 +68,11 @@ public final class RequestHandler {
             @Override
             Appended deposed() {
                 return Appended.without(Outcome.UNKNOWN);
+            }
+
+            @Override
+            void waitFor(OwnLog log) {
+                log.appendsWait(appends.size());
             }
 
             @Override

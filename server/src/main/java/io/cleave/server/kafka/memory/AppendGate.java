@@ -1,7 +1,9 @@
 package io.cleave.server.kafka.memory;
 
+import io.cleave.server.security.Principal;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Shut while appends queue for too long in front of the node. Connections then leave further appends in their sockets,
@@ -12,6 +14,7 @@ public final class AppendGate {
     private List<Runnable> waiters = new ArrayList<>();
 
     private volatile boolean shut;
+    private volatile @Nullable BulkAppends bulk;
     private long shutAtNanos;
     private long earlierShutNanos;
 
@@ -23,6 +26,17 @@ public final class AppendGate {
         synchronized (this) {
             return !shut || !waiters.add(opened);
         }
+    }
+
+    /** A gateway has no log, and lets all appends in alike. */
+    public void pace(BulkAppends appends) {
+        bulk = appends;
+    }
+
+    /** Returns true if a request of that size may begin. Otherwise it may once {@code granted} is called, on any thread. */
+    public boolean takeTurn(Principal principal, int bytes, Runnable granted) {
+        BulkAppends paced = bulk;
+        return bytes < BulkAppends.MIN_BYTES || paced == null || paced.admit(principal, bytes, granted);
     }
 
     public void shut() {

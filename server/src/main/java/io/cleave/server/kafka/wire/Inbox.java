@@ -38,6 +38,10 @@ final class Inbox {
     private @Nullable Slot arriving;
 
     private boolean awaitingBudget;
+
+    /** Whether the waiting request has its turn among large appends, once it is resumed. */
+    private boolean hasTurn;
+
     private int holds;
 
     /** While this is set, the client is over its quota, and no request of its is begun. */
@@ -188,6 +192,12 @@ final class Inbox {
             awaitingBudget = true;
             return false;
         }
+        if (api == Api.PRODUCE && !hasTurn && !budgets.appends().takeTurn(principal, length, gateOpened)) {
+            hasTurn = true;
+            awaitingBudget = true;
+            return false;
+        }
+        hasTurn = false;
         if (throttles != null) {
             throttle(throttler.begin(throttles, kind, length));
         }

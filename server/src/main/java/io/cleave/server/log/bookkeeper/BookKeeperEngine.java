@@ -18,6 +18,7 @@ import io.cleave.server.peer.TableFeed;
 import io.cleave.server.process.FailStop;
 import io.cleave.server.store.StoreSession;
 import io.cleave.server.util.ConfigException;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.function.Supplier;
 
@@ -47,7 +48,7 @@ public final class BookKeeperEngine implements LogEngine {
     }
 
     @Override
-    public NodeLogs forNode(StoreSession store, Supplier<Table> tables) {
+    public NodeLogs forNode(StoreSession store, Supplier<Table> tables, EventLoop nodeThread) {
         BookKeeperLogs logs = new BookKeeperLogs(config, store, tables, writing, reading);
         // No disk of the cluster's holds the records, so nothing else would show that the store has lost their ledger.
         logs.onNewLedger(ledger -> {

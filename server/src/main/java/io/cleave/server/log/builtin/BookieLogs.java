@@ -35,6 +35,8 @@ import io.cleave.server.log.builtin.repair.Repairer;
 import io.cleave.server.log.builtin.repair.Scrubber;
 import io.cleave.server.log.builtin.space.DiskMonitor;
 import io.cleave.server.log.builtin.space.DiskSweeper;
+import io.cleave.server.log.builtin.wire.AddLinks;
+import io.cleave.server.log.builtin.wire.AddSender;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.EntryIds;
 import io.cleave.server.log.builtin.wire.LogResources;
@@ -58,6 +60,7 @@ import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Samples;
 import io.cleave.server.store.StoreSession;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -77,7 +80,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private final Scheduler scheduler;
     private final LogResources budget;
     private final ChainStore chains;
-    private final Bookies writing;
+    private final AddSender writing;
     private final Bookies reading;
     private final EntryReader reader;
     private final LogCloser closer;
@@ -96,17 +99,19 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private volatile @Nullable RecordServer recordServer;
     private Set<Long> preparedLogs = Set.of();
 
-    public BookieLogs(Config config, StoreSession store, Supplier<Table> tables) {
-        this(config, store, tables, LogResources.of(config).newAllocator());
+    /** @param appender the thread that appends. It also carries the entries to the bookies, which saves waking another */
+    public BookieLogs(Config config, StoreSession store, Supplier<Table> tables, EventLoop appender) {
+        this(config, store, tables, appender, LogResources.of(config).newAllocator());
     }
 
-    private BookieLogs(Config config, StoreSession store, Supplier<Table> tables, ByteBufAllocator allocator) {
+    private BookieLogs(
+            Config config, StoreSession store, Supplier<Table> tables, EventLoop appender, ByteBufAllocator allocator) {
         this(
                 config,
                 tables,
                 Scheduler.SYSTEM,
                 new ChainStore(store),
-                Bookies.forWriting(config.keys(), tables, LogResources.of(config), allocator),
+                new AddLinks(appender, config.keys(), tables, LogResources.of(config), allocator),
                 Bookies.forReading(config.keys(), tables, LogResources.of(config), allocator));
     }
 
@@ -116,7 +121,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
             Supplier<Table> tables,
             Scheduler scheduler,
             ChainStore chains,
-            Bookies writing,
+            AddSender writing,
             Bookies reading) {
         this.config = config;
         this.tables = tables;

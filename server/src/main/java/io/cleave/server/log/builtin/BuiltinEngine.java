@@ -20,6 +20,7 @@ import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.loss.LossFolder;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Samples;
+import io.cleave.server.net.Sockets;
 import io.cleave.server.peer.ClusterIdentity;
 import io.cleave.server.peer.Peers;
 import io.cleave.server.peer.TableFeed;
@@ -27,6 +28,7 @@ import io.cleave.server.store.StoreRecord;
 import io.cleave.server.store.StoreSession;
 import io.cleave.server.store.TableReader;
 import io.cleave.server.store.verify.OwnLedgers;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -96,16 +98,17 @@ public final class BuiltinEngine implements LogEngine {
     }
 
     @Override
-    public NodeLogs forNode(StoreSession store, Supplier<Table> tables) {
+    public NodeLogs forNode(StoreSession store, Supplier<Table> tables, EventLoop nodeThread) {
         BookieHost host = BookieHost.start(config, identity::clusterId);
         host.bookie().onNewLedger(identity.marks()::addLedger);
         disk.complete(host.bookie().store());
-        return new WithBookie(host, new BookieLogs(config, store, tables));
+        return new WithBookie(host, new BookieLogs(config, store, tables, nodeThread));
     }
 
     @Override
     public CoordinatorLogs forCoordinator(StoreSession store, Supplier<Table> tables) {
-        return new BookieLogs(config, store, tables);
+        // A coordinator writes no log, so that thread never starts.
+        return new BookieLogs(config, store, tables, Sockets.thread("log-write", true));
     }
 
     @Override

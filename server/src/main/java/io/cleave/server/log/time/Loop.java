@@ -1,19 +1,16 @@
 package io.cleave.server.log.time;
 
+import io.cleave.server.util.Timers;
 import io.netty.channel.EventLoop;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /** One thread that runs tasks in turn, and its clock. No task may block. */
-public interface Loop extends Executor {
-    void schedule(Runnable task, long delay, TimeUnit unit);
-
-    /** Never goes backwards, and means nothing to another process. */
-    long nanos();
-
+public interface Loop extends Executor, Timers {
     boolean isShuttingDown();
 
     static Loop on(EventLoop thread) {
+        Timers timers = Timers.on(thread);
         return new Loop() {
             @Override
             public void execute(Runnable task) {
@@ -21,13 +18,13 @@ public interface Loop extends Executor {
             }
 
             @Override
-            public void schedule(Runnable task, long delay, TimeUnit unit) {
-                thread.schedule(task, delay, unit);
+            public Scheduled schedule(Runnable task, long delay, TimeUnit unit) {
+                return timers.schedule(task, delay, unit);
             }
 
             @Override
             public long nanos() {
-                return System.nanoTime();
+                return timers.nanos();
             }
 
             @Override

@@ -63,6 +63,11 @@ record AuditedLogs(Logs real, LogAudit audit, Runnable onAppend, Host host) impl
             }
 
             @Override
+            public boolean canCheckOpen() {
+                return true;
+            }
+
+            @Override
             public void checkOpen() {
                 audit.askedIfOpen(logId);
                 writer.checkOpen();

@@ -203,7 +203,7 @@ final class RealLogs implements LogLayer {
                 tables,
                 process,
                 new ChainStore(zooKeeper.sessionOf(process), process),
-                newBookies(process, tables, true),
+                new SimulatedAdds(newBookies(process, tables, true), newBookies(process, tables, true)),
                 newBookies(process, tables, false));
     }
 

@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
 /** One life of a host, as the log's threads and clocks. A pause holds its tasks back, and a crash ends them. */
@@ -62,8 +63,14 @@ final class SimulatedProcess implements Loop, Scheduler {
     }
 
     @Override
-    public void schedule(Runnable task, long delay, TimeUnit unit) {
-        after(unit.toNanos(delay), task);
+    public Scheduled schedule(Runnable task, long delay, TimeUnit unit) {
+        AtomicBoolean cancelled = new AtomicBoolean();
+        after(unit.toNanos(delay), () -> {
+            if (!cancelled.get()) {
+                task.run();
+            }
+        });
+        return () -> cancelled.set(true);
     }
 
     @Override

@@ -159,7 +159,13 @@ public final class BookieHost implements LocalBookie, AutoCloseable {
             RecordCutter records = new RecordCutter(store, budget.checksumBytes());
             DistrustingBookie bookie = new DistrustingBookie(store, folder.space(), records);
             BookiePort server = new BookiePort(
-                    config.address(Setting.BOOKIE_PORT), bookie, hello, config.keys(), budget, allocator);
+                    config.address(Setting.BOOKIE_PORT),
+                    bookie,
+                    store.syncer(),
+                    hello,
+                    config.keys(),
+                    budget,
+                    allocator);
             return new BookieHost(folder, store, records, bookie, server);
         } catch (Exception e) {
             store.close();

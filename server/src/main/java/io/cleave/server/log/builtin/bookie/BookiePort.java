@@ -1,6 +1,7 @@
 package io.cleave.server.log.builtin.bookie;
 
 import io.cleave.core.ring.Address;
+import io.cleave.server.log.builtin.disk.Syncer;
 import io.cleave.server.log.builtin.wire.LogResources;
 import io.cleave.server.net.Handshake;
 import io.cleave.server.net.Hello;
@@ -25,7 +26,6 @@ import java.lang.reflect.Constructor;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.apache.bookkeeper.bookie.Bookie;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.processor.RequestProcessor;
 import org.apache.bookkeeper.proto.BookieProtoEncoding;
@@ -35,7 +35,8 @@ import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.util.ByteBufList;
 
 /**
- * The bookie's socket: a {@link Handshake}, and behind it BookKeeper's own decoders and request processor. BookKeeper's
+ * The bookie's socket: a {@link Handshake}, and behind it a {@link WriterConnection} or, for all other callers,
+ * BookKeeper's own decoders and request processor. BookKeeper's
  * listener has no place for a handshake, and buffers megabytes for a caller that it hasn't authenticated.
  */
 final class BookiePort implements AutoCloseable {
@@ -46,6 +47,8 @@ final class BookiePort implements AutoCloseable {
     private static final int MAX_READ_BYTES = 1 << 20;
 
     private final ServerConfiguration settings;
+    private final DistrustingBookie bookie;
+    private final Syncer syncer;
     private final Optional<Keys> keys;
     private final Supplier<Hello> hello;
     private final Constructor<BookieRequestHandler> requestHandlers;
@@ -57,12 +60,15 @@ final class BookiePort implements AutoCloseable {
     /** Listens at once. */
     BookiePort(
             Address local,
-            Bookie bookie,
+            DistrustingBookie bookie,
+            Syncer syncer,
             Supplier<Hello> hello,
             Optional<Keys> keys,
             LogResources budget,
             ByteBufAllocator allocator)
             throws Exception {
+        this.bookie = bookie;
+        this.syncer = syncer;
         this.keys = keys;
         this.hello = hello;
         keys.ifPresent(own -> own.prepare(Keys.Side.SERVING_MEMBERS));
@@ -104,6 +110,7 @@ final class BookiePort implements AutoCloseable {
     private void accept(Channel channel) throws ReflectiveOperationException {
         channel.pipeline()
                 .addLast(
+                        new WriterConnection(bookie, syncer),
                         new FlushConsolidationHandler(FLUSHES_GATHERED, true),
                         ByteBufList.ENCODER,
                         new LengthFieldBasedFrameDecoder(
@@ -116,7 +123,8 @@ final class BookiePort implements AutoCloseable {
 
     @Override
     public void close() {
-        connections.close().awaitUninterruptibly();
+        // The writers' connections can't close while the disk hangs.
+        connections.close().awaitUninterruptibly(2, TimeUnit.SECONDS);
         threads.shutdownGracefully(0, 10, TimeUnit.MILLISECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
         processor.close();
     }

@@ -17,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.proto.BookieProtocol;
-import org.apache.bookkeeper.proto.BookieRequestHandler;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 
 /**
@@ -181,10 +180,6 @@ public final class DistrustingBookie extends PlainBookie {
 
     private static void acknowledge(long ledgerId, long id, WriteCallback done, Object context) {
         done.writeComplete(BookieProtocol.EOK, ledgerId, id, null, context);
-        // The compact protocol holds its answers back until it is told to send them.
-        if (context instanceof BookieRequestHandler connection) {
-            connection.flushPendingResponse();
-        }
     }
 
     private void noteLedger(long ledgerId) {

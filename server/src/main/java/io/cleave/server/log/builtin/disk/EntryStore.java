@@ -61,6 +61,10 @@ public final class EntryStore implements Entries, AutoCloseable {
         return open(root, allocator, new Limits(queueBytes, EntryFiles.FULL_FILE_BYTES, SpareFiles::isQuarterFree));
     }
 
+    public Syncer syncer() {
+        return syncer;
+    }
+
     public boolean diskHangs() {
         return syncer.hangs();
     }
@@ -260,7 +264,6 @@ public final class EntryStore implements Entries, AutoCloseable {
             IndexRebuilder.run(index, folder);
             EntryStore store = new EntryStore(folder, index, allocator, limits);
             store.checker.findChangedFiles();
-            store.syncer.start();
             return store;
         } catch (IOException | RuntimeException e) {
             index.close();

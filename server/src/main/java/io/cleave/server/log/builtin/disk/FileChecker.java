@@ -37,7 +37,6 @@ final class FileChecker implements EntryFiles.Listener {
 
     private final Path folder;
     private final Index index;
-    private final Inventory inventory;
     private final EntryFiles files;
     private final FrameReader reader;
     private final NavigableSet<FileId> unchecked =
@@ -58,7 +57,6 @@ final class FileChecker implements EntryFiles.Listener {
     FileChecker(Path folder, Index index, EntryFiles files, FrameReader reader) {
         this.folder = folder;
         this.index = index;
-        this.inventory = index.inventory();
         this.files = files;
         this.reader = reader;
     }
@@ -70,7 +68,7 @@ final class FileChecker implements EntryFiles.Listener {
                 throw new StillCheckingException("the bookie is still checking " + file.in(folder));
             }
         }
-        long gap = inventory
+        long gap = index.inventory()
                 .firstGap(ledgerId, from)
                 .orElseThrow(() ->
                         new StillCheckingException("the bookie is still counting the entries of ledger " + ledgerId));
@@ -79,9 +77,9 @@ final class FileChecker implements EntryFiles.Listener {
 
     /** Damage seldom keeps to one entry, so the rest of the file is read too. */
     void damageFound(FileLocation place) throws IOException {
-        if (inventory.noteDamaged(place)) {
+        if (index.inventory().noteDamaged(place)) {
             unchecked.add(place.file());
-            inventory.noteUnchecked(place.file());
+            index.inventory().noteUnchecked(place.file());
         }
     }
 
@@ -101,7 +99,7 @@ final class FileChecker implements EntryFiles.Listener {
         if (hasLostItsStart(file)) {
             unchecked.add(file);
         } else if (seen.bytes() >= writtenBytes && !unchecked.contains(file)) {
-            inventory.noteChecked(file, seen);
+            index.inventory().noteChecked(file, seen);
             awaitingReadBack.add(file);
             if (awaitingReadBack.size() > MAX_AWAITING_READ_BACK) {
                 awaitingReadBack.pollFirst();
@@ -136,7 +134,7 @@ final class FileChecker implements EntryFiles.Listener {
 
     /** Whether the file is finished, and every entry in it is either readable or noted as damaged. */
     boolean isAsChecked(FileId file) throws IOException {
-        return inventory.checkedAs(file).equals(Optional.of(Fingerprint.orMissing(file.in(folder))));
+        return index.inventory().checkedAs(file).equals(Optional.of(Fingerprint.orMissing(file.in(folder))));
     }
 
     /** Newest first, since those hold what a failover needs. */
@@ -159,7 +157,7 @@ final class FileChecker implements EntryFiles.Listener {
                     // It may have expired meanwhile.
                     if (index.find(place.ledgerId(), place.id()).equals(Optional.of(place))) {
                         unchecked.add(place.file());
-                        inventory.noteUnchecked(place.file());
+                        index.inventory().noteUnchecked(place.file());
                     }
                 }
                 left -= place.end() - place.offset();
@@ -200,7 +198,7 @@ final class FileChecker implements EntryFiles.Listener {
             if (Thread.interrupted()) {
                 throw new InterruptedException();
             }
-        } while (inventory.firstGap(ledgerId, from).isEmpty());
+        } while (index.inventory().firstGap(ledgerId, from).isEmpty());
     }
 
     private void readThrough(FileId file) throws IOException, InterruptedException {
@@ -212,7 +210,7 @@ final class FileChecker implements EntryFiles.Listener {
         try (ReadAheadBuffer readAhead = reader.beginVisit()) {
             for (FileLocation place : places) {
                 if (place.end() > seen.bytes() || !reader.isReadable(readAhead, place)) {
-                    lost += inventory.noteDamaged(place) ? 1 : 0;
+                    lost += index.inventory().noteDamaged(place) ? 1 : 0;
                 } else if (place.end() - pacedUpTo >= BYTES_BETWEEN_SLEEPS) {
                     TimeUnit.NANOSECONDS.sleep(TimeUnit.SECONDS.toNanos(place.end() - pacedUpTo) / BYTES_PER_SECOND);
                     pacedUpTo = place.end();
@@ -220,26 +218,26 @@ final class FileChecker implements EntryFiles.Listener {
             }
         }
         if (finished) {
-            inventory.noteChecked(file, seen);
+            index.inventory().noteChecked(file, seen);
         }
         if (lost > 0) {
             LOG.warn("{} has lost {} of its {} entries, which will be repaired", file.in(folder), lost, places.size());
         }
         if (finished || lost > 0) {
-            inventory.beginFlush();
+            index.inventory().beginFlush();
         }
     }
 
     /** Reads each damaged entry again, since repair may have replaced it or an operator put its file back. */
     private OptionalLong firstStillDamaged(long ledgerId, long from) throws IOException {
         try (ReadAheadBuffer readAhead = reader.beginVisit()) {
-            OptionalLong id = inventory.firstDamaged(ledgerId, from);
-            for (; id.isPresent(); id = inventory.firstDamaged(ledgerId, id.getAsLong() + 1)) {
+            OptionalLong id = index.inventory().firstDamaged(ledgerId, from);
+            for (; id.isPresent(); id = index.inventory().firstDamaged(ledgerId, id.getAsLong() + 1)) {
                 Optional<FileLocation> place = index.find(ledgerId, id.getAsLong());
                 if (place.isPresent() && !reader.isReadable(readAhead, place.get())) {
                     break;
                 }
-                inventory.noteMended(ledgerId, id.getAsLong());
+                index.inventory().noteMended(ledgerId, id.getAsLong());
             }
             return id;
         }

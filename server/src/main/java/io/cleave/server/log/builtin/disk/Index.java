@@ -8,6 +8,7 @@ import static io.cleave.server.log.builtin.disk.IndexKeys.LEDGER_IN_FILE;
 import static io.cleave.server.log.builtin.disk.IndexKeys.MARK;
 import static io.cleave.server.log.builtin.disk.IndexKeys.RUN;
 
+import com.google.common.collect.Iterables;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -19,7 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
@@ -29,10 +32,16 @@ import org.rocksdb.WriteBatch;
 /**
  * Where each entry lies, and which ledgers each file has. It is told only of synced frames, in the order of the files,
  * by one thread. A crash takes its newest part away, and its {@link #mark} says from where to scan for that.
+ *
+ * <p>A write to RocksDB costs nearly as much CPU as a sync, so the newest places are gathered first. Whatever reads or
+ * removes places {@linkplain #settled settles} those beforehand, and so sees no difference.
  */
 final class Index implements AutoCloseable {
     /** About the most that a start has to scan. */
     private static final long BYTES_BETWEEN_MARKS = 64 << 20;
+
+    private static final int MAX_PLACES_GATHERED = 64;
+    private static final int MAX_BYTES_GATHERED = 4 << 20;
 
     /** Every sound frame before this is in the index. */
     record Mark(long fileNumber, long offset) {}
@@ -56,6 +65,9 @@ final class Index implements AutoCloseable {
     private final Inventory inventory;
     private final Map<Long, IdRange> idsInNewestFile = new HashMap<>();
     private final AtomicBoolean forgotUnsaved = new AtomicBoolean();
+    private final Queue<List<FileLocation>> gathered = new ConcurrentLinkedQueue<>();
+    private int placesGathered;
+    private long bytesGathered;
     private @Nullable FileLocation newest;
     private long bytesSinceMark;
 
@@ -86,7 +98,8 @@ final class Index implements AutoCloseable {
         }
     }
 
-    Inventory inventory() {
+    Inventory inventory() throws IOException {
+        settled();
         return inventory;
     }
 
@@ -102,24 +115,63 @@ final class Index implements AutoCloseable {
      * @param places one or more, all in one file
      */
     void add(List<FileLocation> places) throws IOException {
-        FileId file = places.get(0).file();
-        if (newest == null || !newest.file().equals(file)) {
-            rocks.write(batch -> batch.put(FILE.key(file.number(), file.salt()), new byte[0]));
-            idsInNewestFile.clear();
-            idsInNewestFile.putAll(idsIn(file));
-        }
-        rocks.write(batch -> {
-            for (FileLocation place : places) {
-                add(place, batch);
-            }
-        });
-        if (bytesSinceMark >= BYTES_BETWEEN_MARKS) {
-            moveMark();
+        gathered.add(places);
+        placesGathered += places.size();
+        bytesGathered += places.get(places.size() - 1).end() - places.get(0).offset();
+        if (placesGathered >= MAX_PLACES_GATHERED || bytesGathered >= MAX_BYTES_GATHERED) {
+            placesGathered = 0;
+            bytesGathered = 0;
+            settled();
         }
     }
 
-    /** For the thread that adds. */
-    void moveMark() throws IOException {
+    synchronized void moveMark() throws IOException {
+        settle();
+        writeMark();
+    }
+
+    /** With every place that was added before this call. */
+    private Rocks settled() throws IOException {
+        if (!gathered.isEmpty()) {
+            settle();
+        }
+        return rocks;
+    }
+
+    /** Places leave the queue only once they are written, so no reader can miss one, even if the write fails. */
+    private synchronized void settle() throws IOException {
+        while (!gathered.isEmpty()) {
+            FileId file = gathered.element().get(0).file();
+            List<List<FileLocation>> ofFile = gathered.stream()
+                    .takeWhile(places -> places.get(0).file().equals(file))
+                    .toList();
+            write(file, ofFile);
+            ofFile.forEach(written -> gathered.remove());
+        }
+        if (bytesSinceMark >= BYTES_BETWEEN_MARKS) {
+            writeMark();
+        }
+    }
+
+    private void write(FileId file, List<List<FileLocation>> syncs) throws IOException {
+        if (newest == null || !newest.file().equals(file)) {
+            rocks.write(batch -> batch.put(FILE.key(file.number(), file.salt()), new byte[0]));
+            idsInNewestFile.clear();
+            idsInNewestFile.putAll(settledIdsIn(file));
+        }
+        try {
+            rocks.write(batch -> {
+                for (FileLocation place : Iterables.concat(syncs)) {
+                    add(place, batch);
+                }
+            });
+        } catch (IOException e) {
+            newest = null;
+            throw e;
+        }
+    }
+
+    private void writeMark() throws IOException {
         FileLocation last = newest;
         if (last != null && bytesSinceMark > 0) {
             bytesSinceMark = 0;
@@ -130,20 +182,21 @@ final class Index implements AutoCloseable {
     }
 
     Optional<FileLocation> find(long ledgerId, long id) throws IOException {
-        return rocks.use(
-                db -> Optional.ofNullable(db.get(ENTRY.key(ledgerId, id))).map(value -> placeOf(ledgerId, id, value)));
+        return settled()
+                .use(db -> Optional.ofNullable(db.get(ENTRY.key(ledgerId, id)))
+                        .map(value -> placeOf(ledgerId, id, value)));
     }
 
     /** The ledger's entry with the highest id up to the given one. */
     Optional<FileLocation> findLast(long ledgerId, long highestId) throws IOException {
-        return rocks.iterate(keys -> {
+        return settled().iterate(keys -> {
             keys.seekForPrev(ENTRY.key(ledgerId, highestId));
             return ENTRY.isAt(keys, ledgerId) ? Optional.of(placeAt(keys)) : Optional.empty();
         });
     }
 
     Set<Long> ledgers() throws IOException {
-        return rocks.iterate(keys -> {
+        return settled().iterate(keys -> {
             Set<Long> ledgers = new HashSet<>();
             for (keys.seek(ENTRY.key(0, 0)); ENTRY.isAt(keys); keys.seek(ENTRY.afterAll(IndexKeys.first(keys)))) {
                 ledgers.add(IndexKeys.first(keys));
@@ -154,7 +207,7 @@ final class Index implements AutoCloseable {
 
     /** Oldest first, whether or not the disk still has them. */
     List<FileId> files() throws IOException {
-        return rocks.iterate(keys -> {
+        return settled().iterate(keys -> {
             List<FileId> files = new ArrayList<>();
             for (keys.seek(FILE.key(0, 0)); FILE.isAt(keys); keys.next()) {
                 files.add(new FileId(IndexKeys.first(keys), IndexKeys.second(keys)));
@@ -169,6 +222,11 @@ final class Index implements AutoCloseable {
 
     /** By ledger. A range may include ids that the file doesn't have. */
     Map<Long, IdRange> idsIn(FileId file) throws IOException {
+        settled();
+        return settledIdsIn(file);
+    }
+
+    private Map<Long, IdRange> settledIdsIn(FileId file) throws IOException {
         return rocks.iterate(keys -> {
             Map<Long, IdRange> ids = new HashMap<>();
             for (keys.seek(LEDGER_IN_FILE.key(file.number(), 0));
@@ -191,7 +249,7 @@ final class Index implements AutoCloseable {
     }
 
     void forgetLedger(long ledgerId) throws IOException {
-        inventory.remove(batch -> {
+        inventory().remove(batch -> {
             ENTRY.deleteAll(ledgerId, batch);
             RUN.deleteAll(ledgerId, batch);
             DAMAGED_ENTRY.deleteAll(ledgerId, batch);
@@ -200,7 +258,7 @@ final class Index implements AutoCloseable {
     }
 
     void forgetBelow(long ledgerId, long id) throws IOException {
-        inventory.remove(batch -> {
+        inventory().remove(batch -> {
             batch.deleteRange(ENTRY.key(ledgerId, 0), ENTRY.key(ledgerId, id));
             batch.deleteRange(DAMAGED_ENTRY.key(ledgerId, 0), DAMAGED_ENTRY.key(ledgerId, id));
             RUN.deleteAll(ledgerId, batch);
@@ -209,7 +267,7 @@ final class Index implements AutoCloseable {
     }
 
     void forgetFile(FileId file) throws IOException {
-        inventory.remove(batch -> {
+        inventory().remove(batch -> {
             LEDGER_IN_FILE.deleteAll(file.number(), batch);
             batch.delete(FILE.key(file.number(), file.salt()));
             batch.delete(CHECKED_FILE.key(file.number(), 0));

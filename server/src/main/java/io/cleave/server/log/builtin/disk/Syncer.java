@@ -1,9 +1,11 @@
 package io.cleave.server.log.builtin.disk;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.cleave.core.metrics.LatencyTotal;
+import io.cleave.server.net.Sockets;
+import io.cleave.server.process.FailStop;
 import io.cleave.server.util.HangDetector;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -17,10 +19,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The one thread that writes a bookie's disk. Whatever arrives during one sync shares the next. After any failure it
+ * The one thread that writes a bookie's disk. Between syncs it serves the writers' sockets. Whatever arrives during one sync shares the next. After any failure it
  * stops for good, since a sync that is tried again may report success for pages that the kernel has thrown away.
  */
-final class Syncer implements AutoCloseable {
+public final class Syncer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Syncer.class);
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final Duration TIMEOUT_AT_CLOSE = Duration.ofSeconds(30);
@@ -49,13 +51,15 @@ final class Syncer implements AutoCloseable {
     private final long maxQueuedBytes;
     private final LongSupplier nanos;
     private final HangDetector hangDetector = new HangDetector();
-    private final Thread thread = new Thread(this::run, "bookie-sync");
+    private final EventLoop thread = Sockets.thread("bookie-sync", true);
+    private final Runnable turn = FailStop.guarded(this::takeTurn);
 
     // Guarded by this.
     private final Queue<Queued> queue = new ArrayDeque<>();
     private long queuedBytes;
     private long accepted;
     private long stored;
+    private boolean turnDue;
     private volatile boolean running = true;
 
     Syncer(Sink sink, long maxQueuedBytes) {
@@ -66,11 +70,18 @@ final class Syncer implements AutoCloseable {
         this.nanos = nanos;
         this.sink = sink;
         this.maxQueuedBytes = maxQueuedBytes;
-        thread.setDaemon(true);
     }
 
-    void start() {
-        thread.start();
+    /** Whoever offers entries on this thread wakes nobody, and is called back on it. */
+    public EventLoop thread() {
+        return thread;
+    }
+
+    /** The {@link #thread} can't wait for room in the queue, so it calls this before each entry that it offers. */
+    public void makeRoom() {
+        while (running && isFull()) {
+            storeBatch();
+        }
     }
 
     /** A disk that hangs counts as failed, or its copies would go on counting as whole. That takes being asked every second or two. */
@@ -83,14 +94,17 @@ final class Syncer implements AutoCloseable {
     }
 
     synchronized boolean offer(ByteBuf entry, Runnable whenStored) throws InterruptedException {
-        if (!await(() -> queuedBytes < maxQueuedBytes) || !running) {
+        if (!(thread.inEventLoop() || await(() -> !isFull())) || !running) {
             return false;
         }
         Queued queued = new Queued(entry.retain(), whenStored);
         queue.add(queued);
         queuedBytes += queued.charge();
         accepted++;
-        notifyAll();
+        if (!turnDue) {
+            turnDue = true;
+            thread.execute(turn);
+        }
         return true;
     }
 
@@ -106,23 +120,53 @@ final class Syncer implements AutoCloseable {
     @Override
     public void close() throws IOException {
         stop();
-        Uninterruptibles.joinUninterruptibly(thread, TIMEOUT_AT_CLOSE);
-        if (thread.isAlive()) {
+        if (!thread.isShuttingDown()) {
+            thread.execute(() -> {
+                while (hasQueued()) {
+                    storeBatch();
+                }
+            });
+        }
+        if (!thread.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly(TIMEOUT_AT_CLOSE.toMillis())) {
             throw new IOException("the bookie's disk doesn't answer");
         }
     }
 
-    private void run() {
+    private void takeTurn() {
+        storeBatch();
+        synchronized (this) {
+            turnDue = running && hasQueued();
+            if (turnDue) {
+                // Unlike a plain task, this lets the sockets be served first.
+                thread.schedule(turn, 0, TimeUnit.NANOSECONDS);
+            }
+        }
+    }
+
+    private void storeBatch() {
+        List<Queued> batch = take();
+        boolean sound = false;
         try {
-            for (List<Queued> batch = take(); !batch.isEmpty(); batch = take()) {
+            if (!batch.isEmpty()) {
                 store(batch);
             }
-        } catch (IOException | InterruptedException | RuntimeException e) {
+            sound = true;
+        } catch (IOException | RuntimeException e) {
             LOG.error("the bookie can't write its disk, and stops", e);
         } finally {
-            stop();
-            dropQueued();
+            if (!sound) {
+                stop();
+                dropQueued();
+            }
         }
+    }
+
+    private synchronized boolean isFull() {
+        return queuedBytes >= maxQueuedBytes;
+    }
+
+    private synchronized boolean hasQueued() {
+        return !queue.isEmpty();
     }
 
     private void store(List<Queued> batch) throws IOException {
@@ -145,11 +189,7 @@ final class Syncer implements AutoCloseable {
         }
     }
 
-    /** Empty once it has been stopped and nothing is left. */
-    private synchronized List<Queued> take() throws InterruptedException {
-        while (running && queue.isEmpty()) {
-            wait();
-        }
+    private synchronized List<Queued> take() {
         List<Queued> batch = new ArrayList<>();
         while (!queue.isEmpty() && batch.size() < MAX_ENTRIES_AT_ONCE) {
             batch.add(queue.remove());

@@ -55,29 +55,16 @@ public final class Bookies implements AutoCloseable {
     private final BookieClient client;
     private final Map<Address, BookieId> ids = new ConcurrentHashMap<>();
 
-    /** For {@link #add} alone. The compact protocol is cheaper, but can't say "unknown" or tell two reads apart. */
-    public static Bookies forWriting(
-            Optional<Keys> keys, Supplier<Table> tables, LogResources budget, ByteBufAllocator allocator) {
-        return new Bookies("log-write", true, keys, tables, budget, allocator);
-    }
-
     /** For reads, recovery and repair, which then never queue in front of an append. */
     public static Bookies forReading(
             Optional<Keys> keys, Supplier<Table> tables, LogResources budget, ByteBufAllocator allocator) {
-        return new Bookies("log-read", false, keys, tables, budget, allocator);
+        return new Bookies(keys, tables, budget, allocator);
     }
 
-    private Bookies(
-            String name,
-            boolean compact,
-            Optional<Keys> keys,
-            Supplier<Table> tables,
-            LogResources budget,
-            ByteBufAllocator allocator) {
+    private Bookies(Optional<Keys> keys, Supplier<Table> tables, LogResources budget, ByteBufAllocator allocator) {
         this.tables = tables;
         this.allocator = allocator;
         ClientConfiguration settings = new ClientConfiguration();
-        settings.setUseV2WireProtocol(compact);
         settings.setNumIOThreads(1);
 
         settings.setClientConnectTimeoutMillis(1_000);
@@ -89,7 +76,8 @@ public final class Bookies implements AutoCloseable {
         // Requests that timed out stay queued for a paused bookie. Above this mark, new ones fail at once.
         settings.setClientWriteBufferHighWaterMark(2 * budget.windowBytes() + EntryIds.MAX_ENTRY_BYTES);
         settings.setClientWriteBufferLowWaterMark(budget.windowBytes());
-        EventLoopGroup group = EventLoopUtil.getClientEventLoopGroup(settings, new DefaultThreadFactory(name, true));
+        EventLoopGroup group =
+                EventLoopUtil.getClientEventLoopGroup(settings, new DefaultThreadFactory("log-read", true));
         stopLoop = () -> group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
         EventLoop thread = group.next();
         loop = Loop.on(thread);
@@ -131,11 +119,6 @@ public final class Bookies implements AutoCloseable {
         return allocator;
     }
 
-    /** Sends a request from {@link Envelope#compactRequests}, and reports BookKeeper's result code. */
-    public void add(int node, long ledgerId, long entry, ReferenceCounted request, IntConsumer result) {
-        add(node, ledgerId, entry, request, BookieProtocol.FLAG_NONE, result);
-    }
-
     /**
      * Stores an entry of a ledger that may be fenced, and says whether that worked.
      *
@@ -166,7 +149,8 @@ public final class Bookies implements AutoCloseable {
         stopLoop.run();
     }
 
-    private void add(int node, long ledgerId, long id, ReferenceCounted entry, int flags, IntConsumer result) {
+    /** Reports BookKeeper's result code. */
+    public void add(int node, long ledgerId, long id, ReferenceCounted entry, int flags, IntConsumer result) {
         // Posted, because BookKeeper reports some failures from inside this call.
         client.addEntry(
                 idOf(bookieOf(node)),

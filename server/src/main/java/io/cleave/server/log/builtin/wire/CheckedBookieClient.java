@@ -26,7 +26,7 @@ import org.apache.bookkeeper.tls.SecurityException;
 import org.apache.bookkeeper.tls.SecurityHandlerFactory;
 import org.jspecify.annotations.Nullable;
 
-/** BookKeeper's client, with a {@link Handshake} in front of every connection that it makes, in either protocol. */
+/** BookKeeper's client, with a {@link Handshake} in front of every connection that it makes. */
 final class CheckedBookieClient extends BookieClientImpl {
     private final ClientConfiguration settings;
     private final EventLoopGroup group;
@@ -96,9 +96,8 @@ final class CheckedBookieClient extends BookieClientImpl {
     public PerChannelBookieClient create(
             BookieId bookie, PerChannelBookieClientPool pool, SecurityHandlerFactory noTls, boolean forceV3)
             throws SecurityException {
-        ClientConfiguration own = forceV3 ? new ClientConfiguration(settings).setUseV2WireProtocol(false) : settings;
         return new PerChannelBookieClient(
-                own,
+                settings,
                 answers,
                 group,
                 allocator,

@@ -5,12 +5,13 @@ import io.cleave.core.log.Logs;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Table;
-import io.cleave.server.log.builtin.wire.Bookies;
+import io.cleave.server.log.builtin.wire.AddSender;
 import io.cleave.server.log.builtin.wire.EntryIds;
 import io.cleave.server.log.builtin.wire.LogResources;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.util.Alarm;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -46,17 +47,17 @@ public final class LogWriter implements Logs.Writer {
     private final RollPolicy policy;
     private final Supplier<Table> tables;
     private final ChainStore chains;
-    private final Bookies bookies;
+    private final AddSender bookies;
     private final LogResources budget;
     private final Tail tail;
     private final ChainRequests requests;
     private final LatencySampler sampler;
+    private final Alarm nextTick;
     private @Nullable LedgerWriter current;
     private @Nullable Table tickedWith;
     private @Nullable Chain tickedChain;
     private long tickedAt;
     private long tickDueAt;
-    private long tickTurn;
     private boolean dozing;
     private boolean rolling;
     private boolean stopped;
@@ -74,7 +75,7 @@ public final class LogWriter implements Logs.Writer {
             RollPolicy policy,
             Supplier<Table> tables,
             ChainStore chains,
-            Bookies bookies,
+            AddSender bookies,
             LogResources budget,
             LatencyTotal latency) {
         sampler = new LatencySampler(latency);
@@ -86,6 +87,7 @@ public final class LogWriter implements Logs.Writer {
         this.bookies = bookies;
         this.budget = budget;
         this.tail = new Tail(budget.tailBytes());
+        nextTick = new Alarm(bookies.loop(), this::tick);
         requests = new ChainRequests(logId, chains, policy, listener, bookies.loop());
     }
 
@@ -123,6 +125,11 @@ public final class LogWriter implements Logs.Writer {
     @Override
     public void checkpointed(long entry) {
         replayFrom = entry;
+    }
+
+    @Override
+    public boolean canCheckOpen() {
+        return true;
     }
 
     @Override
@@ -242,17 +249,8 @@ public final class LogWriter implements Logs.Writer {
 
     /** In place of any tick that is due. */
     private void tickIn(long nanos) {
-        long turn = ++tickTurn;
         tickDueAt = bookies.loop().nanos() + nanos;
-        bookies.loop()
-                .schedule(
-                        () -> {
-                            if (turn == tickTurn) {
-                                tick();
-                            }
-                        },
-                        nanos,
-                        TimeUnit.NANOSECONDS);
+        nextTick.set(tickDueAt);
     }
 
     private void wakeIn(long nanos) {
@@ -284,6 +282,9 @@ public final class LogWriter implements Logs.Writer {
 
     private void join(RollPolicy.Roll roll) {
         rolling = true;
+        if (current != null) {
+            current.prepareToEnd();
+        }
         LOG.info(
                 "log {} moves to ledger {} on nodes {}: {}",
                 Incarnation.ofLog(logId),

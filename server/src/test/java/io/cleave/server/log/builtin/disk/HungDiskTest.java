@@ -26,7 +26,6 @@ class HungDiskTest {
 
     @BeforeEach
     void beginWriting() throws InterruptedException {
-        syncer.start();
         write();
     }
 

@@ -41,7 +41,7 @@ class OutOfIdsTest {
                             policy,
                             cluster.members::table,
                             cluster.chains,
-                            cluster.newBookies(),
+                            cluster.newAddLinks(),
                             LogResources.of(new Config(Map.of("small", "true"))),
                             new LatencyTotal())
                     .start();
