@@ -1,0 +1,101 @@
+package io.cleave.lab.cost;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.client.CleaveClient;
+import io.cleave.lab.cluster.ClusterSpec;
+import io.cleave.lab.cluster.LocalCluster;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Counts what the servers spend on an append, so that no feature adds to it unnoticed. A writer that awaits each answer makes
+ * one request and one entry for each append, however busy the machine is. {@code journal/append-path.md} explains the counts.
+ */
+@Timeout(240)
+class AppendCostIT {
+    private static final int LONE_APPENDS = 500;
+    private static final int TOPICS = 1000;
+    private static final int ROUNDS = 10;
+    private static final byte[] VALUE = new byte[100];
+
+    @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+    static Path folder;
+
+    private static LocalCluster cluster;
+    private static CleaveClient client;
+
+    @BeforeAll
+    static void start() {
+        cluster = LocalCluster.start(
+                folder.resolve("cluster"), ClusterSpec.ofNodes(3).withStoreMembers(1));
+        client = CleaveClient.connect(cluster.bootstrapServers());
+        appendToAllTopics();
+        appendOneAtATime();
+    }
+
+    @AfterAll
+    static void stop() {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void anEntryWakesFewThreadsAndAllocatesLittle() throws Exception {
+        PathThreads before = PathThreads.of(cluster);
+        appendOneAtATime();
+        PathThreads after = PathThreads.of(cluster);
+
+        check("wake-ups", after.sleepsAwayFromTheDisk() - before.sleepsAwayFromTheDisk(), LONE_APPENDS, 7.5);
+        check("bytes", after.allocatedBytes() - before.allocatedBytes(), LONE_APPENDS, 24_000);
+    }
+
+    @Test
+    void anEntryTakesFewSystemCallsButAtLeastTwoSyncs() throws Exception {
+        Map<String, Integer> calls =
+                PathThreads.of(cluster).callsDuring(AppendCostIT::appendOneAtATime, folder.resolve("calls"));
+
+        assertThat(calls.get("fdatasync")).isGreaterThanOrEqualTo(2 * LONE_APPENDS);
+        check("calls " + calls, calls.values().stream().mapToInt(each -> each).sum(), LONE_APPENDS, 54);
+    }
+
+    @Test
+    void anAppendAmongManyAllocatesLittle() throws Exception {
+        PathThreads before = PathThreads.of(cluster);
+        appendToAllTopics();
+        PathThreads after = PathThreads.of(cluster);
+
+        check("bytes", after.allocatedBytes() - before.allocatedBytes(), ROUNDS * TOPICS, 3600);
+    }
+
+    private static void check(String what, long total, int appends, double most) {
+        System.out.printf("%.1f %s for each append%n", (double) total / appends, what);
+        assertThat((double) total / appends)
+                .as(what + " for each append")
+                .isPositive()
+                .isLessThanOrEqualTo(most);
+    }
+
+    private static void appendOneAtATime() {
+        for (int append = 0; append < LONE_APPENDS; append++) {
+            client.append("topic-0", VALUE).join();
+        }
+    }
+
+    private static void appendToAllTopics() {
+        for (int round = 0; round < ROUNDS; round++) {
+            IntStream.range(0, TOPICS)
+                    .mapToObj(topic -> client.append("topic-" + topic, VALUE))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        }
+    }
+}
