@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** The half of the policy that decides whether a split would help, and how to cut. */
 final class AutoSplitPlanner {
@@ -38,6 +39,18 @@ final class AutoSplitPlanner {
     private final ConditionTimers streaks = new ConditionTimers();
     private final Map<Long, LoadTrend> trends = new HashMap<>();
 
+    private final Map<Long, LastReports> reports = new HashMap<>();
+
+    private record LastReports(PartitionLoad earlier, PartitionLoad newest) {
+        LastReports with(LastReports next) {
+            return next.newest.equals(newest) ? this : new LastReports(newest, next.newest);
+        }
+
+        boolean agreeOnBusiest() {
+            return earlier.busiest().name().equals(newest.busiest().name());
+        }
+    }
+
     AutoSplitPlanner(FailureDetector failureDetector, PartitionLoads loads) {
         this.failureDetector = failureDetector;
         this.loads = loads;
@@ -50,6 +63,7 @@ final class AutoSplitPlanner {
         streaks.follow(index);
         trends.keySet().removeIf(id -> index.partition(id) == null);
         table.partitions().forEach(each -> trendOf(each).add(heatOf(each), passedMs));
+        reports.keySet().removeIf(id -> index.partition(id) == null || !isHot(index.existing(id), policy));
         // One low reading doesn't excuse a partition, but one that is hot only half the time gets nowhere.
         table.partitions()
                 .forEach(each -> streaks.add(each, isHot(each, policy) ? passedMs : -2 * passedMs, policy.windowMs()));
@@ -57,6 +71,8 @@ final class AutoSplitPlanner {
                 .filter(each -> isHot(each, policy))
                 .sorted(Comparator.comparingDouble(this::heatOf).reversed())
                 .toList();
+        hot.forEach(
+                each -> reports.merge(each.id(), new LastReports(loads.of(each), loads.of(each)), LastReports::with));
         if (hot.isEmpty()) {
             Partition busiest = loads.busiest(table);
             return List.of(PolicyVerdict.nothing(
@@ -118,6 +134,10 @@ final class AutoSplitPlanner {
                 : heat + " after a sharp rise";
         if (ofOneTopic > heatOf(partition) / 2 && !load.busiest().isGroup()) {
             String topic = load.busiest().name();
+            if (!Objects.requireNonNull(reports.get(partition.id())).agreeOnBusiest()) {
+                return PolicyVerdict.nothing(
+                        heat + ", mostly from topic " + topic + ", which may have had one large request");
+            }
             return divide(partition, new Cut.Isolating(topic), lasting + ", so topic " + topic + " is isolated");
         }
         int ways = (int) Math.min(wanted, withRoom + 1);
