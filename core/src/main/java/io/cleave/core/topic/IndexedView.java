@@ -1,5 +1,6 @@
 package io.cleave.core.topic;
 
+import io.cleave.core.Futures;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.log.Expired;
@@ -119,7 +120,7 @@ record IndexedView(
         if (needed.get(0).level() == 0) {
             return CompletableFuture.completedFuture(placesOf(needed, neededLimit));
         }
-        return all(needed, pointer -> childrenOf(logs, pointer)).thenCompose(nodes -> {
+        return Futures.all(needed, pointer -> childrenOf(logs, pointer)).thenCompose(nodes -> {
             List<Pointer> children = new ArrayList<>(IndexEdge.FANOUT * nodes.size());
             nodes.forEach(children::addAll);
             return descend(logs, children, neededLimit, sought);
@@ -165,10 +166,4 @@ record IndexedView(
         }
     }
 
-    private static <T> CompletableFuture<List<T>> all(
-            List<Pointer> pointers, Function<Pointer, CompletableFuture<T>> read) {
-        List<CompletableFuture<T>> reads = pointers.stream().map(read).toList();
-        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-                .thenApply(done -> reads.stream().map(CompletableFuture::join).toList());
-    }
 }

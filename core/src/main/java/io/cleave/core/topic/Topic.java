@@ -292,7 +292,7 @@ public final class Topic implements RingItem {
         }
         long maxBytes = settings.retentionBytes();
         if (mayHaveRecords() && maxBytes != TopicSettings.UNLIMITED) {
-            changed |= counters().sizes.count(end, bytesAppended, maxBytes);
+            changed |= countSize();
             long start = counters().sizes.expire(bytesAppended, maxBytes);
             // Less may be left of what was appended after a compacted offset.
             changed |= (archive == null || start >= archive.cleaned().thinnedTo()) && deleteBefore(start);
@@ -300,7 +300,13 @@ public final class Topic implements RingItem {
         return changed;
     }
 
-    /** Expiry applies the cluster's retention to a topic that isn't kept. */
+    /** For {@code retention.bytes}. Says whether it has noted the size. A note that isn't stored only keeps more. */
+public boolean countSize() {
+long maxBytes = settings.retentionBytes();
+return maxBytes != TopicSettings.UNLIMITED && counters().sizes.count(end, bytesAppended, maxBytes);
+}
+
+/** Expiry applies the cluster's retention to a topic that isn't kept. */
     private long retentionMs(long defaultMs) {
         return settings.retentionMs(archive == null ? TopicSettings.UNLIMITED : defaultMs);
     }

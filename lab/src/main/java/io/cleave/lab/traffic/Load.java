@@ -26,6 +26,7 @@ public final class Load implements AutoCloseable {
     private final Workload.Traffic traffic;
     private final Endpoints endpoints;
     private final TopicPlan plan;
+private final int compactedTopics;
     private final HistoryWriter history;
     private final HistoryRecorder recorder;
     private final Writers writers;
@@ -40,10 +41,11 @@ public final class Load implements AutoCloseable {
         this.traffic = workload.traffic();
         this.endpoints = endpoints;
         this.plan = plan;
+compactedTopics = workload.topics().compacted();
         history = new HistoryWriter(folder, expectedAppends(traffic, plan) / share.count());
         plan.own(0, plan.total()).mapToObj(plan::entryOf).forEach(history::add);
         recorder = new HistoryRecorder(history, plan, new Payloads(workload.seed()), shortage);
-        writers = new Writers(traffic, share, endpoints, history, recorder);
+        writers = new Writers(traffic, compactedTopics, share, endpoints, history, recorder);
         readers = new Readers(workload, plan, endpoints, history, recorder);
         int here = (int) Math.max(
                 1, Math.min(MAX_LANES, Math.ceil(traffic.peakRate() / share.count() / APPENDS_PER_LANE_SECOND)));
@@ -89,7 +91,8 @@ public final class Load implements AutoCloseable {
     /** Writes every topic's history, and returns once that is answered. */
     public void preload() throws InterruptedException {
         if (history.life() == 0) {
-            inEachLane(Lane::preload);
+            CompactedTopics.create(endpoints, plan.own(0, compactedTopics).mapToObj(plan::nameOf).toList());
+inEachLane(Lane::preload);
             if (!awaitAnswers()) {
                 throw new IllegalStateException(
                         "the cluster stopped answering while the topics were preloaded, after %d appends"

@@ -1,5 +1,7 @@
 package io.cleave.lab.traffic;
 
+import io.cleave.client.NewRecord;
+import java.nio.charset.StandardCharsets;
 import io.cleave.client.AppendException;
 import io.cleave.client.CleaveClient;
 import io.cleave.client.ClientOptions;
@@ -34,6 +36,7 @@ final class Writers implements AutoCloseable {
 
     private final HistoryWriter history;
     private final ClientThreads threads;
+private final int compactedTopics;
     private final List<CleaveClient> clients = new ArrayList<>();
     private final List<StockProducer> stock = new ArrayList<>();
     private final LongAdder sent = new LongAdder();
@@ -41,12 +44,12 @@ final class Writers implements AutoCloseable {
     private volatile boolean closed;
 
     Writers(
-            Workload.Traffic traffic,
-            Share share,
+            Workload.Traffic traffic, int compactedTopics, Share share,
             Endpoints endpoints,
             HistoryWriter history,
             HistoryRecorder recorder) {
         this.history = history;
+this.compactedTopics = compactedTopics;
         int fairShare = (traffic.producers() + share.count() - 1 - share.index()) / share.count();
         int count = Math.max(fairShare, Math.min(traffic.writersPerTopic(), traffic.producers()));
         int wanted = 1 + (int) (traffic.peakRate() / share.count() / APPENDS_PER_THREAD_SECOND);
@@ -93,14 +96,21 @@ final class Writers implements AutoCloseable {
             return true;
         }
         Optional<CompletableFuture<Long>> taken = stock.isEmpty()
-                ? clients.get(writer).tryAppend(name, payload)
+                ? tryOwn(clients.get(writer), topic, name, number, payload)
                 : tryStock(writer, topic, name, number, payload);
         taken.ifPresent(answer -> answer.whenComplete(
                 (offset, failure) -> note(topic, number, fateOf(failure), failure == null ? offset : -1)));
         return taken.isPresent();
     }
 
-    /** A stock producer tells nothing of its attempts, so they are noted as one. */
+    /** No key is used twice, so compaction must leave every record, and has the most to copy. */
+private Optional<CompletableFuture<Long>> tryOwn(CleaveClient client, int topic, String name, long number, byte[] payload) {
+return topic < compactedTopics
+? client.tryAppend(name, NewRecord.of(payload).withKey(Long.toString(number).getBytes(StandardCharsets.UTF_8)))
+: client.tryAppend(name, payload);
+}
+
+/** A stock producer tells nothing of its attempts, so they are noted as one. */
     private Optional<CompletableFuture<Long>> tryStock(
             int writer, int topic, String name, long number, byte[] payload) {
         long sentAt = LabClock.now();

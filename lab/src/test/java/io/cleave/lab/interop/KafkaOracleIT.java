@@ -15,7 +15,7 @@ class KafkaOracleIT {
     void cleaveAnswersAsKafkaDoesAlsoAfterSplitsAndKills(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
             throws Exception {
         List<Script> scripts = new ArrayList<>(
-                List.of(new GroupScript(), new TopicScript(), new DescribeTopicsScript(), new DescribeGroupsScript()));
+                List.of(new GroupScript(), new TopicScript(), new DescribeTopicsScript(), new DescribeGroupsScript(), new CompactionScript()));
         scripts.addAll(List.of(ToolScript.values()));
 
         Oracle.compare(folder, scripts);

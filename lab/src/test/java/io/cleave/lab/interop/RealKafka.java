@@ -28,6 +28,7 @@ final class RealKafka implements AutoCloseable {
             offsets.topic.num.partitions=1
             broker.session.timeout.ms=600000
             log.cleaner.dedupe.buffer.size=2097152
+            log.cleaner.backoff.ms=500
             %s
             """;
 

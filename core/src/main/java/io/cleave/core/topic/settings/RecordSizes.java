@@ -10,7 +10,7 @@ public final class RecordSizes {
     /** A partition keeps about one such share of its limit more than it must. */
     private static final int SHARES_OF_LIMIT = 8;
 
-    /** It is reached only after the limit has been raised, or in a compacted topic. */
+    /** It is reached when the limit has been raised, or when much is appended between two looks at the topic. */
     private static final int MAX_MARKS = 2 * SHARES_OF_LIMIT;
 
     private static final int BASE_HEAP_BYTES = 64;
