@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.LongFunction;
 
 /** Finds a topic's batches by walking down from a copy of its index's right edge. */
@@ -165,5 +164,4 @@ record IndexedView(
             throw new MalformedException("a topic's index points at a record that isn't the one it names");
         }
     }
-
 }

@@ -301,12 +301,12 @@ public final class Topic implements RingItem {
     }
 
     /** For {@code retention.bytes}. Says whether it has noted the size. A note that isn't stored only keeps more. */
-public boolean countSize() {
-long maxBytes = settings.retentionBytes();
-return maxBytes != TopicSettings.UNLIMITED && counters().sizes.count(end, bytesAppended, maxBytes);
-}
+    public boolean countSize() {
+        long maxBytes = settings.retentionBytes();
+        return maxBytes != TopicSettings.UNLIMITED && counters().sizes.count(end, bytesAppended, maxBytes);
+    }
 
-/** Expiry applies the cluster's retention to a topic that isn't kept. */
+    /** Expiry applies the cluster's retention to a topic that isn't kept. */
     private long retentionMs(long defaultMs) {
         return settings.retentionMs(archive == null ? TopicSettings.UNLIMITED : defaultMs);
     }

@@ -1,6 +1,5 @@
 package io.cleave.lab.run;
 
-import io.cleave.server.admin.api.RetentionOrder;
 import io.cleave.core.table.Table;
 import io.cleave.lab.check.Checker;
 import io.cleave.lab.cluster.CoreAssignment;
@@ -12,6 +11,7 @@ import io.cleave.lab.report.Report;
 import io.cleave.lab.traffic.Load;
 import io.cleave.lab.traffic.Share;
 import io.cleave.lab.workload.Workload;
+import io.cleave.server.admin.api.RetentionOrder;
 import java.nio.file.Path;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -39,9 +39,12 @@ public final class LabRun {
     /** Runs the workload and reads everything back. The cluster isn't needed after that. */
     public RunRecord record() throws InterruptedException {
         Table table = stage.dealtTable();
-if (!workload.topics().reclaimAfter().isZero()) {
-stage.cluster().admin().setRetention(new RetentionOrder(null, null, workload.topics().reclaimAfter().toMillis(), true, false));
-}
+        if (!workload.topics().reclaimAfter().isZero()) {
+            stage.cluster()
+                    .admin()
+                    .setRetention(new RetentionOrder(
+                            null, null, workload.topics().reclaimAfter().toMillis(), true, false));
+        }
         Operator operator = new Operator(stage.cluster().admin(), stage.history(), Load.hotPartitions(workload, table));
         try (Load load = Load.connect(
                 workload,

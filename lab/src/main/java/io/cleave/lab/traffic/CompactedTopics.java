@@ -20,8 +20,11 @@ final class CompactedTopics {
         try (Admin admin = Admin.create(endpoints.stockSettings(endpoints.nodes()))) {
             for (int first = 0; first < names.size(); first += TOPICS_PER_REQUEST) {
                 admin.createTopics(names.subList(first, Math.min(names.size(), first + TOPICS_PER_REQUEST)).stream()
-                        .map(name -> new NewTopic(name, 1, (short) 3).configs(Map.of("cleanup.policy", "compact")))
-                        .toList()).all().get();
+                                .map(name ->
+                                        new NewTopic(name, 1, (short) 3).configs(Map.of("cleanup.policy", "compact")))
+                                .toList())
+                        .all()
+                        .get();
             }
         } catch (ExecutionException e) {
             throw new IllegalStateException("the compacted topics couldn't be created", e);

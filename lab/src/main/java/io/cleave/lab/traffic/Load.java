@@ -26,7 +26,7 @@ public final class Load implements AutoCloseable {
     private final Workload.Traffic traffic;
     private final Endpoints endpoints;
     private final TopicPlan plan;
-private final int compactedTopics;
+    private final int compactedTopics;
     private final HistoryWriter history;
     private final HistoryRecorder recorder;
     private final Writers writers;
@@ -41,7 +41,7 @@ private final int compactedTopics;
         this.traffic = workload.traffic();
         this.endpoints = endpoints;
         this.plan = plan;
-compactedTopics = workload.topics().compacted();
+        compactedTopics = workload.topics().compacted();
         history = new HistoryWriter(folder, expectedAppends(traffic, plan) / share.count());
         plan.own(0, plan.total()).mapToObj(plan::entryOf).forEach(history::add);
         recorder = new HistoryRecorder(history, plan, new Payloads(workload.seed()), shortage);
@@ -91,8 +91,10 @@ compactedTopics = workload.topics().compacted();
     /** Writes every topic's history, and returns once that is answered. */
     public void preload() throws InterruptedException {
         if (history.life() == 0) {
-            CompactedTopics.create(endpoints, plan.own(0, compactedTopics).mapToObj(plan::nameOf).toList());
-inEachLane(Lane::preload);
+            CompactedTopics.create(
+                    endpoints,
+                    plan.own(0, compactedTopics).mapToObj(plan::nameOf).toList());
+            inEachLane(Lane::preload);
             if (!awaitAnswers()) {
                 throw new IllegalStateException(
                         "the cluster stopped answering while the topics were preloaded, after %d appends"

@@ -1,17 +1,17 @@
 package io.cleave.lab.traffic;
 
-import io.cleave.client.NewRecord;
-import java.nio.charset.StandardCharsets;
 import io.cleave.client.AppendException;
 import io.cleave.client.CleaveClient;
 import io.cleave.client.ClientOptions;
 import io.cleave.client.ClientThreads;
+import io.cleave.client.NewRecord;
 import io.cleave.lab.cluster.Endpoints;
 import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.Entry.Fate;
 import io.cleave.lab.history.HistoryWriter;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.workload.Workload;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +36,7 @@ final class Writers implements AutoCloseable {
 
     private final HistoryWriter history;
     private final ClientThreads threads;
-private final int compactedTopics;
+    private final int compactedTopics;
     private final List<CleaveClient> clients = new ArrayList<>();
     private final List<StockProducer> stock = new ArrayList<>();
     private final LongAdder sent = new LongAdder();
@@ -44,12 +44,14 @@ private final int compactedTopics;
     private volatile boolean closed;
 
     Writers(
-            Workload.Traffic traffic, int compactedTopics, Share share,
+            Workload.Traffic traffic,
+            int compactedTopics,
+            Share share,
             Endpoints endpoints,
             HistoryWriter history,
             HistoryRecorder recorder) {
         this.history = history;
-this.compactedTopics = compactedTopics;
+        this.compactedTopics = compactedTopics;
         int fairShare = (traffic.producers() + share.count() - 1 - share.index()) / share.count();
         int count = Math.max(fairShare, Math.min(traffic.writersPerTopic(), traffic.producers()));
         int wanted = 1 + (int) (traffic.peakRate() / share.count() / APPENDS_PER_THREAD_SECOND);
@@ -104,13 +106,16 @@ this.compactedTopics = compactedTopics;
     }
 
     /** No key is used twice, so compaction must leave every record, and has the most to copy. */
-private Optional<CompletableFuture<Long>> tryOwn(CleaveClient client, int topic, String name, long number, byte[] payload) {
-return topic < compactedTopics
-? client.tryAppend(name, NewRecord.of(payload).withKey(Long.toString(number).getBytes(StandardCharsets.UTF_8)))
-: client.tryAppend(name, payload);
-}
+    private Optional<CompletableFuture<Long>> tryOwn(
+            CleaveClient client, int topic, String name, long number, byte[] payload) {
+        return topic < compactedTopics
+                ? client.tryAppend(
+                        name,
+                        NewRecord.of(payload).withKey(Long.toString(number).getBytes(StandardCharsets.UTF_8)))
+                : client.tryAppend(name, payload);
+    }
 
-/** A stock producer tells nothing of its attempts, so they are noted as one. */
+    /** A stock producer tells nothing of its attempts, so they are noted as one. */
     private Optional<CompletableFuture<Long>> tryStock(
             int writer, int topic, String name, long number, byte[] payload) {
         long sentAt = LabClock.now();

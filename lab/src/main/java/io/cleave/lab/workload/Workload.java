@@ -50,9 +50,9 @@ public record Workload(
      * @param count in all, the hot partitions' included
      * @param name a pattern with <code>{n}</code> or <code>{hex}</code>
      * @param compacted how many of the first are compacted. The hot partitions' come first
- * @param reclaimAfter the cluster's reclaim age, or zero to leave that alone
- */
-public record Topics(int count, String name, int history, List<Hot> hot, int compacted, Duration reclaimAfter) {}
+     * @param reclaimAfter the cluster's reclaim age, or zero to leave that alone
+     */
+    public record Topics(int count, String name, int history, List<Hot> hot, int compacted, Duration reclaimAfter) {}
 
     /**
      * @param sizes in place of the traffic's, unless it is empty

@@ -87,8 +87,8 @@ final class WorkloadParser {
         in.check(hot.stream().mapToLong(Workload.Hot::topics).sum() <= count, "hot", "within topics.count, " + count);
         in.check(hot.stream().mapToDouble(Workload.Hot::share).sum() <= 1 + 1e-9, "hot", "within a total share of 1");
         int compacted = in.count("compacted", 0, 0);
-in.check(compacted <= count, "compacted", "within topics.count, " + count);
-return new Workload.Topics(count, name, history, hot, compacted, in.duration("reclaim_after", Duration.ZERO));
+        in.check(compacted <= count, "compacted", "within topics.count, " + count);
+        return new Workload.Topics(count, name, history, hot, compacted, in.duration("reclaim_after", Duration.ZERO));
     }
 
     private static Workload.Traffic traffic(Section in, int hotPartitions) {

@@ -14,8 +14,12 @@ class KafkaOracleIT {
     @Timeout(600)
     void cleaveAnswersAsKafkaDoesAlsoAfterSplitsAndKills(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder)
             throws Exception {
-        List<Script> scripts = new ArrayList<>(
-                List.of(new GroupScript(), new TopicScript(), new DescribeTopicsScript(), new DescribeGroupsScript(), new CompactionScript()));
+        List<Script> scripts = new ArrayList<>(List.of(
+                new GroupScript(),
+                new TopicScript(),
+                new DescribeTopicsScript(),
+                new DescribeGroupsScript(),
+                new CompactionScript()));
         scripts.addAll(List.of(ToolScript.values()));
 
         Oracle.compare(folder, scripts);

@@ -186,7 +186,7 @@ public final class RequestHandler {
                 state.log,
                 nowMillis);
         store.keeping.appended(topic.settings(), append.batch().remaining());
-topic.countSize();
+        topic.countSize();
         local.meter.appended(append);
         store.changed(topic);
         return new Appended(Outcome.OK, offset, "", appendTime);
