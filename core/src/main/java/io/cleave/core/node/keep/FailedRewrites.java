@@ -1,5 +1,6 @@
 package io.cleave.core.node.keep;
 
+import java.util.function.Consumer;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.topic.Topic;
 import java.time.Duration;
@@ -20,14 +21,21 @@ final class FailedRewrites {
     private static final long WAIT_NANOS_PER_BYTE = 16_000;
 
     private static final int FAILURES_BY_CHANCE = 2;
+private static final long REPORT_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
-    private record Failure(Topic topic, long start, int count, long retryAtNanos, String cause) {}
+    private record Failure(Topic topic, long start, int count, long retryAtNanos, String cause) {
+String describe() {
+return "the topic " + topic.ref().label() + " can't be rewritten: " + cause;
+}
+}
 
     private final OwnerState state;
     private final Map<Long, Failure> failures = new LinkedHashMap<>();
     private final Set<Long> waiting = new HashSet<>();
+private final Consumer<String> events;
+private long nextReportNanos = Long.MIN_VALUE;
 
-    FailedRewrites(OwnerState state) {
+    FailedRewrites(OwnerState state, Consumer<String> events) { this.events = events;
         this.state = state;
     }
 
@@ -47,6 +55,10 @@ final class FailedRewrites {
                         nowNanos + wait,
                         Objects.requireNonNullElse(cause.getMessage(), cause.toString())));
         waiting.add(topic.hash());
+if (count > FAILURES_BY_CHANCE && nowNanos >= nextReportNanos) {
+nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+events.accept(describeAmong(Set.of(topic.hash())));
+}
     }
 
     void remove(long hash) {
@@ -79,8 +91,7 @@ final class FailedRewrites {
         return failures.values().stream()
                 .filter(failure -> hashes.contains(failure.topic().hash()))
                 .findFirst()
-                .map(failure ->
-                        "the topic " + failure.topic().ref().label() + " can't be rewritten: " + failure.cause())
+                .map(Failure::describe)
                 .orElse("");
     }
 }

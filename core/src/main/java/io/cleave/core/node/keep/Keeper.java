@@ -64,7 +64,7 @@ public final class Keeper {
         this.store = store;
         this.trimmer = trimmer;
         keeping = store.keeping;
-        failures = new FailedRewrites(state);
+        failures = new FailedRewrites(state, environment.events());
         rewrites = new Rewrites(state, environment, store, settings.rewrites());
         sweep = new RoundSweep(state, environment, keeping, rewrites, settings.chunkTopics());
         patrolledAtNanos = environment.clock().nanos();
