@@ -59,8 +59,7 @@ final class BatchSource {
     /** Without those that lie wholly before the start. */
     CompletableFuture<List<Extent>> segments() {
         Extent root = view.archive().root();
-        return root == null
-                ? CompletableFuture.completedFuture(List.of())
+        return root == null || root.end() <= view.deletedBefore() ? CompletableFuture.completedFuture(List.of())
                 : unlessLost(archive.segmentsOf(root), view.deletedBefore(), root.end())
                         .thenApply(all -> all.stream()
                                 .filter(segment -> segment.end() > view.deletedBefore())

@@ -35,6 +35,8 @@ final class FakeExpiry {
     private final List<Consumer<LogCut>> releaseObservers = new ArrayList<>();
     private ExpiryWish wish = ExpiryWish.NONE;
     private int releases;
+private boolean isUneven;
+private final Map<Long, Long> lags = new HashMap<>();
 
     FakeExpiry(World world, LongUnaryOperator durable, LongUnaryOperator replayFrom) {
         this.world = world;
@@ -64,7 +66,16 @@ final class FakeExpiry {
         releaseObservers.add(observer);
     }
 
-    int releases() {
+    /** From now on some logs age much later than others, as when their keeper is away or the size limit picks the others. */
+void ageUnevenly() {
+isUneven = true;
+}
+
+private long lagOf(long logId) {
+return isUneven ? lags.computeIfAbsent(logId, id -> world.chance(0.5) ? world.between(World.SECOND, 20 * World.SECOND) : 0) : 0;
+}
+
+int releases() {
         return releases;
     }
 
@@ -104,7 +115,7 @@ final class FakeExpiry {
         writtenAt.forEach((logId, times) -> {
             boolean mayBeReplayed = table.mayReplay(Incarnation.ofLog(logId));
             long needed = (mayBeReplayed ? replayFrom : durable).applyAsLong(logId);
-            long oldBefore = world.now() - table.logRetention().ageMs() * World.MS;
+            long oldBefore = world.now() - table.logRetention().ageMs() * World.MS - lagOf(logId);
             long old = firstKept(logId);
             while (old < needed && times.get((int) old) <= oldBefore) {
                 old++;

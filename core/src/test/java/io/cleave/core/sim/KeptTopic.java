@@ -223,9 +223,13 @@ final class KeptTopic {
         }
     }
 
-    private void deleteRecords(NodeHost unused, Broker broker) {
+    private void deleteRecords(NodeHost node, Broker broker) {
         if (deletesRecords && isChanging) {
-            long before = world.random.nextLong(records.end() + 1);
+            long before = world.chance(0.5) ? records.end() : world.random.nextLong(records.end() + 1);
+if (cluster.nemesis.isAtWork() && world.chance(0.3)) {
+// The owner then has a deletion in memory that may never be durable.
+cluster.nemesis.strike(Nemesis.Fault.CUT_FROM_LOGS, node, 10 * SECOND);
+}
             records.deletedBefore = Math.max(records.deletedBefore, before);
             broker.deleteRecords(Broker.NO_RING, List.of(new RecordDeletion(ref, before)), results -> {});
         }
