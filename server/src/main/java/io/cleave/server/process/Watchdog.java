@@ -42,6 +42,10 @@ public final class Watchdog {
 
     private static final Pattern ESSENTIAL =
             Pattern.compile(String.join("|", ESSENTIAL_THREADS) + "|gateway-(append|query)-.*");
+
+    /** ZooKeeper's client names its threads after the one that opened the session, and they end with the session. */
+    private static final Pattern OF_A_STORE_SESSION = Pattern.compile("-(Send|Event)Thread");
+
     private static final int SPARE_ROOM = 64;
 
     private final FailStop failStop;
@@ -104,7 +108,9 @@ public final class Watchdog {
         Thread[] threads = new Thread[failStop.activeCount() + SPARE_ROOM];
         int count = failStop.enumerate(threads);
         for (int i = 0; i < count; i++) {
-            if (ESSENTIAL.matcher(threads[i].getName()).matches()) {
+            String name = threads[i].getName();
+            if (ESSENTIAL.matcher(name).matches()
+                    && !OF_A_STORE_SESSION.matcher(name).find()) {
                 essential.add(threads[i]);
             }
         }

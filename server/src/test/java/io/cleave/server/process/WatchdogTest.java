@@ -51,6 +51,21 @@ class WatchdogTest {
     }
 
     @Test
+    void aStoreSessionThatAnEssentialThreadOpenedMayEnd() throws InterruptedException {
+        CompletableFuture<Void> expiry = new CompletableFuture<>();
+        Thread sender = start("kafka-query-1-1-SendThread(127.0.0.1:9620)", expiry::join);
+        Thread events = start("kafka-query-1-1-EventThread", expiry::join);
+        watchdog.check();
+
+        expiry.complete(null);
+        sender.join();
+        events.join();
+        watchdog.check();
+
+        assertThat(exits).isEmpty();
+    }
+
+    @Test
     void onlyAnEssentialThreadsSilentEndEndsTheProcess() throws InterruptedException {
         CompletableFuture<Void> early = new CompletableFuture<>();
         Thread worker = start("admin-1-1", early::join);
