@@ -9,6 +9,8 @@ final class Outbox {
     private static final int MAX_PROBE_TOPICS = 4;
     private static final int BACKLOG_TOPICS = 64;
     private static final int FULL_REQUEST_BYTES = 1 << 20;
+    /** One in the entry that the owner is writing, and one in the entry that it is filling. */
+    private static final int PROMPT_REQUESTS = Integer.getInteger("x.prompt", 2);
     /** Round trips are counted in lingers. A node is slow beyond the first, and the second bounds the gap. */
     private static final int PROMPT_ROUND_TRIP = 5;
 
@@ -50,7 +52,10 @@ final class Outbox {
         urgent = true;
     }
 
-    /** The more requests are unanswered, the longer the next one gathers appends. With none it goes at once. */
+    /**
+     * Answers clock the requests: one goes as soon as at most one other is unanswered. Where answers take longer than the linger,
+     * further ones go by the clock, each after a longer gap.
+     */
     long dueNanos(long lingerNanos, int failingNodes) {
         if (backoff.isProbing()) {
             return backoff.isAwaitingConnection() && !transport.isSilent(node)
@@ -59,7 +64,7 @@ final class Outbox {
         }
         return urgent || queues.size() >= RequestWindow.MAX_TOPICS
                 ? Long.MIN_VALUE
-                : lastSentNanos + Math.max(lingerNanos * window.unanswered(), direct ? slownessNanos(lingerNanos) : 0);
+                : lastSentNanos + Math.max(lingerNanos * Math.max(0, window.unanswered() + 1 - PROMPT_REQUESTS), direct ? slownessNanos(lingerNanos) : 0);
     }
 
     /**
