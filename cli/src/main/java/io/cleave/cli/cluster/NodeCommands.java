@@ -117,7 +117,7 @@ public final class NodeCommands {
     private static String table(List<NodeView> nodes) {
         return new Columns<NodeView>()
                 .text("NODE", NodeView::id)
-                .text("MACHINE", NodeView::machine)
+                .text("MACHINE", node -> node.zone().isEmpty() ? node.machine() : node.zone() + "/" + node.machine())
                 .text("KAFKA", NodeView::kafka)
                 .text("STATE", NodeCommands::state)
                 .text("VERSION", NodeView::version)
@@ -129,6 +129,7 @@ public final class NodeCommands {
                 .number("TOPICS", NodeView::topics)
                 .number("TOPIC LIMIT", node -> node.topicMemory().topicLimit())
                 .number("APPENDS/S", NodeView::appendsPerSecond)
+                .number("LOAD", node -> node.load().total())
                 .of(nodes);
     }
 

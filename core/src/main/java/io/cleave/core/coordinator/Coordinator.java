@@ -7,6 +7,7 @@ import io.cleave.core.coordinator.admin.LostRevocations;
 import io.cleave.core.coordinator.admin.PendingRequests;
 import io.cleave.core.coordinator.balance.PolicyRunner;
 import io.cleave.core.coordinator.balance.Rebalancer;
+import io.cleave.core.coordinator.expiry.RoundRunner;
 import io.cleave.core.coordinator.failover.Failover;
 import io.cleave.core.coordinator.failover.FollowerPlanner;
 import io.cleave.core.coordinator.failover.HeirPlanner;
@@ -84,7 +85,7 @@ public final class Coordinator {
     private final Clock clock;
     private final RandomGenerator random;
     private final TermClock time;
-    private final PartitionLoads loads = new PartitionLoads();
+    private final PartitionLoads loads;
     private final SurgeDetector surge;
     private final FailureDetector failureDetector;
     private final HotNodeDetector hotNodes;
@@ -107,6 +108,7 @@ public final class Coordinator {
     private final Rebalancer rebalancer;
     private final GracefulShutdowns shutdowns;
     private final PolicyRunner policyRunner;
+    private final RoundRunner rounds;
     private final HeatHistory heat;
     private final LatencyHistory latencies;
     private final CommitNotifier notifier;
@@ -138,6 +140,7 @@ public final class Coordinator {
         this.clock = clock;
         this.random = random;
         time = new TermClock(clock);
+        loads = new PartitionLoads(time);
         surge = new SurgeDetector(settings, time);
         failureDetector = new FailureDetector(settings, time, surge, table);
         hotNodes = new HotNodeDetector(settings, time, failureDetector, loads, surge, logs, thread);
@@ -156,13 +159,14 @@ public final class Coordinator {
         sizes = new SizeNotes(time, failureDetector, loads);
         progress = new SplitProgress(time);
         adoptions = new AdoptionTracker(settings, time, failureDetector, progress);
-        steps = new SplitSteps(settings, failureDetector, loads, progress, adoptions);
+        steps = new SplitSteps(settings, time, failureDetector, loads, progress, adoptions);
         surveys = new LoadSurveys(time, network, random);
         formats = new FormatUpgrade(time, FormatLevel.newest());
         requests = new PendingRequests(time, failureDetector, loads, surveys, formats, membership);
         rebalancer = new Rebalancer(settings, time, failureDetector, loads);
         shutdowns = new GracefulShutdowns(failureDetector, network);
-        policyRunner = new PolicyRunner(clock, time, failureDetector, loads, requests);
+        policyRunner = new PolicyRunner(clock, time, failureDetector, loads, requests, rebalancer);
+        rounds = new RoundRunner(time, failureDetector, loads);
         heat = new HeatHistory(clock, time, loads);
         latencies = new LatencyHistory(clock);
         notifier = new CommitNotifier(hotNodes::shortestTimeoutMs, network, table);
@@ -174,21 +178,21 @@ public final class Coordinator {
         followTable(new TableIndex.Edits(List.of(), List.copyOf(index.unsettled())));
     }
 
-    /** Takes Join, Heartbeat, Leaving, InZone, Surveyed, Standby, Revoked and Symptoms, and ignores the rest. */
+    /** Takes Join, Heartbeat, Leaving, InZone, Surveyed, Standby, Revoked, Swept and Symptoms, and ignores the rest. */
     public void receive(Address from, Control message) {
         Table table = index.table();
         if (message instanceof Control.Join join) {
             if (join.info().newestFormatLevel() < table.formatLevel()) {
                 return; // Left without an answer, it reads the store, where it finds why it must stop.
             }
-            isolationDetector.heard(join.info().machine());
+            isolationDetector.heard(join.info());
             hotNodes.askedToJoin(join);
             membership.asked(join, table);
             notifier.remind(from, Incarnation.NONE, table);
         } else if (message instanceof Control.Heartbeat heartbeat) {
             Member member = table.member(heartbeat.from().node());
             if (member != null) {
-                isolationDetector.heard(member.info().machine());
+                isolationDetector.heard(member.info());
                 hotNodes.heard(heartbeat.from(), member.info().machine());
             }
             failureDetector.heard(heartbeat);
@@ -207,6 +211,8 @@ public final class Coordinator {
             formats.heard(from, standby);
         } else if (message instanceof Control.Revoked revoked) {
             revocations.heard(revoked);
+        } else if (message instanceof Control.Swept swept) {
+            rounds.heard(swept, table);
         } else if (message instanceof Control.Symptoms symptoms) {
             failureDetector.heard(from, symptoms);
         }
@@ -289,6 +295,7 @@ public final class Coordinator {
                 () -> adoptions.unstick(draft, index),
                 () -> progress.record(draft),
                 () -> sizes.record(draft, index),
+                () -> rounds.step(draft, index.table()),
                 ifNodesChecked(() -> rebalanceUnlessAsked(draft)));
         for (Runnable concern : byUrgency) {
             concern.run();
@@ -307,6 +314,7 @@ public final class Coordinator {
         loads.landed(edits, index);
         index.advance(decision.after(), edits);
         notifier.landed(decision, before, index);
+        rebalancer.landed(decision.commit(), index);
         followTable(edits);
         decision.onLanding().forEach(Runnable::run);
     }
@@ -349,10 +357,12 @@ public final class Coordinator {
                 index.table(),
                 failureDetector.reports(),
                 loads.all(),
+                loads.heaviest(),
                 waitingFor,
                 policyRunner.reasoning(index.table().policy()),
                 formats.support(index.table()),
-                heirPlanner.falseSuspicions());
+                heirPlanner.falseSuspicions(),
+                rounds.overview(index.table()));
     }
 
     /** Oldest first, and only from this term. */

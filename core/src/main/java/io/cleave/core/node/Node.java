@@ -128,10 +128,16 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         return latencies;
     }
 
-    /** Whether a log write is being put off, so that an append which comes now would only join it. */
-    public boolean isGathering() {
+    /** Until when the log's next write is put off, so that an append which comes earlier would only join it. */
+    public long gathersUntilNanos() {
         Owner current = owner();
-        return current != null && current.state.log.isGathering();
+        return current == null ? Long.MIN_VALUE : current.state.log.gathersUntilNanos();
+    }
+
+    /** See {@link OwnLog#backlogBytes}. */
+    public long logBacklogBytes() {
+        Owner current = owner();
+        return current == null ? 0 : current.state.log.backlogBytes();
     }
 
     /** Whether the coordinator that it knows of has stopped answering, so that the store should be asked for news. */
@@ -412,6 +418,9 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         lastOwn = listed.incarnation();
         if (listed.live()) {
             environment.events().accept("joined as " + listed.incarnation());
+            if (!listed.info().zone().equals(info.zone())) {
+                environment.events().accept("node.zone has no effect until the format level is raised to 3");
+            }
             owner = new Owner(listed.incarnation(), environment, settings, latencies);
         }
     }
@@ -420,6 +429,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         Address coordinator = table.leader().peer();
         if (current != null) {
             environment.network().send(coordinator, current.heartbeat(machineBusyPercent));
+            current.sweeps.report();
             if (leaving) {
                 environment.network().send(coordinator, new Control.Leaving(current.state.self));
             }

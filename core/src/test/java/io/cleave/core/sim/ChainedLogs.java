@@ -1,5 +1,6 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.Logs;
 import io.cleave.core.table.Incarnation;
@@ -65,6 +66,16 @@ final class ChainedLogs implements LogLayer {
             @Override
             public CompletableFuture<Long> firstKept(long logId) {
                 return logs.firstKept(logId);
+            }
+
+            @Override
+            public CompletableFuture<Long> firstKeptAfresh(long logId) {
+                return logs.firstKeptAfresh(logId);
+            }
+
+            @Override
+            public ExpiryWish expiryWish() {
+                return logs.expiryWish();
             }
 
             @Override

@@ -52,6 +52,7 @@ final class HealthDiagnosis {
         name("node", withDisk(DiskUsage.Level.FULL), "disk full, so it takes no new copies" + DISK_REMEDY, problems);
         name("node", withDisk(DiskUsage.Level.LOW), "disk nearly full" + DISK_REMEDY, problems);
         overview.waitingFor().stream().limit(Overview.WAITS_NAMED).forEach(problems::add);
+        problems.addAll(overview.expiry().holdUps());
         name(
                 "node",
                 nodes(node -> !node.live() && !node.draining()),
@@ -186,7 +187,7 @@ final class HealthDiagnosis {
         return nodes.stream().filter(condition).map(NodeView::id).toList();
     }
 
-    private static void name(String noun, List<?> ids, String trouble, List<String> problems) {
+    static void name(String noun, List<?> ids, String trouble, List<String> problems) {
         if (!ids.isEmpty()) {
             String first = ids.stream().limit(NAMED).map(String::valueOf).collect(Collectors.joining(", "));
             String rest = ids.size() > NAMED ? " and " + (ids.size() - NAMED) + " more" : "";

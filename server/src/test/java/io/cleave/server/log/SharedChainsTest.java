@@ -77,7 +77,9 @@ class SharedChainsTest {
 
     @Test
     void anHeirGivesTheStartThatAPeerHasReadSinceTheFailover() throws Exception {
-        cluster.chains.update(log.id, chain -> chain.dropBelow(7, false)).join();
+        cluster.chains
+                .update(log.id, chain -> chain.dropBelow(7, false, Long.MAX_VALUE))
+                .join();
         BookieLogs heir = outsider();
         failOver(heir);
         eventually().until(() -> followers.values().stream().allMatch(ChainFollower::hasCaughtUp));
@@ -91,7 +93,9 @@ class SharedChainsTest {
     void anHeirGivesNoStartThatAPeerReadBeforeTheFailover() throws Exception {
         BookieLogs heir = outsider();
         followers.values().forEach(ChainFollower::stop);
-        cluster.chains.update(log.id, chain -> chain.dropBelow(7, false)).join();
+        cluster.chains
+                .update(log.id, chain -> chain.dropBelow(7, false, Long.MAX_VALUE))
+                .join();
         failOver(heir);
         cluster.storeGate.hold();
 
@@ -119,7 +123,9 @@ class SharedChainsTest {
         failOver(heir);
         eventually().until(() -> followers.values().stream().allMatch(ChainFollower::hasCaughtUp));
         followers.values().forEach(ChainFollower::stop);
-        cluster.chains.update(log.id, chain -> chain.dropBelow(7, false)).join();
+        cluster.chains
+                .update(log.id, chain -> chain.dropBelow(7, false, Long.MAX_VALUE))
+                .join();
         heir.close(cluster.members.member(1).incarnation().logId()).join();
         cluster.storeNextTableVersion();
         cluster.members.evictWithoutBurying(1);

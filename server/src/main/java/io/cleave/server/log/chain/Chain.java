@@ -124,12 +124,13 @@ public record Chain(
     }
 
     /**
-     * Drops the oldest ledgers, as long as they are unwanted and hold no entry that a replay needs.
+     * Drops the oldest ledgers, as long as they are unwanted and hold no entry that a replay or an owner needs.
      *
      * @param mayBeReplayed as {@code Table.mayReplay} says of the log's writer
+     * @param released as {@code Rounds.droppableBelow} says of the log
      */
-    public Chain expire(Predicate<Ledger> unwanted, boolean mayBeReplayed) {
-        long neededFrom = mayBeReplayed ? replayFrom : Long.MAX_VALUE;
+    public Chain expire(Predicate<Ledger> unwanted, boolean mayBeReplayed, long released) {
+        long neededFrom = neededFrom(mayBeReplayed, released);
         List<Ledger> kept = ledgers.stream()
                 .dropWhile(ledger -> !ledger.isOpen() && unwanted.test(ledger) && ledger.end() <= neededFrom)
                 .toList();
@@ -137,9 +138,9 @@ public record Chain(
     }
 
     /** As {@link #expire}, but it also drops the front of an ended ledger that goes on beyond the entry. */
-    public Chain dropBelow(long entry, boolean mayBeReplayed) {
-        long keptFrom = mayBeReplayed ? Math.min(entry, replayFrom) : entry;
-        return expire(ledger -> ledger.end() <= keptFrom, mayBeReplayed)
+    public Chain dropBelow(long entry, boolean mayBeReplayed, long released) {
+        long keptFrom = Math.min(entry, neededFrom(mayBeReplayed, released));
+        return expire(ledger -> ledger.end() <= keptFrom, mayBeReplayed, released)
                 .withEach(ledger ->
                         !ledger.isOpen() && ledger.first() < keptFrom ? ledger.keepingFrom(keptFrom) : ledger);
     }
@@ -182,6 +183,10 @@ public record Chain(
             }
         }
         return found;
+    }
+
+    private long neededFrom(boolean mayBeReplayed, long released) {
+        return mayBeReplayed ? Math.min(replayFrom, released) : released;
     }
 
     private int copyCount() {

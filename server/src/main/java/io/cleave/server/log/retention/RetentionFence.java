@@ -2,7 +2,6 @@ package io.cleave.server.log.retention;
 
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
-import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
@@ -22,16 +21,16 @@ public final class RetentionFence {
 
     private final ChainStore chains;
     private final Scheduler scheduler;
-    private final Retention decidedBy;
+    private final Table decidedBy;
 
-    /** No commit up to this version has lengthened the retention. */
+    /** No commit up to this version has lengthened the retention, turned the gate on or suspended a release. */
     private long checkedVersion;
 
     /** @param table the one whose retention the pass goes by */
     public RetentionFence(Table table, ChainStore chains, Scheduler scheduler) {
         this.chains = chains;
         this.scheduler = scheduler;
-        decidedBy = table.retention();
+        decidedBy = table;
         checkedVersion = table.version();
     }
 
@@ -63,6 +62,9 @@ public final class RetentionFence {
     }
 
     private boolean keepsMore(Change change) {
-        return change instanceof Change.PutRetention put && decidedBy.keepsLessThan(put.retention());
+        if (change instanceof Change.PutRetention put) {
+            return decidedBy.rounds().gated() || decidedBy.retention().keepsLessThan(put.retention());
+        }
+        return change instanceof Change.GateExpiry || change instanceof Change.ReclaimEarly;
     }
 }
