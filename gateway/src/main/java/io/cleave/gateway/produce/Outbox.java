@@ -8,8 +8,11 @@ import java.util.function.Predicate;
 
 /** The queues that wait for one connection to an owner, and when its next request is due. */
 final class Outbox {
-    /** The least time between two requests. A batch after a quiet spell doesn't wait. */
-    private static final long GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    /** One in the entry that the owner is writing, and one in the entry that it is filling. These wait for nothing. */
+    private static final int PROMPT_REQUESTS = 2;
+
+    /** The time before one more. It doubles with each request that is unanswered. */
+    private static final long GAP_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
     private static final int MAX_UNANSWERED = 8;
 
@@ -41,7 +44,7 @@ final class Outbox {
 
     /** An owner that falls behind gets fewer and fuller requests, which is what it needs to catch up. */
     long dueNanos() {
-        return lastWasFull ? Long.MIN_VALUE : lastSentNanos + GAP_NANOS * Math.max(1, unanswered);
+        return lastWasFull || unanswered < PROMPT_REQUESTS ? Long.MIN_VALUE : lastSentNanos + (GAP_NANOS << (unanswered - PROMPT_REQUESTS));
     }
 
     boolean canSend() {
