@@ -1,4 +1,5 @@
 package io.cleave.core.node;
+import java.time.Duration;
 
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.OwnLog;
@@ -40,6 +41,8 @@ import java.util.Queue;
 
 /** One incarnation at work: it serves, gives and takes partitions through one log, until it is deposed. */
 public final class Owner implements Logs.Listener {
+    private static final long LONGEST_SURVEY_REST_NANOS = Duration.ofMillis(2).toNanos();
+
 
     final OwnerState state;
     public final RequestHandler handler;
@@ -60,6 +63,7 @@ public final class Owner implements Logs.Listener {
     private final ReplayCache replayCache;
     private final HandoverDestination destination;
     private final Queue<LoadSurveyor> surveyors = new ArrayDeque<>();
+    private long surveyAtNanos = Long.MIN_VALUE;
     private int milestonesReported;
     private boolean deposed;
 
@@ -143,9 +147,7 @@ public final class Owner implements Logs.Listener {
         long now = environment.clock().nanos();
         state.sample.tick(now);
         long wakeAt = Math.min(destination.step(handler::reconsiderHeld), handler.serveHeld());
-        if (!surveyors.isEmpty() && surveyors.element().step(4 * settings.chunkTopics(), environment.network())) {
-            surveyors.remove();
-        }
+        wakeAt = Math.min(wakeAt, stepSurvey());
         names.step();
         trimmer.step();
         wakeAt = Math.min(wakeAt, Math.min(groups.step(), topics.step()));
@@ -161,7 +163,23 @@ public final class Owner implements Logs.Listener {
         if (checkpointer.dueAtNanos() > now) {
             wakeAt = Math.min(wakeAt, checkpointer.dueAtNanos());
         }
-        return surveyors.isEmpty() && !names.hasWork() ? Math.min(wakeAt, state.log.dueAtNanos()) : now;
+        return names.hasWork() ? now : Math.min(wakeAt, state.log.dueAtNanos());
+    }
+
+    /** Only a hot owner is surveyed, so its appends get the thread for three times as long as each step has taken. */
+    private long stepSurvey() {
+        if (surveyors.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        long began = environment.clock().nanos();
+        if (began >= surveyAtNanos) {
+            if (surveyors.element().step(2 * settings.chunkTopics(), environment.network())) {
+                surveyors.remove();
+            }
+            long now = environment.clock().nanos();
+            surveyAtNanos = now + Math.min(3 * (now - began), LONGEST_SURVEY_REST_NANOS);
+        }
+        return surveyAtNanos;
     }
 
     /** Whether a split or a failover is waiting for something that the next heartbeat will say. */

@@ -10,7 +10,7 @@ final class Outbox {
     private static final int BACKLOG_TOPICS = 64;
     private static final int FULL_REQUEST_BYTES = 1 << 20;
     /** One in the entry that the owner is writing, and one in the entry that it is filling. */
-    private static final int PROMPT_REQUESTS = Integer.getInteger("x.prompt", 2);
+    private static final int PROMPT_REQUESTS = 2;
     /** Round trips are counted in lingers. A node is slow beyond the first, and the second bounds the gap. */
     private static final int PROMPT_ROUND_TRIP = 5;
 
