@@ -90,6 +90,7 @@ final class ScriptedCluster implements Clock {
         List<HashRange> warnedOf = List.of();
         Incarnation following = Incarnation.NONE;
         TopicMemory memory = ROOMY;
+        Control.Storage storage = Control.Storage.UNKNOWN;
 
         Actor(int id) {
             this(id, Address.ANY_DISK);
@@ -398,7 +399,7 @@ final class ScriptedCluster implements Clock {
                                         child.partition(), (long) (copied * child.topics()), steps(child), copied >= 1))
                                 .toList(),
                 node.memory,
-                Control.Storage.UNKNOWN,
+                node.storage,
                 node.following,
                 node.machineBusyPercent);
     }

@@ -12,6 +12,7 @@ import io.cleave.lab.history.HistoryWriter;
 import io.cleave.lab.history.LabClock;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Turns what clients are told into entries of the history. It judges nothing. Any thread may use it. */
@@ -52,10 +53,11 @@ final class HistoryRecorder {
             public void onRecord(TopicRecord record) {
                 long at = LabClock.now();
                 int topic = plan.numberOf(record.topic());
-                boolean belongs = payloads.topicOf(record.value()) == topic;
-                long number = belongs ? payloads.numberOf(record.value()) : Entry.Read.FOREIGN;
+                byte[] value = Objects.requireNonNullElse(record.value(), new byte[0]);
+                boolean belongs = payloads.topicOf(value) == topic;
+                long number = belongs ? payloads.numberOf(value) : Entry.Read.FOREIGN;
                 history.add(new Entry.Read(
-                        topic, reader, record.offset(), number, belongs && payloads.isIntact(record.value()), at));
+                        topic, reader, record.offset(), number, belongs && payloads.isIntact(value), at));
                 afterEach.run();
             }
 
