@@ -19,10 +19,11 @@ import io.cleave.server.kafka.common.InternalTopics;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.common.RingUpdates;
 import io.cleave.server.kafka.common.TopicIds;
-import io.cleave.server.kafka.common.Unkeyed;
 import io.cleave.server.kafka.topic.TopicAuthorizer;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RequestMetrics;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,13 +33,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
-import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.NodeEndpoint;
-import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
-import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
-import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponseCollection;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.RecordBatch;
 import org.jspecify.annotations.Nullable;
 
 /** Appends. A request is checked on its I/O thread and becomes one call to the node. */
@@ -136,13 +134,15 @@ public final class ProduceApi {
         return partition.records() instanceof MemoryRecords records ? records.buffer() : NO_RECORDS;
     }
 
-    /** One request's response, laid out while the batches are checked and filled in when the node answers. */
+    /** One request, from the check of its batches until the node has answered. */
     private final class Production {
         private final KafkaRequest request;
         private final short acks;
         private final BatchChecker checker;
-        private final ProduceResponseData response;
-        private final List<PartitionProduceResponse> awaited;
+        private final ProduceAnswer response;
+
+        /** The places in the request of the batches that go to the node. */
+        private final IntList awaited;
 
         /** Whose each of the awaited batches is. */
         private final List<ProducerKind> kinds;
@@ -153,19 +153,19 @@ public final class ProduceApi {
         private @Nullable Refusal lastRefusal;
         private int nextTopic;
 
-        /** The answers for that topic so far, if a turn ended at it. */
-        private @Nullable TopicProduceResponse unfinished;
+        /** Of that topic's batches, and of all the request's, so many have been checked. */
+        private int checkedOfTopic;
+
+        private int checked;
 
         Production(KafkaRequest request, ProduceRequest asked, TopicAuthorizer.@Nullable Decisions decisions) {
             this.decisions = decisions;
-            int topics = asked.topics().size();
             this.request = request;
             acks = asked.acks();
-            checker = new BatchChecker(topics, request.tags().isForStockClient(), request.size());
-            // A collection of exactly the right size rehashes itself at the last entry.
-            response = new ProduceResponseData().setResponses(new TopicProduceResponseCollection(topics + 1));
-            awaited = new ArrayList<>(topics);
-            kinds = new ArrayList<>(topics);
+            response = new ProduceAnswer(asked.topics());
+            checker = new BatchChecker(response.batches(), request.tags().isForStockClient(), request.size());
+            awaited = new IntArrayList(response.batches());
+            kinds = new ArrayList<>(response.batches());
         }
 
         /** Checks at most so many more batches. After the last it gives them all to the node, and returns true. */
@@ -173,25 +173,17 @@ public final class ProduceApi {
             int left = batches;
             for (; nextTopic < asked.topics().size(); nextTopic++) {
                 TopicProduceData topic = asked.topics().get(nextTopic);
-                TopicProduceResponse answers = unfinished != null
-                        ? unfinished
-                        : Unkeyed.produced(response.responses().size())
-                                .setName(topic.name())
-                                .setTopicId(topic.topicId());
-                unfinished = null;
                 PartitionRef first = TopicIds.firstPartition(topic);
-                List<PartitionProduceData> partitions = topic.partitionData();
-                for (int i = answers.partitionResponses().size(); i < partitions.size(); i++) {
+                while (checkedOfTopic < topic.partitionData().size()) {
                     if (left-- == 0) {
-                        unfinished = answers;
                         // Thousands of requests may be waiting for their next turn.
                         checker.dropBuffers();
                         return false;
                     }
-                    PartitionProduceData partition = partitions.get(i);
-                    answers.partitionResponses().add(check(first.sibling(partition.index()), partition));
+                    PartitionProduceData partition = topic.partitionData().get(checkedOfTopic++);
+                    check(checked++, first.sibling(partition.index()), partition);
                 }
-                response.responses().add(answers);
+                checkedOfTopic = 0;
             }
             submit(asked);
             return true;
@@ -279,8 +271,7 @@ public final class ProduceApi {
             send();
         }
 
-        private PartitionProduceResponse check(PartitionRef partition, PartitionProduceData data) {
-            PartitionProduceResponse answer = new PartitionProduceResponse().setIndex(partition.index());
+        private void check(int place, PartitionRef partition, PartitionProduceData data) {
             Refusal refusal = Math.abs(acks) > 1
                     ? BAD_ACKS
                     : decisions == null ? Refusal.of(partition) : decisions.refusalOf(partition);
@@ -294,33 +285,31 @@ public final class ProduceApi {
                 refusal = checker.check(partition, createsTopic, batchOf(data));
             }
             if (refusal == null) {
-                awaited.add(answer);
+                awaited.add(place);
                 kinds.add(request.tags().isFromGateway() ? ProducerKind.taggedOn(data) : ProducerKind.of(request));
             } else {
-                refuse(answer, refusal);
+                refuse(place, refusal);
             }
-            return answer;
         }
 
         private void fillIn(List<Appended> results) {
             for (int i = 0; i < results.size(); i++) {
                 Appended result = results.get(i);
+                int place = awaited.getInt(i);
                 Refusal refusal = refusalOf(checker.accepted().get(i), kinds.get(i), result);
                 if (refusal == null) {
-                    awaited.get(i).setBaseOffset(result.offset()).setLogAppendTimeMs(result.appendTime());
+                    response.stored(place, result.offset(), result.appendTime());
                 } else if (kinds.get(i) == ProducerKind.SARAMA && result.outcome() == Outcome.OLD_DUPLICATE) {
                     // It would take the error for a success at offset 0. Counting on from here, it reaches no real
                     // offset.
-                    awaited.get(i).setBaseOffset(-checker.accepted().get(i).records());
+                    response.stored(place, -checker.accepted().get(i).records(), RecordBatch.NO_TIMESTAMP);
                 } else {
                     PartitionRef partition = checker.accepted().get(i).partition();
-                    refuse(
-                            awaited.get(i),
-                            screened(refusal, result, partition.label()).wordedFor(partition));
+                    refuse(place, screened(refusal, result, partition.label()).wordedFor(partition));
                 }
                 if (result.outcome() == Outcome.NOT_OWNER
                         && request.tags().ringVersion().isEmpty()) {
-                    hintAtLeader(awaited.get(i), checker.accepted().get(i).hash());
+                    hintAtLeader(place, checker.accepted().get(i).hash());
                 }
             }
         }
@@ -359,16 +348,14 @@ public final class ProduceApi {
             }
         }
 
-        private void refuse(PartitionProduceResponse answer, Refusal refusal) {
+        private void refuse(int place, Refusal refusal) {
             lastRefusal = refusal;
             RequestMetrics.PRODUCE_ERRORS.count(refusal.error().code());
-            answer.setErrorCode(refusal.error().code())
-                    .setErrorMessage(refusal.message())
-                    .setBaseOffset(-1);
+            response.refused(place, refusal);
         }
 
         /** KIP-951, which spares a stock producer a round of metadata. */
-        private void hintAtLeader(PartitionProduceResponse answer, long hash) {
+        private void hintAtLeader(int place, long hash) {
             Table table = tables.get();
             Route route = table.routeOf(hash);
             Member owner = table.member(route.node());
@@ -376,14 +363,11 @@ public final class ProduceApi {
                 return;
             }
             Address address = owner.info().kafka();
-            answer.currentLeader().setLeaderId(route.node()).setLeaderEpoch((int) route.epoch());
-            if (response.nodeEndpoints().find(route.node()) == null) {
-                response.nodeEndpoints()
-                        .add(new NodeEndpoint()
-                                .setNodeId(route.node())
-                                .setHost(address.host())
-                                .setPort(address.port()));
-            }
+            NodeEndpoint leader = new NodeEndpoint()
+                    .setNodeId(route.node())
+                    .setHost(address.host())
+                    .setPort(address.port());
+            response.hintAtLeader(place, leader, (int) route.epoch());
         }
     }
 }

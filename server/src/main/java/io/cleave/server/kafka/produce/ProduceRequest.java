@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** Kafka's own class for this keeps the topics in a hash table, which has the fault that {@link Unkeyed} describes. */
 public record ProduceRequest(
         short acks, int timeoutMs, List<TopicProduceData> topics, Relayed.@Nullable Ticket relayTicket) {
-    private static final short FIRST_FLEXIBLE_VERSION = 9;
+    static final short FIRST_FLEXIBLE_VERSION = 9;
 
     /** No sound batch is smaller, so the memory for requests bounds the entries of an honest producer, and none is refused. */
     private static final int SMALLEST_ENTRY_BYTES = 64;
