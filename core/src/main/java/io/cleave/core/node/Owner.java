@@ -1,5 +1,4 @@
 package io.cleave.core.node;
-import java.time.Duration;
 
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.OwnLog;
@@ -34,6 +33,7 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
@@ -42,7 +42,6 @@ import java.util.Queue;
 /** One incarnation at work: it serves, gives and takes partitions through one log, until it is deposed. */
 public final class Owner implements Logs.Listener {
     private static final long LONGEST_SURVEY_REST_NANOS = Duration.ofMillis(2).toNanos();
-
 
     final OwnerState state;
     public final RequestHandler handler;

@@ -44,7 +44,9 @@ final class Outbox {
 
     /** An owner that falls behind gets fewer and fuller requests, which is what it needs to catch up. */
     long dueNanos() {
-        return lastWasFull || unanswered < PROMPT_REQUESTS ? Long.MIN_VALUE : lastSentNanos + (GAP_NANOS << (unanswered - PROMPT_REQUESTS));
+        return lastWasFull || unanswered < PROMPT_REQUESTS
+                ? Long.MIN_VALUE
+                : lastSentNanos + (GAP_NANOS << (unanswered - PROMPT_REQUESTS));
     }
 
     boolean canSend() {

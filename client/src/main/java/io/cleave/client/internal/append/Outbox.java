@@ -64,7 +64,10 @@ final class Outbox {
         }
         return urgent || queues.size() >= RequestWindow.MAX_TOPICS
                 ? Long.MIN_VALUE
-                : lastSentNanos + Math.max(lingerNanos * Math.max(0, window.unanswered() + 1 - PROMPT_REQUESTS), direct ? slownessNanos(lingerNanos) : 0);
+                : lastSentNanos
+                        + Math.max(
+                                lingerNanos * Math.max(0, window.unanswered() + 1 - PROMPT_REQUESTS),
+                                direct ? slownessNanos(lingerNanos) : 0);
     }
 
     /**

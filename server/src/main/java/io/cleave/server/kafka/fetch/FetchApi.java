@@ -1,4 +1,5 @@
 package io.cleave.server.kafka.fetch;
+import io.cleave.server.kafka.common.DestinationHints;
 
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.state.Broker;

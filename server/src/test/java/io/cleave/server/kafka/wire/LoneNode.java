@@ -32,7 +32,7 @@ import io.cleave.server.kafka.api.RingWaits;
 import io.cleave.server.kafka.api.TopicListApi;
 import io.cleave.server.kafka.common.RingUpdates;
 import io.cleave.server.kafka.common.TopicDirectory;
-import io.cleave.server.kafka.fetch.DestinationHints;
+import io.cleave.server.kafka.common.DestinationHints;
 import io.cleave.server.kafka.fetch.FetchApi;
 import io.cleave.server.kafka.fetch.Fetcher;
 import io.cleave.server.kafka.fetch.LowWatermarks;

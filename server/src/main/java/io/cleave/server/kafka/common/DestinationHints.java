@@ -1,4 +1,4 @@
-package io.cleave.server.kafka.fetch;
+package io.cleave.server.kafka.common;
 
 import io.cleave.common.Tags;
 import io.cleave.core.bytes.ByteWriter;
@@ -22,7 +22,7 @@ public final class DestinationHints {
         this.tables = tables;
     }
 
-    void attach(ApiMessage response) {
+    public void attach(ApiMessage response) {
         Table table = tables.get();
         Notice notice = latest;
         if (notice.tableVersion() != table.version()) {
