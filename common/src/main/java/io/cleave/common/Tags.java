@@ -22,7 +22,7 @@ public final class Tags {
      */
     public static final int LIVE = 10_002;
 
-    /** In a response to a live reader: the nodes that are copying topics from this one, each id as 4 big-endian bytes. */
+    /** In a response to a live reader or to an append: the nodes that are copying topics from this one, each id as 4 big-endian bytes. */
     public static final int DESTINATIONS = 10_003;
 
     /** In a Metadata request without topics, and empty: the node may hold it until it has a newer ring to tell of. */

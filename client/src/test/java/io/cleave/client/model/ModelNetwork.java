@@ -6,7 +6,9 @@ import io.cleave.core.ring.Ring;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -30,6 +32,8 @@ public final class ModelNetwork {
         final ArrayDeque<Asked> outward = new ArrayDeque<>();
         final ArrayDeque<Answered> homeward = new ArrayDeque<>();
     }
+
+    public final Set<Integer> greeted = new HashSet<>();
 
     private final ModelCluster cluster;
     private final List<Link> links = Stream.generate(Link::new).limit(LINKS).toList();
@@ -68,6 +72,7 @@ public final class ModelNetwork {
 
         @Override
         public boolean greet(int node) {
+            greeted.add(node);
             return true;
         }
 
@@ -124,6 +129,10 @@ public final class ModelNetwork {
             answered.reply.answered(answered.response);
             learn(withRing ? answered.ring : ring);
         }
+    }
+
+    public ApiMessage nextAnswer(int link) {
+        return links.get(link).homeward.element().response;
     }
 
     public void roundTrip(int link) {

@@ -3,6 +3,7 @@ package io.cleave.gateway.produce;
 import io.cleave.client.internal.transport.Activity;
 import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.BackoffQueue;
+import io.cleave.client.internal.transport.Destinations;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.core.Clock;
 import io.cleave.core.ring.Ring;
@@ -253,6 +254,7 @@ public final class AppendRouter implements Activity {
             @Override
             public void answered(ApiMessage response) {
                 outbox.requestEnded();
+                Destinations.connect(transport, response);
                 requestEnded(request, ((GatheredRequest.Response) response).topics);
             }
 

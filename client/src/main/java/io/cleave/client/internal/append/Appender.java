@@ -6,6 +6,7 @@ import io.cleave.client.ClientOptions;
 import io.cleave.client.internal.transport.Activity;
 import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.BackoffQueue;
+import io.cleave.client.internal.transport.Destinations;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.common.RelayTags;
 import io.cleave.core.Clock;
@@ -289,6 +290,7 @@ public final class Appender implements Activity {
                 if (outbox.relays.isOwnerInDoubt()) {
                     doubted.add(outbox);
                 }
+                Destinations.connect(transport, response);
                 flightEnded(flight, (ProduceResponseData) response);
                 noteOutcome(outbox, flight.hasStoredAny(), now);
             }

@@ -5,12 +5,10 @@ import io.cleave.client.RecordHandler;
 import io.cleave.client.internal.transport.Activity;
 import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.BackoffQueue;
+import io.cleave.client.internal.transport.Destinations;
 import io.cleave.client.internal.transport.Transport;
-import io.cleave.common.Tags;
 import io.cleave.core.Clock;
 import io.cleave.core.ring.PartitionRef;
-import java.nio.ByteBuffer;
-import java.nio.IntBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +18,6 @@ import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.protocol.types.RawTaggedField;
 
 /**
  * Keeps one long poll open on each node that owns a followed topic, and moves topics between them as the ring changes.
@@ -115,20 +112,6 @@ public final class Tailer implements Activity {
         }
     }
 
-    /** Connecting and logging in take longer than a hand-over does, so they are done while the copy runs. */
-    private void connectToDestinations(FetchResponseData response) {
-        for (RawTaggedField field : response.unknownTaggedFields()) {
-            if (field.tag() == Tags.DESTINATIONS) {
-                for (IntBuffer nodes = ByteBuffer.wrap(field.data()).asIntBuffer(); nodes.hasRemaining(); ) {
-                    int node = nodes.get();
-                    if (transport.ring().endpoints().containsKey(node) && transport.isReady(node)) {
-                        transport.greet(node);
-                    }
-                }
-            }
-        }
-    }
-
     @Override
     public void ringChanged() {
         resting.wake(NEVER, this::wake);
@@ -162,7 +145,7 @@ public final class Tailer implements Activity {
             session.retries = 0;
             session.notBeforeNanos = sentAtNanos + POLL_GAP_NANOS;
             session.accepted(response.sessionId());
-            connectToDestinations(response);
+            Destinations.connect(transport, response);
             for (var topic : response.responses()) {
                 PartitionRef first = PartitionRef.named(topic.topic());
                 for (var answer : topic.partitions()) {

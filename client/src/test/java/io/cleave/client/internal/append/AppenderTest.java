@@ -12,6 +12,9 @@ import io.cleave.client.ClientOptions;
 import io.cleave.client.internal.append.Writer.Written;
 import io.cleave.client.model.ModelCluster;
 import io.cleave.client.model.ModelNetwork;
+import io.cleave.common.Tags;
+import io.cleave.core.ring.Address;
+import io.cleave.core.ring.RingUpdate;
 import io.cleave.core.ring.Route;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.topic.Append;
@@ -19,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -32,18 +36,24 @@ class AppenderTest {
     private final ModelNetwork network = writer.network;
     private long refused;
 
-    @Test
-    void theFirstAppendGoesAtOnceAndThoseBehindItShareARequest() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void twoAppendsGoAtOnceAndThoseBehindThemShareARequest(boolean answerComesFirst) {
         writer.append("first");
-        assertThat(network.requestsSent()).isEqualTo(1);
-        IntStream.range(0, 100).forEach(i -> writer.append("topic-" + i % 10));
-        assertThat(network.requestsSent()).isEqualTo(1);
-
-        writer.pass(LINGER);
-        network.roundTrip(0);
-        network.roundTrip(0);
-
+        writer.append("second");
         assertThat(network.requestsSent()).isEqualTo(2);
+        IntStream.range(0, 100).forEach(i -> writer.append("topic-" + i % 10));
+        assertThat(network.requestsSent()).isEqualTo(2);
+
+        if (answerComesFirst) {
+            network.roundTrip(0);
+        } else {
+            writer.pass(LINGER);
+        }
+        assertThat(network.requestsSent()).isEqualTo(3);
+        IntStream.range(0, 3).forEach(i -> network.roundTrip(0));
+
+        assertThat(network.requestsSent()).isEqualTo(3);
         assertThat(writer.written).allMatch(Written::isAcknowledged);
         assertThat(network.ringWasDoubted()).isFalse();
     }
@@ -464,8 +474,25 @@ class AppenderTest {
     }
 
     @Test
+    void aWriterConnectsToADestinationBeforeItsTopicsMoveThere() {
+        var destination = new RingUpdate.Endpoint(2, new Address("destination", 1));
+        network.learn(cluster.ring().apply(new RingUpdate(1, 2, List.of(), List.of(destination))));
+        writer.append("a");
+        network.roundTrip(0);
+        assertThat(network.greeted).isEmpty();
+
+        writer.append("a");
+        network.arrive(0);
+        network.nextAnswer(0).unknownTaggedFields().add(new RawTaggedField(Tags.DESTINATIONS, new byte[] {0, 0, 0, 2}));
+        network.answer(0, true);
+
+        assertThat(network.greeted).containsExactly(2);
+    }
+
+    @Test
     void closingFailsEverything() {
         Written sent = writer.append("a");
+        writer.append("a");
         Written unsent = writer.append("b");
 
         writer.appender.close();

@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 
-/** Tells live readers where this node's topics are about to go, so that they connect before they are sent there. */
+/** Tells clients that hold the ring where this node's topics are about to go, so that they connect before they are sent there. */
 public final class DestinationHints {
     private record Notice(long tableVersion, List<RawTaggedField> fields) {}
 

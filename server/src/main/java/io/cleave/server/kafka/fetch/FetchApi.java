@@ -1,8 +1,8 @@
 package io.cleave.server.kafka.fetch;
-import io.cleave.server.kafka.common.DestinationHints;
 
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.state.Broker;
+import io.cleave.server.kafka.common.DestinationHints;
 import io.cleave.server.kafka.common.RingUpdates;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPool;

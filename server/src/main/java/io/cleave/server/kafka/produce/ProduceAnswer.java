@@ -109,7 +109,7 @@ final class ProduceAnswer extends ProduceResponseData {
             int batches = topic.partitionData().size();
             size.addBytes(
                     version >= FIRST_VERSION_WITH_IDS ? 2 * Long.BYTES : withLength(Utils.utf8Length(topic.name())));
-            size.addBytes(ByteUtils.sizeOfUnsignedVarint(batches + 1));
+            size.addBytes(ByteUtils.sizeOfUnsignedVarint(batches + 1) + 1);
             for (int end = place + batches; place < end; place++) {
                 String message = messageAt(place);
                 size.addBytes(BATCH_BYTES + withLength(message == null ? 0 : Utils.utf8(message).length));

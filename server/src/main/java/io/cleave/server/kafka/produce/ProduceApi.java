@@ -15,6 +15,7 @@ import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
 import io.cleave.server.kafka.common.Batches;
+import io.cleave.server.kafka.common.DestinationHints;
 import io.cleave.server.kafka.common.InternalTopics;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.common.RingUpdates;
@@ -58,6 +59,7 @@ public final class ProduceApi {
     private final TopicAuthorizer authorizer;
     private final Supplier<Table> tables;
     private final RingUpdates ringUpdates;
+    private final DestinationHints destinations;
     private final Function<String, Executor> inflaters;
     private final UnknownProducerErrors unknownProducers = new UnknownProducerErrors();
     private final Resumptions resumptions = new Resumptions();
@@ -74,6 +76,7 @@ public final class ProduceApi {
             LogReader logs,
             Function<String, Executor> inflaters) {
         rebatched = new RebatchedRetries(broker, logs);
+        destinations = new DestinationHints(self, tables);
         this.self = self;
         this.broker = broker;
         this.relaying = relaying;
@@ -252,8 +255,12 @@ public final class ProduceApi {
                 ringUpdates.attach(request, response);
             }
             Relayed.Advice advice = relaying.advice();
-            if (request.tags().ringVersion().isPresent() && !advice.relays().isEmpty() && !results.isEmpty()) {
-                response.unknownTaggedFields().add(RelayTags.of(advice));
+            if (request.tags().ringVersion().isPresent() && !results.isEmpty()) {
+                if (advice.relays().isEmpty()) {
+                    destinations.attach(response);
+                } else {
+                    response.unknownTaggedFields().add(RelayTags.of(advice));
+                }
             }
             send();
         }

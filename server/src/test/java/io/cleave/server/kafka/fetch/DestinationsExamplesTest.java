@@ -1,5 +1,4 @@
 package io.cleave.server.kafka.fetch;
-import io.cleave.server.kafka.common.DestinationHints;
 
 import io.cleave.core.Examples;
 import io.cleave.core.ring.HashRange;
@@ -10,6 +9,7 @@ import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
+import io.cleave.server.kafka.common.DestinationHints;
 import java.io.IOException;
 import java.util.List;
 import org.apache.kafka.common.message.FetchResponseData;
