@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +30,7 @@ public final class ItemMap {
         boolean visit(RingItem item, long stamp);
     }
 
-    /** By the lowest hash that each may hold. */
-    private final TreeMap<Long, ItemPage> pages = new TreeMap<>(Map.of(Long.MIN_VALUE, new ItemPage()));
+    private final ItemPages pages = new ItemPages();
 
     private long heapBytes;
     private long tombstones;
@@ -76,7 +74,7 @@ public final class ItemMap {
     }
 
     public @Nullable RingItem item(long hash) {
-        ItemPage page = pageOf(hash);
+        ItemPage page = pages.of(hash);
         int slot = page.find(hash);
         return slot < 0 ? null : page.topics[slot];
     }
@@ -107,14 +105,14 @@ public final class ItemMap {
         } else if (ItemKind.of(topic).index == ItemKind.Index.KEPT) {
             indexOf(ItemKind.of(topic)).compute(topic.hash(), (hash, earlier) -> topic.isDeleted() ? null : topic);
         }
-        ItemPage page = pageOf(topic.hash());
+        ItemPage page = pages.of(topic.hash());
         heapBytes -= page.heapBytes;
         tombstones -= page.tombstones;
         page.put(topic, stamp);
         tombstones += page.tombstones;
         heapBytes += page.heapBytes;
         if (page.size >= ItemPage.CAPACITY) {
-            cutAt(page.hashes[page.size / 2]);
+            pages.cutAt(page.hashes[page.size / 2]);
         }
     }
 
@@ -148,7 +146,7 @@ public final class ItemMap {
     }
 
     public void remove(long hash) {
-        ItemPage page = pageOf(hash);
+        ItemPage page = pages.of(hash);
         heapBytes -= page.heapBytes;
         tombstones -= page.tombstones;
         page.remove(page.find(hash));
@@ -171,7 +169,7 @@ public final class ItemMap {
     }
 
     private long scan(HashRange range, long since, boolean prefetch, Visitor visitor) {
-        for (ItemPage page : pagesOver(range)) {
+        for (ItemPage page : pages.over(range)) {
             int first = page.firstAtOrAfter(range.first());
             for (int slot = first; slot < page.size && page.hashes[slot] <= range.last(); slot++) {
                 if (prefetch && (slot - first) % ItemPage.PREFETCHED == 0) {
@@ -193,7 +191,7 @@ public final class ItemMap {
     /** The stamp of the latest change, or 0. It touches no topic. */
     public long newestStamp() {
         long newest = 0;
-        for (ItemPage page : pages.values()) {
+        for (ItemPage page : pages.over(HashRange.ALL)) {
             for (int slot = 0; slot < page.size; slot++) {
                 newest = Math.max(newest, page.stamps[slot]);
             }
@@ -204,7 +202,7 @@ public final class ItemMap {
     /** Tombstones included. */
     public long count(HashRange range) {
         long count = 0;
-        for (ItemPage page : pagesOver(range)) {
+        for (ItemPage page : pages.over(range)) {
             count += page.firstAfter(range.last()) - page.firstAtOrAfter(range.first());
         }
         return count;
@@ -216,7 +214,7 @@ public final class ItemMap {
 
     public long tombstones(HashRange range) {
         long count = 0;
-        for (ItemPage page : pagesOver(range)) {
+        for (ItemPage page : pages.over(range)) {
             count += page.tombstones(page.firstAtOrAfter(range.first()), page.firstAfter(range.last()));
         }
         return count;
@@ -229,7 +227,7 @@ public final class ItemMap {
 
     public long heapBytes(HashRange range) {
         long bytes = 0;
-        for (ItemPage page : pagesOver(range)) {
+        for (ItemPage page : pages.over(range)) {
             bytes += page.heapBytes(page.firstAtOrAfter(range.first()), page.firstAfter(range.last()));
         }
         return bytes;
@@ -237,9 +235,8 @@ public final class ItemMap {
 
     /** Removes the range's topics and returns them. */
     public ItemMap cutOut(HashRange range) {
-        NavigableMap<Long, ItemPage> inside = pagesExactly(range);
         ItemMap removed = new ItemMap();
-        removed.pages.putAll(inside);
+        removed.pages.take(range, pages);
         removed.mayNeedUpkeep = mayNeedUpkeep;
         removed.heapBytes = heapBytes(range);
         heapBytes -= removed.heapBytes;
@@ -252,8 +249,7 @@ public final class ItemMap {
         });
         removed.changing.putAll(within(changing, range));
         within(changing, range).clear();
-        inside.clear();
-        pages.put(range.first(), new ItemPage());
+        pages.take(range, new ItemPages());
         return removed;
     }
 
@@ -261,8 +257,7 @@ public final class ItemMap {
     public void paste(HashRange range, ItemMap other) {
         heapBytes += other.heapBytes(range) - heapBytes(range);
         tombstones += other.tombstones(range) - tombstones(range);
-        pagesExactly(range).clear();
-        pages.putAll(other.pagesExactly(range));
+        pages.take(range, other.pages);
         mayNeedUpkeep |= other.mayNeedUpkeep;
         raiseFormatLevel(other.formatLevel);
 
@@ -279,27 +274,5 @@ public final class ItemMap {
 
     private static <T> Map<Long, T> within(TreeMap<Long, T> items, HashRange range) {
         return items.subMap(range.first(), true, range.last(), true);
-    }
-
-    private ItemPage pageOf(long hash) {
-        return pages.floorEntry(hash).getValue();
-    }
-
-    private Collection<ItemPage> pagesOver(HashRange range) {
-        return pages.subMap(pages.floorKey(range.first()), true, range.last(), true)
-                .values();
-    }
-
-    private NavigableMap<Long, ItemPage> pagesExactly(HashRange range) {
-        cutAt(range.first());
-        // After the last hash this wraps to the first, where a page always starts.
-        cutAt(range.last() + 1);
-        return pages.subMap(range.first(), true, range.last(), true);
-    }
-
-    private void cutAt(long hash) {
-        if (!pages.containsKey(hash)) {
-            pages.put(hash, pageOf(hash).splitAt(hash));
-        }
     }
 }
