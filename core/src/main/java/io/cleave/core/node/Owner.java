@@ -5,6 +5,7 @@ import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.node.handover.HandoverDestination;
 import io.cleave.core.node.handover.HandoverSource;
+import io.cleave.core.node.keep.Keeper;
 import io.cleave.core.node.recovery.Checkpointer;
 import io.cleave.core.node.recovery.LogFollower;
 import io.cleave.core.node.recovery.ReplayCache;
@@ -26,13 +27,13 @@ import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
-import io.cleave.core.protocol.Sweep;
 import io.cleave.core.quota.TopicQuotas;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
@@ -40,6 +41,7 @@ import java.util.Queue;
 
 /** One incarnation at work: it serves, gives and takes partitions through one log, until it is deposed. */
 public final class Owner implements Logs.Listener {
+    private static final long LONGEST_SURVEY_REST_NANOS = Duration.ofMillis(2).toNanos();
 
     final OwnerState state;
     public final RequestHandler handler;
@@ -55,11 +57,13 @@ public final class Owner implements Logs.Listener {
     private final NodeEnvironment environment;
     private final NodeSettings settings;
     private final Checkpointer checkpointer;
+    private final Keeper keeper;
     private final AppendLatencies latencies;
     private final HandoverSource source;
     private final ReplayCache replayCache;
     private final HandoverDestination destination;
     private final Queue<LoadSurveyor> surveyors = new ArrayDeque<>();
+    private long surveyAtNanos = Long.MIN_VALUE;
     private int milestonesReported;
     private boolean deposed;
 
@@ -84,8 +88,9 @@ public final class Owner implements Logs.Listener {
         TopicOrdering ordering = new TopicOrdering(state, store, uptime, environment.clock());
         topics = new TopicOrderHandler(state, environment, handler, store, ordering);
         groups = new GroupRequestHandler(state, environment, settings.memory(), waiting, checkpointer::cutEntry);
-        sweeps = new SweepReporter(state, environment, this::sweep);
         trimmer = new TopicTrimmer(state, handler, store, ordering, environment.clock());
+        keeper = new Keeper(state, environment, settings, store, trimmer);
+        sweeps = new SweepReporter(state, environment, keeper::report);
         names = new NameScanner(state, environment, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
         replayCache = new ReplayCache(environment, this::rangesToReplay);
@@ -105,6 +110,7 @@ public final class Owner implements Logs.Listener {
         paceCheckpoints();
         destination.tableChanged();
         source.tableChanged();
+        keeper.tableChanged();
         quotas.tableChanged(table);
         handler.reconsiderHeld();
     }
@@ -143,11 +149,9 @@ public final class Owner implements Logs.Listener {
         long now = environment.clock().nanos();
         state.sample.tick(now);
         long wakeAt = Math.min(destination.step(handler::reconsiderHeld), handler.serveHeld());
-        if (!surveyors.isEmpty() && surveyors.element().step(4 * settings.chunkTopics(), environment.network())) {
-            surveyors.remove();
-        }
+        wakeAt = Math.min(wakeAt, stepSurvey());
         names.step();
-        trimmer.step();
+        wakeAt = Math.min(wakeAt, keeper.step(now, handler::isStalled));
         wakeAt = Math.min(wakeAt, Math.min(groups.step(), topics.step()));
         wakeAt = Math.min(wakeAt, follower.step(now));
         wakeAt = Math.min(wakeAt, Math.min(quotas.step(), uptime.step(now)));
@@ -161,7 +165,23 @@ public final class Owner implements Logs.Listener {
         if (checkpointer.dueAtNanos() > now) {
             wakeAt = Math.min(wakeAt, checkpointer.dueAtNanos());
         }
-        return surveyors.isEmpty() && !names.hasWork() ? Math.min(wakeAt, state.log.dueAtNanos()) : now;
+        return names.hasWork() ? now : Math.min(wakeAt, state.log.dueAtNanos());
+    }
+
+    /** Only a hot owner is surveyed, so its appends get the thread for three times as long as each step has taken. */
+    private long stepSurvey() {
+        if (surveyors.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        long began = environment.clock().nanos();
+        if (began >= surveyAtNanos) {
+            if (surveyors.element().step(2 * settings.chunkTopics(), environment.network())) {
+                surveyors.remove();
+            }
+            long now = environment.clock().nanos();
+            surveyAtNanos = now + Math.min(3 * (now - began), LONGEST_SURVEY_REST_NANOS);
+        }
+        return surveyAtNanos;
     }
 
     /** Whether a split or a failover is waiting for something that the next heartbeat will say. */
@@ -260,15 +280,6 @@ public final class Owner implements Logs.Listener {
                 state.log.isOutOfSpace()
                         ? retention.longestGrain()
                         : Collections.min(List.of(settings.checkpointAge(), retention.grain())));
-    }
-
-    /** No topic outlives the logs, so every settled partition is swept. */
-    private Sweep sweep() {
-        List<HashRange> settled = state.partitions().stream()
-                .filter(local -> local.isServing() && local.partition().isSettled())
-                .map(local -> local.partition().range())
-                .toList();
-        return new Sweep(state.table().rounds().number(), settled, false, "", false, 0, 0);
     }
 
     private int milestones() {

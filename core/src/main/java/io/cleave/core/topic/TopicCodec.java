@@ -1,12 +1,15 @@
 package io.cleave.core.topic;
 
 import static io.cleave.core.ring.ItemFlags.DELETED;
+import static io.cleave.core.ring.ItemFlags.HAS_ARCHIVE;
 import static io.cleave.core.ring.ItemFlags.HAS_CHANGES;
 import static io.cleave.core.ring.ItemFlags.HAS_COUNT;
+import static io.cleave.core.ring.ItemFlags.HAS_COUNTERS;
 import static io.cleave.core.ring.ItemFlags.HAS_FORGOTTEN;
 import static io.cleave.core.ring.ItemFlags.HAS_SETTINGS;
 import static io.cleave.core.ring.ItemFlags.PARTITIONED;
 
+import io.cleave.core.archive.Archive;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
@@ -22,7 +25,7 @@ import java.util.Objects;
 public final class TopicCodec {
     /** A topic with any other flag is refused. */
     public static final int KNOWN_FLAGS =
-            DELETED | HAS_FORGOTTEN | PARTITIONED | HAS_SETTINGS | HAS_COUNT | HAS_CHANGES;
+            DELETED | HAS_FORGOTTEN | PARTITIONED | HAS_SETTINGS | HAS_COUNT | HAS_CHANGES | HAS_ARCHIVE | HAS_COUNTERS;
 
     private TopicCodec() {}
 
@@ -52,6 +55,8 @@ public final class TopicCodec {
         if ((flags & HAS_CHANGES) != 0) {
             topic.changes = ChangeRecord.read(in);
         }
+        topic.archive = (flags & HAS_ARCHIVE) != 0 ? Archive.read(in) : null;
+        topic.counters = (flags & HAS_COUNTERS) != 0 ? TopicCounters.read(in) : null;
         topic.end = in.varint();
         topic.bytesAppended = in.varint();
         topic.maxTimestamp = in.signedVarint();
@@ -72,6 +77,8 @@ public final class TopicCodec {
                 | (topic.partition() > 0 || topic.partitioning.target() > 1 ? PARTITIONED : 0)
                 | (topic.changes != null && formatLevel >= FormatLevel.SECOND ? HAS_CHANGES : 0)
                 | (topic.settings.partitions() > 0 && formatLevel >= FormatLevel.SECOND ? HAS_COUNT : 0)
+                | (topic.archive != null ? HAS_ARCHIVE : 0)
+                | (topic.counters != null && formatLevel >= FormatLevel.THIRD ? HAS_COUNTERS : 0)
                 | (topic.hasForgotten() ? HAS_FORGOTTEN : 0);
     }
 
@@ -99,6 +106,12 @@ public final class TopicCodec {
         }
         if ((flags & HAS_CHANGES) != 0) {
             Objects.requireNonNull(topic.changes).writeTo(out);
+        }
+        if ((flags & HAS_ARCHIVE) != 0) {
+            Objects.requireNonNull(topic.archive).writeTo(out);
+        }
+        if ((flags & HAS_COUNTERS) != 0) {
+            topic.counters().writeTo(out);
         }
         out.varint(topic.end)
                 .varint(topic.bytesAppended)

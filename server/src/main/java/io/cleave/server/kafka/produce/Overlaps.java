@@ -1,16 +1,8 @@
 package io.cleave.server.kafka.produce;
 
 import io.cleave.server.kafka.common.Batches;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Objects;
-import java.util.zip.CRC32C;
-import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.record.internal.RecordBatch;
-import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /** Compares and cuts idempotent batches that have passed the {@link BatchChecker}. */
@@ -63,28 +55,12 @@ final class Overlaps {
             records.position(end);
             maxTimestamp = Math.max(maxTimestamp, batch.getLong(Batches.BASE_TIMESTAMP) + timestampDelta);
         }
-        ByteBuffer rest = withRecords(batch, renumbered.flip());
-        rest.putInt(Batches.LENGTH, rest.limit() - Batches.LEADER_EPOCH)
+        ByteBuffer rest = Batches.withRecords(batch, renumbered.flip())
                 .putInt(Batches.LAST_OFFSET_DELTA, kept - 1)
                 .putLong(Batches.MAX_TIMESTAMP, maxTimestamp)
                 .putInt(Batches.SEQUENCE, sequenceAfter(count, batch))
                 .putInt(Batches.RECORD_COUNT, kept);
-        CRC32C checksum = new CRC32C();
-        checksum.update(rest.duplicate().position(Batches.ATTRIBUTES));
-        return rest.putInt(Batches.CHECKSUM, (int) checksum.getValue());
-    }
-
-    /** The batch's header as it is, followed by other records in its compression. */
-    private static ByteBuffer withRecords(ByteBuffer batch, ByteBuffer records) {
-        CompressionType codec = CompressionType.forId(batch.getShort(Batches.ATTRIBUTES) & Batches.CODEC_BITS);
-        ByteBufferOutputStream bytes = new ByteBufferOutputStream(batch.limit());
-        bytes.write(Batches.headerOf(batch));
-        try (OutputStream out = Compression.of(codec).build().wrapForOutput(bytes, RecordBatch.MAGIC_VALUE_V2)) {
-            out.write(records.array(), 0, records.limit());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return bytes.buffer().flip();
+        return Batches.sealed(rest);
     }
 
     /** Sequence numbers wrap from the largest int to 0. */
