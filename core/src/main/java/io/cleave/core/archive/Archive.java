@@ -12,10 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a kept partition's metadata says of its rewritten records. Segments serve the offsets before {@code archivedTo}, and
- * the partition's index serves the rest, which is its tail. A partition that has an archive, even an empty one, is secured:
- * nothing that it needs has been promised to expiry.
+ * the partition's index serves the rest, which is its tail. A partition is <i>secured</i> if nothing that it needs has been
+ * promised to expiry.
  *
- * @param securedIn the table's epoch in which that was established. A restore begins another, and may bring old pointers back
+ * @param securedIn the table's epoch in which that was established. A restore begins another, and may bring old pointers back.
+ *     It is {@link #LAPSED} once the partition needn't be kept any more, and has left its tail to expiry
  * @param appendedBefore about how many bytes had been appended before {@code archivedTo}
  * @param root the only segment, or the catalogue that lists several. It is null if there is none
  * @param needs the first entry that it uses of each log, so that a round can check it without a read
@@ -27,6 +28,8 @@ public record Archive(
         Cleaned cleaned,
         @Nullable Extent root,
         List<Need> needs) {
+    public static final long LAPSED = -1;
+
     private static final Archive EMPTY = new Archive(0, 0, 0, Cleaned.NOTHING, null, List.of());
     private static final int BASE_HEAP_BYTES = 240;
     private static final int HEAP_BYTES_PER_NEED = 40;
@@ -82,6 +85,14 @@ public record Archive(
     /** @param cut by log id, the first entry that stays */
     public boolean reachesBelow(LongUnaryOperator cut) {
         return needs.stream().anyMatch(need -> need.firstEntry() < cut.applyAsLong(need.logId()));
+    }
+
+    public boolean hasLapsed() {
+        return securedIn == LAPSED;
+    }
+
+    public Archive lapsed() {
+        return new Archive(LAPSED, archivedTo, appendedBefore, cleaned, root, needs);
     }
 
     /** Once all of them are before the partition's start. */

@@ -75,7 +75,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     private Map<Long, Long> acknowledgedBefore = Map.of();
     private long run;
     private long highestFence;
-private long toldVersion;
+    private long toldVersion;
     private long heartbeatNanos = BRISK_HEARTBEAT_NANOS;
     private long nextHeartbeatNanos;
     private long heardFromCoordinatorNanos;
@@ -202,7 +202,7 @@ private long toldVersion;
             heardFromCoordinatorNanos = environment.clock().nanos();
             heartbeatNanos = TimeUnit.MILLISECONDS.toNanos(Control.LookAt.heartbeatMsFor(look.nodeTimeoutMs()));
             toldVersion = look.version();
-if (look.version() > table.version()) {
+            if (look.version() > table.version()) {
                 environment.network().send(from, new Gossip.Behind(table.version()));
             }
         } else if (message instanceof Control.Survey survey && acceptsFence(from, survey.fence()) && current != null) {
@@ -253,9 +253,9 @@ if (look.version() > table.version()) {
     /** Does what is due, and returns when it must be called again at the latest. */
     public long tick() {
         Owner current = owner();
-if (current != null) {
-current.trimmer.setTableIsCurrent(toldVersion <= table.version() && !isOutOfTouch());
-}
+        if (current != null) {
+            current.trimmer.setTableIsCurrent(toldVersion <= table.version() && !isOutOfTouch());
+        }
         long wakeAt = Math.min(relaySender.step(), current == null ? Long.MAX_VALUE : current.step());
         long now = environment.clock().nanos();
         if (current != null) {

@@ -49,7 +49,7 @@ final class BatchSource {
         view = plan.view();
         isCompacted = plan.isCompacted();
         archive = view.archiveIn(site.logs());
-        isRestored = plan.standing() == RewritePlan.Standing.RESTORED;
+        isRestored = plan.standing() != RewritePlan.Standing.SECURED && plan.tableEpoch() > 0;
     }
 
     boolean hasWrittenOff() {
@@ -59,7 +59,8 @@ final class BatchSource {
     /** Without those that lie wholly before the start. */
     CompletableFuture<List<Extent>> segments() {
         Extent root = view.archive().root();
-        return root == null || root.end() <= view.deletedBefore() ? CompletableFuture.completedFuture(List.of())
+        return root == null || root.end() <= view.deletedBefore()
+                ? CompletableFuture.completedFuture(List.of())
                 : unlessLost(archive.segmentsOf(root), view.deletedBefore(), root.end())
                         .thenApply(all -> all.stream()
                                 .filter(segment -> segment.end() > view.deletedBefore())

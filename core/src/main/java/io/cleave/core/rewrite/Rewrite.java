@@ -73,14 +73,19 @@ public final class Rewrite {
 
     private CompletableFuture<Void> findWhatMustMove() {
         return CompletableFuture.allOf(
-                plan.standing() == RewritePlan.Standing.NEW
-                        ? view.tailStartUnder(site.logs(), site::firstKept).thenAccept(found -> start = found)
-                        : DONE,
-                view.tailStartUnder(site.logs(), this::cutOf).thenAccept(found -> tailMovesTo = found),
-                Futures.all(
-                        view.archive().needs(),
-                        need -> cutOf(need.logId()).thenAccept(cut -> cuts.put(need.logId(), cut))),
-                source.segments().thenAccept(ahead::addAll));
+                        plan.standing() == RewritePlan.Standing.NEW
+                                ? view.tailStartUnder(site.logs(), site::firstKept)
+                                        .thenAccept(found -> start = found > view.tailStart() ? found : start)
+                                : DONE,
+                        hasLapsed()
+                                ? DONE
+                                : view.tailStartUnder(site.logs(), this::cutOf)
+                                        .thenAccept(found -> tailMovesTo = found),
+                        Futures.all(
+                                view.archive().needs(),
+                                need -> cutOf(need.logId()).thenAccept(cut -> cuts.put(need.logId(), cut))),
+                        source.segments().thenAccept(ahead::addAll))
+                .thenRun(() -> ahead.removeIf(segment -> segment.end() <= start));
     }
 
     /** A secured partition has nothing in entries that have gone, so the store needn't be asked. */
@@ -112,7 +117,13 @@ public final class Rewrite {
     }
 
     private boolean wantsTailAt(long offset) {
-        return offset < tailMovesTo || (compaction != null && offset < compaction.end()) || writer.wantsMore();
+        return offset < tailMovesTo
+                || (compaction != null && offset < compaction.end())
+                || (writer.wantsMore() && !hasLapsed());
+    }
+
+    private boolean hasLapsed() {
+        return plan.standing() == RewritePlan.Standing.LAPSED;
     }
 
     private CompletableFuture<Void> takeFromTail(BatchSource.Chunk chunk) {
@@ -179,13 +190,14 @@ public final class Rewrite {
     }
 
     private Archive archiveOf(@Nullable Extent root, List<Extent> segments, boolean isFinished) {
+        long securedIn = hasLapsed() ? Archive.LAPSED : plan.tableEpoch();
         if (archivedTo == 0) {
-            return Archive.empty(plan.tableEpoch());
+            return Archive.empty(securedIn);
         }
         long bytes = Extent.bytesOf(segments);
         Cleaned before = view.archive().cleaned();
         return new Archive(
-                plan.tableEpoch(),
+                securedIn,
                 archivedTo,
                 view.bytesAppended() - view.tailBytesFrom(archivedTo),
                 isFinished && compaction != null

@@ -29,12 +29,21 @@ public record RewritePlan(
         /** It has just become kept. It starts after whatever has expired by now. */
         NEW,
         SECURED,
+        /** It needn't be kept any more. Only its archive is moved, until those records have reached their retention. */
+        LAPSED,
         /** It was secured before a restore, so its pointers may lead to entries that have gone.  */
         RESTORED;
 
-        public static Standing of(Topic topic, long tableEpoch) {
+        public boolean needsSecuring() {
+            return this == NEW || this == RESTORED;
+        }
+
+        public static Standing of(Topic topic, long tableEpoch, boolean mustBeKept) {
             Archive archive = topic.archive();
-            return archive == null ? NEW : archive.securedIn() >= tableEpoch ? SECURED : RESTORED;
+            if (archive == null || archive.hasLapsed()) {
+                return mustBeKept ? NEW : LAPSED;
+            }
+            return archive.securedIn() >= tableEpoch ? SECURED : RESTORED;
         }
     }
 

@@ -69,10 +69,13 @@ public final class KeptView implements TopicView {
         return archive.tailBytesFrom(offset, end(), bytesAppended());
     }
 
-    /** Expiry takes nothing from a kept topic. */
+    /** Expiry takes nothing from a secured topic. */
     @Override
     public CompletableFuture<Long> start(LogReader logs) {
-        return CompletableFuture.completedFuture(deletedBefore());
+        return archive.hasLapsed()
+                ? tailStartUnder(logs, logs::firstKept)
+                        .thenApply(start -> start > tailStart() ? start : deletedBefore())
+                : CompletableFuture.completedFuture(deletedBefore());
     }
 
     @Override
@@ -82,26 +85,32 @@ public final class KeptView implements TopicView {
         }
         Extent root = archive.root();
         if (root == null || offset >= root.end()) {
-            return neverExpiring(readTail(logs, Math.max(offset, archive.archivedTo()), maxBytes));
+            return keepingItsPlace(readTail(logs, Math.max(offset, archive.archivedTo()), maxBytes));
         }
         ArchiveReader<StoredBatch> reader = archiveIn(logs);
-        return neverExpiring(reader.blocksFrom(List.of(root), offset, maxBytes)
+        return keepingItsPlace(reader.blocksFrom(List.of(root), offset, maxBytes)
                 .thenCompose(blocks -> Futures.allJoined(blocks, block -> reader.batchesOf(block, offset)))
                 .thenApply(batches -> firstThatFit(batches, maxBytes)));
     }
 
     @Override
     public CompletableFuture<Optional<StoredBatch>> firstAtOrAfter(LogReader logs, long timestamp) {
+        return start(logs)
+                .thenCompose(start ->
+                        start > deletedBefore() ? tail.firstAtOrAfter(logs, timestamp) : firstOfAll(logs, timestamp));
+    }
+
+    private CompletableFuture<Optional<StoredBatch>> firstOfAll(LogReader logs, long timestamp) {
         Extent root = archive.root();
         if (root == null || maxTimestamp() < timestamp) {
-            return neverExpiring(firstOfTail(logs, timestamp));
+            return keepingItsPlace(firstOfTail(logs, timestamp));
         }
         if (root.maxTimestamp() >= timestamp) {
-            return neverExpiring(firstOfArchive(logs, root, timestamp));
+            return keepingItsPlace(firstOfArchive(logs, root, timestamp));
         }
         // If the tail begins at that time, the record has gone. The archive's latest may then be the latest that is
         // left.
-        return neverExpiring(firstOfTail(logs, timestamp)
+        return keepingItsPlace(firstOfTail(logs, timestamp)
                 .thenCompose(found ->
                         found.filter(batch -> batch.offset() > tailStart()).isPresent()
                                 ? CompletableFuture.completedFuture(found)
@@ -169,10 +178,12 @@ public final class KeptView implements TopicView {
     }
 
     /** The records have been rewritten since this view was taken. A reader must look again, and mustn't skip them. */
-    private static <T> CompletableFuture<T> neverExpiring(CompletableFuture<T> read) {
-        return read.exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                Expired.caused(failure)
-                        ? new IOException("a kept record isn't where it was: " + failure.getMessage())
-                        : failure));
+    private <T> CompletableFuture<T> keepingItsPlace(CompletableFuture<T> read) {
+        return archive.hasLapsed()
+                ? read
+                : read.exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        Expired.caused(failure)
+                                ? new IOException("a kept record isn't where it was: " + failure.getMessage())
+                                : failure));
     }
 }

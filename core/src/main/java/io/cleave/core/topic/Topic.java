@@ -276,7 +276,7 @@ public final class Topic implements RingItem {
         long start = offset == RecordDeletion.END ? end : offset;
         deletedBefore = start;
         ages = start == end ? null : ages;
-keepWith(archive);
+        keepWith(archive);
         return true;
     }
 

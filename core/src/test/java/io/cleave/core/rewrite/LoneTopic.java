@@ -64,7 +64,7 @@ final class LoneTopic implements RewriteSite, WholeEntries {
         long cut = entries.size();
         RewritePlan plan = new RewritePlan(
                 topic.keptView(),
-                RewritePlan.Standing.of(topic, tableEpoch),
+                RewritePlan.Standing.of(topic, tableEpoch, true),
                 tableEpoch,
                 logId -> cut,
                 topic.settings().compacts(),

@@ -35,8 +35,8 @@ final class FakeExpiry {
     private final List<Consumer<LogCut>> releaseObservers = new ArrayList<>();
     private ExpiryWish wish = ExpiryWish.NONE;
     private int releases;
-private boolean isUneven;
-private final Map<Long, Long> lags = new HashMap<>();
+    private boolean isUneven;
+    private final Map<Long, Long> lags = new HashMap<>();
 
     FakeExpiry(World world, LongUnaryOperator durable, LongUnaryOperator replayFrom) {
         this.world = world;
@@ -67,15 +67,18 @@ private final Map<Long, Long> lags = new HashMap<>();
     }
 
     /** From now on some logs age much later than others, as when their keeper is away or the size limit picks the others. */
-void ageUnevenly() {
-isUneven = true;
-}
+    void ageUnevenly() {
+        isUneven = true;
+    }
 
-private long lagOf(long logId) {
-return isUneven ? lags.computeIfAbsent(logId, id -> world.chance(0.5) ? world.between(World.SECOND, 20 * World.SECOND) : 0) : 0;
-}
+    private long lagOf(long logId) {
+        return isUneven
+                ? lags.computeIfAbsent(
+                        logId, id -> world.chance(0.5) ? world.between(World.SECOND, 20 * World.SECOND) : 0)
+                : 0;
+    }
 
-int releases() {
+    int releases() {
         return releases;
     }
 

@@ -250,7 +250,7 @@ final class FakeLogs implements LogLayer {
         return readerFrom(logId -> starts.getOrDefault(logId, 0L));
     }
 
-    private LogReader readerFrom(LongUnaryOperator starts) {
+    LogReader readerFrom(LongUnaryOperator starts) {
         return new LogReader() {
             @Override
             public CompletableFuture<Long> firstKept(long logId) {

@@ -42,9 +42,25 @@ final class KeptRecords {
     /** Only records before this offset may have replaced others. */
     long compactedTo;
 
+    /** Since when compaction has surely been off, and when each record was first seen after that. */
+    private long uncompactedSince = Long.MAX_VALUE;
+
+    private final Map<Long, Long> seenUncompactedAt = new HashMap<>();
+
     KeptRecords(World world, String topic) {
         this.world = world;
         this.topic = topic;
+    }
+
+    void mayBeCompacted() {
+        compactedTo = Long.MAX_VALUE;
+        uncompactedSince = Long.MAX_VALUE;
+        seenUncompactedAt.clear();
+    }
+
+    void isNotCompacted() {
+        compactedTo = Math.min(compactedTo, end());
+        uncompactedSince = Math.min(uncompactedSince, world.now());
     }
 
     long end() {
@@ -76,11 +92,17 @@ final class KeptRecords {
                 require(row.equals(present.get(offset)), "it has changed " + offset);
                 require(!deletedKeys.contains(row.key()), "a deleted key has come back at " + offset);
                 require(goneSince.getOrDefault(offset, askedAt) >= askedAt, "a record has come back at " + offset);
+                if (askedAt > uncompactedSince) {
+                    seenUncompactedAt.putIfAbsent(offset, world.now());
+                }
                 if (later != null && later.isTombstone()) {
                     hidSomethingAt.merge(later.offset(), askedAt, Math::max);
                 }
             } else {
                 goneSince.putIfAbsent(offset, world.now());
+                require(
+                        seenUncompactedAt.getOrDefault(offset, askedAt) >= askedAt,
+                        "lost: compaction was off, and took " + offset);
                 require(offset < view.end() - 1 && (replaces(later) || hasExpired(row)), "lost: it lacks " + offset);
                 if (later == null) {
                     deletedKeys.add(row.key());

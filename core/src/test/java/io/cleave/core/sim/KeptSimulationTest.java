@@ -38,9 +38,9 @@ class KeptSimulationTest {
         List<KeptTopic> topics =
                 names.stream().map(name -> new KeptTopic(cluster, name)).toList();
         if (world.chance(0.5)) {
-expiry.ageUnevenly();
-}
-expiry.onRelease(released -> {
+            expiry.ageUnevenly();
+        }
+        expiry.onRelease(released -> {
             // What was promised must have been durable.
             if (cluster.nemesis.isAtWork() && world.chance(0.1)) {
                 cluster.nemesis.strike(Nemesis.Fault.KILL, world.any(cluster.nodes), world.between(MS, SECOND));

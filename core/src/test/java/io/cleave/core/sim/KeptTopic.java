@@ -3,6 +3,8 @@ package io.cleave.core.sim;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
+import io.cleave.core.Futures;
+import io.cleave.core.archive.Archive;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.TopicOrder;
@@ -11,6 +13,7 @@ import io.cleave.core.sim.KeyedBatches.Row;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Retention;
 import io.cleave.core.topic.Append;
+import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.StoredBatch;
@@ -27,6 +30,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,7 +130,9 @@ final class KeptTopic {
     }
 
     private SettingsEdit edit() {
-        records.compactedTo = compacts() ? Long.MAX_VALUE : records.compactedTo;
+        if (compacts()) {
+            records.mayBeCompacted();
+        }
         Map<TopicSetting, Long> given = new EnumMap<>(TopicSetting.class);
         try {
             for (Map.Entry<String, String> each : settings.entrySet()) {
@@ -183,8 +189,19 @@ final class KeptTopic {
         }
         knowsItsStart |= sent.action() == TopicAction.CREATE;
         keptSince = Math.min(keptSince, world.now());
-        records.compactedTo = compacts() ? records.compactedTo : Math.min(records.compactedTo, records.end());
-        if (world.chance(0.4)) {
+        if (!compacts()) {
+            records.isNotCompacted();
+        }
+        String shortest = Long.toString(KeptSimulationTest.LEAST_RETENTION_MS);
+        if (shortest.equals(settings.get("retention.ms"))) {
+            editLater(() -> settings.put("retention.ms", "-1"));
+        } else if (world.chance(0.15)) {
+            // It stops being kept for a while.
+            editLater(() -> {
+                records.retentionMs = KeptSimulationTest.LEAST_RETENTION_MS;
+                settings.putAll(Map.of("cleanup.policy", "delete", "retention.ms", shortest));
+            });
+        } else if (world.chance(0.4)) {
             editLater(() -> settings.put("cleanup.policy", compacts() ? "delete" : "compact"));
         }
     }
@@ -226,10 +243,10 @@ final class KeptTopic {
     private void deleteRecords(NodeHost node, Broker broker) {
         if (deletesRecords && isChanging) {
             long before = world.chance(0.5) ? records.end() : world.random.nextLong(records.end() + 1);
-if (cluster.nemesis.isAtWork() && world.chance(0.3)) {
-// The owner then has a deletion in memory that may never be durable.
-cluster.nemesis.strike(Nemesis.Fault.CUT_FROM_LOGS, node, 10 * SECOND);
-}
+            if (cluster.nemesis.isAtWork() && world.chance(0.3)) {
+                // The owner then has a deletion in memory that may never be durable.
+                cluster.nemesis.strike(Nemesis.Fault.CUT_FROM_LOGS, node, 10 * SECOND);
+            }
             records.deletedBefore = Math.max(records.deletedBefore, before);
             broker.deleteRecords(Broker.NO_RING, List.of(new RecordDeletion(ref, before)), results -> {});
         }
@@ -249,10 +266,24 @@ cluster.nemesis.strike(Nemesis.Fault.CUT_FROM_LOGS, node, 10 * SECOND);
                     () -> "lost: the end of " + ref);
             if (view != null) {
                 learnStart(view);
+                checkNeeds(view);
                 lastRead = records.check(view, logs, askedAt);
                 lastAskedAt = askedAt;
             }
         });
+    }
+
+    /** A round goes by what an archive says that it needs, so that must be enough to read all of it. */
+    private void checkNeeds(TopicView view) {
+        if (view instanceof KeptView kept && kept.archive().root() != null) {
+            Map<Long, Long> needs = kept.archive().needs().stream()
+                    .collect(Collectors.toMap(Archive.Need::logId, Archive.Need::firstEntry));
+            var reader =
+                    kept.archiveIn(cluster.fakeLogs().readerFrom(logId -> needs.getOrDefault(logId, Long.MAX_VALUE)));
+            var all = reader.blocksFrom(List.of(kept.archive().root()), 0, Long.MAX_VALUE)
+                    .thenCompose(blocks -> Futures.all(blocks, block -> reader.batchesOf(block, Long.MAX_VALUE)));
+            world.require(!all.isCompletedExceptionally(), () -> ref + " needs more than " + kept.archive());
+        }
     }
 
     /** What had reached the cluster's retention before the topic was kept may have gone. */

@@ -45,6 +45,7 @@ final class Batch {
             // The refusal speaks only for the last attempt. The producer will meet it again if it retries.
             giveUp();
         } else {
+            answer.setLogAppendTimeMs(result.logAppendTimeMs());
             finish(error, result.errorMessage(), result.baseOffset());
         }
         return false;

@@ -1,5 +1,6 @@
 package io.cleave.lab.interop;
 
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.lab.kafka.RawClient;
 import java.util.Comparator;
@@ -7,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
@@ -76,7 +76,7 @@ final class DescribeTopicsScript implements Script.Repeated {
                 Difference.of("DescribeConfigs of retention.ms, *.synonyms[1].source", 5),
                 Difference.of(
                         "DescribeConfigs of all",
-                        Stream.of(TopicSetting.values())
+                        TopicSetting.allAt(FormatLevel.FIRST).stream()
                                 .map(TopicSetting::key)
                                 .sorted()
                                 .toList()),
@@ -182,7 +182,7 @@ final class DescribeTopicsScript implements Script.Repeated {
         var topic = ConfigResource.Type.TOPIC;
         var known =
                 configs(wire, topic, wire.topic(), null, false).results().get(0).configs();
-        for (TopicSetting setting : TopicSetting.values()) {
+        for (TopicSetting setting : TopicSetting.allAt(FormatLevel.FIRST)) {
             String key = setting.key();
             session.askFields("DescribeConfigs of " + key, configs(wire, topic, wire.topic(), List.of(key), true), 4);
         }

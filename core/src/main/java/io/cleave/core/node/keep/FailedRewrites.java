@@ -1,6 +1,5 @@
 package io.cleave.core.node.keep;
 
-import java.util.function.Consumer;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.topic.Topic;
 import java.time.Duration;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /** The topics whose last rewrite failed, and when each may be tried again. */
@@ -21,21 +21,22 @@ final class FailedRewrites {
     private static final long WAIT_NANOS_PER_BYTE = 16_000;
 
     private static final int FAILURES_BY_CHANCE = 2;
-private static final long REPORT_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
+    private static final long REPORT_INTERVAL_NANOS = Duration.ofMinutes(1).toNanos();
 
     private record Failure(Topic topic, long start, int count, long retryAtNanos, String cause) {
-String describe() {
-return "the topic " + topic.ref().label() + " can't be rewritten: " + cause;
-}
-}
+        String describe() {
+            return "the topic " + topic.ref().label() + " can't be rewritten: " + cause;
+        }
+    }
 
     private final OwnerState state;
     private final Map<Long, Failure> failures = new LinkedHashMap<>();
     private final Set<Long> waiting = new HashSet<>();
-private final Consumer<String> events;
-private long nextReportNanos = Long.MIN_VALUE;
+    private final Consumer<String> events;
+    private long nextReportNanos = Long.MIN_VALUE;
 
-    FailedRewrites(OwnerState state, Consumer<String> events) { this.events = events;
+    FailedRewrites(OwnerState state, Consumer<String> events) {
+        this.events = events;
         this.state = state;
     }
 
@@ -55,10 +56,10 @@ private long nextReportNanos = Long.MIN_VALUE;
                         nowNanos + wait,
                         Objects.requireNonNullElse(cause.getMessage(), cause.toString())));
         waiting.add(topic.hash());
-if (count > FAILURES_BY_CHANCE && nowNanos >= nextReportNanos) {
-nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
-events.accept(describeAmong(Set.of(topic.hash())));
-}
+        if (count > FAILURES_BY_CHANCE && nowNanos >= nextReportNanos) {
+            nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+            events.accept(describeAmong(Set.of(topic.hash())));
+        }
     }
 
     void remove(long hash) {

@@ -12,13 +12,13 @@ import io.cleave.core.rewrite.RewritePlan;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.CompactionState;
-import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -160,8 +160,8 @@ public final class Keeper {
         if (!isKept(topic) || !keeping.demandGate() || state.log.isOutOfSpace()) {
             return;
         }
-        if (mayBecomePlain(topic) && topic.canDoWithoutArchive()) {
-            makePlain(topic);
+        if (!keeping.mustKeep(topic.settings())) {
+            letLapse(topic);
             return;
         }
         CompactionState compaction = compactionOf(topic);
@@ -179,14 +179,10 @@ public final class Keeper {
 
     private boolean isDue(Topic topic, long now) {
         CompactionState compaction = compactionOf(topic);
-        return standingOf(topic) != RewritePlan.Standing.SECURED
+        return keeping.standingOf(topic).needsSecuring()
                 || (compaction != null
                         && !state.log.isOutOfSpace()
                         && compaction.isPassDue(settings.rewrites().leastDirtyBytes(), now));
-    }
-
-    private RewritePlan.Standing standingOf(Topic topic) {
-        return RewritePlan.Standing.of(topic, state.table().tableEpoch());
     }
 
     /** Null unless the topic may be compacted. After a loss its settings may be old ones, until partition 0 has been heard. */
@@ -194,7 +190,7 @@ public final class Keeper {
         Archive archive = topic.archive();
         return archive != null
                         && topic.settings().compacts()
-                        && standingOf(topic) == RewritePlan.Standing.SECURED
+                        && keeping.standingOf(topic) == RewritePlan.Standing.SECURED
                         && !store.awaitsPartitionZero(topic)
                 ? new CompactionState(topic, archive)
                 : null;
@@ -204,17 +200,14 @@ public final class Keeper {
         while (!hashes.isEmpty() && rewrites.hasRoom()) {
             Long hash = hashes.iterator().next();
             hashes.remove(hash);
-            KeptView old = sweep.takeOldTail(hash);
+
             if (rewrites.isRunning(hash) || failures.mustWait(hash)) {
                 continue;
             }
             Topic topic = state.served(hash);
             if (topic == null || !isKept(topic)) {
                 sweep.lookAgain(hash);
-            } else if (old != null && mayBecomePlain(topic) && old.archive().equals(topic.archive())) {
-                topic.deleteBefore(old.archive().archivedTo());
-                makePlain(topic);
-                sweep.lookAgain(hash);
+
             } else if (isInCut || isDue(topic, environment.clock().nanos())) {
                 rewrite(topic, isInCut);
             }
@@ -225,7 +218,7 @@ public final class Keeper {
         Table table = state.table();
         RewritePlan plan = new RewritePlan(
                 topic.keptView(),
-                standingOf(topic),
+                keeping.standingOf(topic),
                 table.tableEpoch(),
                 table.rounds().cut()::of,
                 topic.settings().compacts(),
@@ -260,15 +253,13 @@ public final class Keeper {
         }
     }
 
-    private boolean mayBecomePlain(Topic topic) {
-        return topic.archive() != null
-                && !keeping.mustKeep(topic.settings())
-                && !store.awaitsPartitionZero(topic)
-                && !rewrites.isRunning(topic.hash());
-    }
-
-    private void makePlain(Topic topic) {
-        topic.keepWith(null);
-        store.replaceWith(topic);
+    /** This deletes nothing. The archive stays until its records have been counted to their retention. */
+    private void letLapse(Topic topic) {
+        Archive archive = Objects.requireNonNull(topic.archive());
+        boolean changes = topic.canDoWithoutArchive() || !archive.hasLapsed();
+        if (changes && !store.awaitsPartitionZero(topic) && !rewrites.isRunning(topic.hash())) {
+            topic.keepWith(topic.canDoWithoutArchive() ? null : archive.lapsed());
+            store.replaceWith(topic);
+        }
     }
 }

@@ -5,7 +5,6 @@ import io.cleave.core.node.serve.Keeping;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
-import io.cleave.core.rewrite.RewritePlan;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.LogCut;
@@ -13,7 +12,6 @@ import io.cleave.core.table.Table;
 import io.cleave.core.topic.KeptView;
 import io.cleave.core.topic.Topic;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -26,7 +24,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Establishes, for one round, that the topics of this owner's settled partitions need nothing in the cut.
@@ -37,13 +34,6 @@ import org.jspecify.annotations.Nullable;
 final class RoundSweep {
     /** It looks at no further topics while so many wait to be rewritten. */
     private static final int MAX_OPEN = 8192;
-
-    private enum Finding {
-        CLEAR,
-        /** Or it isn't secured, or couldn't be read. */
-        ARCHIVE_IN_CUT,
-        TAIL_IN_CUT
-    }
 
     /** Those that have been found to need a rewrite, and haven't been given one. The caller takes them out. */
     final Set<Long> toRewrite = new LinkedHashSet<>();
@@ -62,7 +52,6 @@ final class RoundSweep {
     private final List<LocalPartition> scanned = new ArrayList<>();
     private final NavigableSet<Long> open = new TreeSet<>();
     private final Set<Long> toCheck = new LinkedHashSet<>();
-    private final Map<Long, KeptView> oldTails = new HashMap<>();
     private List<HashRange> swept = List.of();
     private boolean isChecking;
     private boolean mayHaveFinishedSome;
@@ -110,12 +99,6 @@ final class RoundSweep {
         settled.stream()
                 .filter(begun::add)
                 .forEach(local -> unscanned.put(local, local.partition().range()));
-    }
-
-    /** The view in which the cut was found to reach the topic's tail, if it was. All of its archive is then older still. */
-    @Nullable
-    KeptView takeOldTail(long hash) {
-        return oldTails.remove(hash);
     }
 
     /** A rewrite of it has ended, or isn't needed after all. */
@@ -176,11 +159,11 @@ final class RoundSweep {
             }
             Topic topic = state.topics.get(hash);
             if (topic == null || !mayNeedEntries(topic)) {
-                found(hash, Finding.CLEAR);
-            } else if (RewritePlan.Standing.of(topic, table.tableEpoch()) == RewritePlan.Standing.SECURED) {
+                found(hash, false);
+            } else if (!keeping.standingOf(topic).needsSecuring()) {
                 views.put(hash, topic.keptView());
             } else {
-                found(hash, Finding.ARCHIVE_IN_CUT);
+                found(hash, true);
             }
         }
         toCheck.clear();
@@ -191,34 +174,31 @@ final class RoundSweep {
     }
 
     private void check(Map<Long, KeptView> views) {
-        var unused = Futures.all(List.copyOf(views.values()), this::examine)
+        var unused = Futures.all(List.copyOf(views.values()), this::mayReachIntoCut)
                 .thenAcceptAsync(
                         findings -> {
                             isChecking = false;
-                            Iterator<Finding> each = findings.iterator();
-                            views.forEach((hash, view) -> {
-                                Finding finding = each.next();
-                                found(hash, finding);
-                                if (finding == Finding.TAIL_IN_CUT && open.contains(hash)) {
-                                    oldTails.put(hash, view);
-                                }
-                            });
+                            Iterator<Boolean> each = findings.iterator();
+                            views.keySet().forEach(hash -> found(hash, each.next()));
                         },
                         environment.mailbox());
     }
 
-    private CompletableFuture<Finding> examine(KeptView view) {
+    private CompletableFuture<Boolean> mayReachIntoCut(KeptView view) {
         LogCut cut = table.rounds().cut();
-        Finding ofArchive = view.archive().reachesBelow(cut::of) ? Finding.ARCHIVE_IN_CUT : Finding.CLEAR;
+        boolean archiveDoes = view.archive().reachesBelow(cut::of);
+        if (archiveDoes || view.archive().hasLapsed()) {
+            return CompletableFuture.completedFuture(archiveDoes);
+        }
         return CompletableFuture.completedFuture(environment.logs())
                 .thenCompose(
                         logs -> view.tailStartUnder(logs, logId -> CompletableFuture.completedFuture(cut.of(logId))))
-                .thenApply(start -> start > view.tailStart() ? Finding.TAIL_IN_CUT : ofArchive)
-                .exceptionally(unreadable -> Finding.ARCHIVE_IN_CUT);
+                .thenApply(start -> start > view.tailStart())
+                .exceptionally(unreadable -> true);
     }
 
-    private void found(long hash, Finding finding) {
-        if (finding == Finding.CLEAR) {
+    private void found(long hash, boolean needsRewrite) {
+        if (!needsRewrite) {
             mayHaveFinishedSome |= open.remove(hash);
         } else if (open.contains(hash)) {
             toRewrite.add(hash);

@@ -2,6 +2,7 @@ package io.cleave.core.node.serve;
 
 import io.cleave.core.archive.Archive;
 import io.cleave.core.node.state.OwnerState;
+import io.cleave.core.rewrite.RewritePlan;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
@@ -32,6 +33,10 @@ public final class Keeping {
         return settings.outlive(reclaimAgeMs, table.retention().ageMs());
     }
 
+    public RewritePlan.Standing standingOf(Topic topic) {
+        return RewritePlan.Standing.of(topic, state.table().tableEpoch(), mustKeep(topic.settings()));
+    }
+
     /** Whether expiry waits for owners' reports. If it doesn't, the lease holder is asked for that. */
     public boolean demandGate() {
         wantsGate = true;
@@ -58,14 +63,14 @@ public final class Keeping {
     /** For admitted settings. A topic without records has nothing to secure. It must then be written whole. */
     void configure(Topic topic, TopicSettings settings) {
         topic.configure(settings);
-        if (topic.archive() == null && !topic.mayHaveRecords() && mustKeep(settings) && demandGate()) {
+        if (standingOf(topic) == RewritePlan.Standing.NEW && !topic.mayHaveRecords() && demandGate()) {
             topic.keepWith(Archive.empty(state.table().tableEpoch()));
         }
     }
 
     /** Whether the topic's settings are in force, so that an edit may be confirmed. */
     boolean honours(Topic topic) {
-        if (topic.archive() != null || !mustKeep(topic.settings())) {
+        if (standingOf(topic) != RewritePlan.Standing.NEW) {
             return true;
         }
         awaited.add(topic.hash());

@@ -1,6 +1,5 @@
 package io.cleave.core.node.serve;
 
-import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.Clock;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.OwnerState;
@@ -11,6 +10,7 @@ import io.cleave.core.topic.PartitionPage;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicStateResult;
+import io.cleave.core.topic.settings.TopicSetting;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,7 +28,7 @@ public final class TopicTrimmer {
     private final TopicStore store;
     private final Clock clock;
     private final TopicOrdering ordering;
-private boolean tableIsCurrent;
+    private boolean tableIsCurrent;
 
     public TopicTrimmer(
             OwnerState state, RequestHandler handler, TopicStore store, TopicOrdering ordering, Clock clock) {
@@ -75,15 +75,16 @@ private boolean tableIsCurrent;
     }
 
     /** An owner that has lost touch with the lease holder may have missed a longer retention. */
-public void setTableIsCurrent(boolean tableIsCurrent) {
-this.tableIsCurrent = tableIsCurrent;
-}
+    public void setTableIsCurrent(boolean tableIsCurrent) {
+        this.tableIsCurrent = tableIsCurrent;
+    }
 
-/** For a topic that is served here. On full disks it writes only a kept topic's new start, since nothing else frees space. */
+    /** For a topic that is served here. On full disks it writes only a kept topic's new start, since nothing else frees space. */
     public void applyRetention(Topic topic, long nowNanos, long wallMillis) {
         long start = topic.start();
         if (mayTrim(topic)
-                && (tableIsCurrent || topic.settings().values().containsKey(TopicSetting.RETENTION_MS)) && topic.applyRetention(state.table().retention().ageMs(), nowNanos, wallMillis)
+                && (tableIsCurrent || topic.settings().values().containsKey(TopicSetting.RETENTION_MS))
+                && topic.applyRetention(state.table().retention().ageMs(), nowNanos, wallMillis)
                 && (!state.log.isOutOfSpace() || topic.start() > start)) {
             store.replaceWith(topic);
         }

@@ -1,0 +1,84 @@
+package io.cleave.server.kafka.common;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.topic.StoredBatch;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.record.internal.CompressionType;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Kafka's own reader judges what the format makes. */
+class KafkaBatchFormatTest {
+    private final KafkaBatchFormat format = new KafkaBatchFormat();
+
+    @ParameterizedTest
+    @EnumSource(CompressionType.class)
+    void aFilteredBatchKeepsItsOffsetsTimesAndCodecAndEndsAtItsLastRecord(CompressionType codec) {
+        StoredBatch left = format.filter(batch(codec), record -> record.offset() == 101 || record.isTombstone())
+                .orElseThrow();
+
+        assertThat(describe(left)).containsExactly("101 at 30: null", "102 at 20: c");
+        assertThat(left.end()).isEqualTo(103);
+        assertThat(format.maxTimestamp(left)).isEqualTo(30);
+        assertThat(served(left).firstBatch().nextOffset()).isEqualTo(103);
+        assertThat(served(left).firstBatch().compressionType()).isEqualTo(codec);
+        assertThat(Batches.firstAtOrAfter(left, 0, 0)).isEqualTo(new Batches.Stamp(101, 30));
+        assertThat(describe(format.filter(left, record -> record.key() != null).orElseThrow()))
+                .containsExactly("102 at 20: c");
+        assertThat(format.filter(left, record -> false)).isEmpty();
+    }
+
+    @Test
+    void aStampedBatchHasThatTimeForEveryRecordAlsoOnceFiltered() {
+        StoredBatch stamped = new StoredBatch(
+                100,
+                4,
+                format.stamped(ByteBuffer.wrap(batch(CompressionType.LZ4).batch()), 7)
+                        .array());
+
+        assertThat(describe(
+                        format.filter(stamped, record -> record.offset() > 101).orElseThrow()))
+                .containsExactly("102 at 7: c", "103 at 7: d");
+        assertThat(Batches.firstAtOrAfter(stamped, 8, 0)).isEqualTo(new Batches.Stamp(100, 7));
+    }
+
+    @Test
+    void anEmptyBatchTakesAReaderPastItsOffset() {
+        assertThat(describe(format.empty(9))).isEmpty();
+        assertThat(served(format.empty(9)).firstBatch().nextOffset()).isEqualTo(10);
+    }
+
+    private static StoredBatch batch(CompressionType codec) {
+        byte[] value = {1};
+        MemoryRecords records = MemoryRecords.withRecords(
+                Compression.of(codec).build(),
+                new SimpleRecord(10, Utils.utf8("a"), value),
+                new SimpleRecord(30, null, value),
+                new SimpleRecord(20, Utils.utf8("c"), null),
+                new SimpleRecord(40, Utils.utf8("d"), new byte[0]));
+        return new StoredBatch(100, 4, Utils.toArray(records.buffer()));
+    }
+
+    private static MemoryRecords served(StoredBatch batch) {
+        return MemoryRecords.readableRecords(
+                ByteBuffer.wrap(batch.batch().clone()).putLong(0, batch.offset()));
+    }
+
+    private static List<String> describe(StoredBatch batch) {
+        served(batch).firstBatch().ensureValid();
+        List<String> lines = new ArrayList<>();
+        served(batch)
+                .records()
+                .forEach(record -> lines.add(record.offset() + " at " + record.timestamp() + ": "
+                        + (record.hasKey() ? Utils.utf8(record.key()) : null)));
+        return lines;
+    }
+}
