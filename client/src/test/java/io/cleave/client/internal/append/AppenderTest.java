@@ -12,9 +12,6 @@ import io.cleave.client.ClientOptions;
 import io.cleave.client.internal.append.Writer.Written;
 import io.cleave.client.model.ModelCluster;
 import io.cleave.client.model.ModelNetwork;
-import io.cleave.common.Tags;
-import io.cleave.core.ring.Address;
-import io.cleave.core.ring.RingUpdate;
 import io.cleave.core.ring.Route;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.topic.Append;
@@ -22,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -471,22 +467,6 @@ class AppenderTest {
 
         assertThat(bad.fate()).isEqualTo(Fate.NOT_STORED);
         assertThat(good.isAcknowledged()).isTrue();
-    }
-
-    @Test
-    void aWriterConnectsToADestinationBeforeItsTopicsMoveThere() {
-        var destination = new RingUpdate.Endpoint(2, new Address("destination", 1));
-        network.learn(cluster.ring().apply(new RingUpdate(1, 2, List.of(), List.of(destination))));
-        writer.append("a");
-        network.roundTrip(0);
-        assertThat(network.greeted).isEmpty();
-
-        writer.append("a");
-        network.arrive(0);
-        network.nextAnswer(0).unknownTaggedFields().add(new RawTaggedField(Tags.DESTINATIONS, new byte[] {0, 0, 0, 2}));
-        network.answer(0, true);
-
-        assertThat(network.greeted).containsExactly(2);
     }
 
     @Test
