@@ -117,6 +117,13 @@ public final class KeptView implements TopicView {
                                 : firstOfArchive(logs, root, root.maxTimestamp())));
     }
 
+    @Override
+    public CompletableFuture<List<BatchPlace>> locate(LogReader logs, long offset, long records, int maxBatches) {
+        return offset < tailStart()
+                ? CompletableFuture.completedFuture(List.of())
+                : keepingItsPlace(tail.locate(logs, offset, records, maxBatches));
+    }
+
     public long tailStart() {
         return Math.max(archive.archivedTo(), deletedBefore());
     }

@@ -52,6 +52,9 @@ final class FakeLogs implements LogLayer {
 
     final FakeExpiry expiry;
 
+    /** The share of reads of records that take longer than a few short rounds of expiry. */
+    double stalledReads;
+
     private final World world;
     private final List<Runnable> whenFull = new ArrayList<>();
     private final SimulatedNetwork wire;
@@ -211,6 +214,11 @@ final class FakeLogs implements LogLayer {
             @Override
             public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
                 byte[] record = record(logId, entry, position);
+                if (world.chance(stalledReads)) {
+                    CompletableFuture<Boolean> stall = new CompletableFuture<>();
+                    world.after(8 * World.SECOND, () -> life.execute(() -> stall.complete(true)));
+                    return stall.thenCompose(over -> unlessExpired(logId, entry, record));
+                }
                 return remotely(host, life, () -> unlessExpired(logId, entry, record))
                         .thenCompose(read -> read);
             }

@@ -32,6 +32,12 @@ class KeptSimulationTest {
         cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
         FakeExpiry expiry = cluster.fakeLogs().expiry;
         expiry.start(cluster, Duration.ofMillis(world.between(LEAST_RETENTION_MS, 3000)));
+        // Until an owner has heard of a shorter retention, that also applies to the topics that it gives a longer one.
+        long version = cluster.store.table().version();
+        cluster.await(
+                "all know the retention",
+                () -> cluster.nodes.stream().allMatch(node -> node.table().version() >= version),
+                Cluster.RECOVERY_BOUND);
         List<String> names = IntStream.range(0, (int) world.between(1, 8))
                 .mapToObj(i -> "kept/" + seed + "/" + i)
                 .toList();
@@ -39,6 +45,7 @@ class KeptSimulationTest {
                 names.stream().map(name -> new KeptTopic(cluster, name)).toList();
         if (world.chance(0.5)) {
             expiry.ageUnevenly();
+            cluster.fakeLogs().stalledReads = 1.0 / world.between(100, 10_000);
         }
         expiry.onRelease(released -> {
             // What was promised must have been durable.
@@ -56,6 +63,7 @@ class KeptSimulationTest {
         operator.stop();
         topics.forEach(KeptTopic::stopChanging);
         cluster.heal();
+        cluster.fakeLogs().stalledReads = 0;
         int releases = expiry.releases();
         cluster.await("rounds finish again", () -> expiry.releases() > releases + 2, REWRITING_BOUND);
         awaitReads(cluster, topics);
