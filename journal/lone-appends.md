@@ -86,6 +86,8 @@ the second was no better than runs 6 to 8. Slow-gossip still had its four ring v
 
 ## The cause that remains
 
+[A later entry](route-versions.md) removes this rush.
+
 What is left is about 100 ms after the cutover, in which **all** topics wait 30 to 60 ms. It is
 [the rush that we met among 400 nodes](cutover-at-scale.md#why-everybody-felt-it): the first promise makes all 24 nodes fetch the new ring at once, and hold
 their appends until they have it. Each runs code that it has hardly run before, and passes the news to five neighbours. A profile of the whole machine showed the peer

@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * Pages that cover all hashes between them, in order. Every append looks its page up three times, so their bounds lie side by
- * side in one array. In a tree that took a sixth of a hot owner's thread.
+ * side in one array.
  */
 final class ItemPages {
     private final List<ItemPage> pages = new ArrayList<>(List.of(new ItemPage()));

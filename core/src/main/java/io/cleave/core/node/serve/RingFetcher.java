@@ -9,8 +9,8 @@ import java.time.Duration;
 /**
  * Fetches a ring that a client has shown to exist, while that client's request is held.
  *
- * <p>After a split every node does this in the same instant. The coordinator has a link to each and is sure to know, so
- * it is asked first. A peer costs two new connections and is likely to be behind too, so one is asked only if the
+ * <p>That ring gives this node a route. The coordinator has a link to it and is sure to know, so it is asked
+ * first. A peer costs two new connections and is likely to be behind too, so one is asked only if the
  * coordinator seems to be away.
  */
 public final class RingFetcher {
