@@ -276,6 +276,7 @@ public final class Topic implements RingItem {
         long start = offset == RecordDeletion.END ? end : offset;
         deletedBefore = start;
         ages = start == end ? null : ages;
+        keepWith(archive);
         return true;
     }
 
@@ -292,12 +293,18 @@ public final class Topic implements RingItem {
         }
         long maxBytes = settings.retentionBytes();
         if (mayHaveRecords() && maxBytes != TopicSettings.UNLIMITED) {
-            changed |= counters().sizes.count(end, bytesAppended, maxBytes);
+            changed |= countSize();
             long start = counters().sizes.expire(bytesAppended, maxBytes);
             // Less may be left of what was appended after a compacted offset.
             changed |= (archive == null || start >= archive.cleaned().thinnedTo()) && deleteBefore(start);
         }
         return changed;
+    }
+
+    /** For {@code retention.bytes}. Says whether it has noted the size. A note that isn't stored only keeps more. */
+    public boolean countSize() {
+        long maxBytes = settings.retentionBytes();
+        return maxBytes != TopicSettings.UNLIMITED && counters().sizes.count(end, bytesAppended, maxBytes);
     }
 
     /** Expiry applies the cluster's retention to a topic that isn't kept. */
