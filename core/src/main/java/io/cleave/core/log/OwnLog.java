@@ -31,7 +31,7 @@ public final class OwnLog {
     /** A check that takes this much longer than a linger is followed by a write, which finds out what is wrong with the bookies. */
     private static final long CHECK_PATIENCE_NANOS = Duration.ofMillis(10).toNanos();
 
-    private record InFlight(long sinceNanos, int bytes, boolean queued, long proofs) {}
+    private record InFlight(long sinceNanos, int bytes, boolean queued, long stamp, long proofs) {}
 
     private record Waiter(long entries, long proofs, Runnable durable, Runnable lost) {}
 
@@ -42,6 +42,7 @@ public final class OwnLog {
     private final LatencyTotal writeLatency;
     private final ByteWriter open = new ByteWriter(4096);
     private final Queue<Waiter> waiters = new ArrayDeque<>();
+    private final Queue<Waiter> awaitingOnlyProof = new ArrayDeque<>();
     private final Queue<InFlight> inFlight = new ArrayDeque<>();
     private final OwnershipProofs proofs = new OwnershipProofs();
     private final WriteBacklog backlog;
@@ -50,6 +51,12 @@ public final class OwnLog {
     private long entriesDurable;
     private long bytesCut;
     private long stamp = 1;
+    private long durableStamp;
+
+    /** The entries from this one on hold only appends and changes to groups. */
+    private long routineFrom = 1;
+
+    private long durableCutNanos;
     private long replayFrom;
     private long lastCutNanos;
     private long lastDurableNanos;
@@ -80,6 +87,9 @@ public final class OwnLog {
     /** Starts a record. The caller writes its body and then calls {@link #end}. */
     public ByteWriter begin(RecordKind kind) {
         Invariant.check(kind.level <= formatLevel, "a record needs a higher format level");
+        if (kind != RecordKind.APPEND && kind != RecordKind.INDEX && kind != RecordKind.GROUP) {
+            routineFrom = entriesCut + 1;
+        }
         recordStart = open.size();
         return open.int32(0).int8(kind.code);
     }
@@ -111,6 +121,7 @@ public final class OwnLog {
     /** Moves the logical clock past a predecessor's. */
     public void stampAfter(long theirs) {
         stamp = Math.max(stamp, theirs + 1);
+        routineFrom = entriesCut + 1;
         wanted = true;
     }
 
@@ -165,9 +176,32 @@ public final class OwnLog {
         }
     }
 
+    /** Whether {@link #afterProof} may be used, because all that isn't durable yet is appends and changes to groups. */
+    public boolean hasOnlyRoutinePending() {
+        return routineFrom <= entriesDurable && writer.canCheckOpen();
+    }
+
+    public boolean isDurable(long changeStamp) {
+        return changeStamp <= durableStamp;
+    }
+
+    /**
+     * As {@link #confirmAfter} and {@link #afterDurable}, for an answer that rests on nothing that is still pending. It is given
+     * before anybody hears of a later change, since that change's entry completes the proof.
+     */
+    public void afterProof(long nanos, Runnable proved, Runnable lost) {
+        if (durableCutNanos - nanos > 0) {
+            proved.run();
+        } else {
+            proofs.want(clock.nanos());
+            awaitingOnlyProof.add(new Waiter(0, proofs.wanted(), proved, lost));
+        }
+    }
+
     /** Call it after each batch of work, and after cutting any entry that is due, since that makes the check needless. */
     public void checkIfWanted() {
-        if (proofs.beginCheck()) {
+        boolean aboutToWrite = wanted && schedule.skipsLinger(open.size());
+        if (!aboutToWrite && proofs.beginCheck()) {
             writer.checkOpen();
         }
     }
@@ -242,7 +276,7 @@ public final class OwnLog {
         long now = clock.nanos();
         schedule.written();
         lastCutNanos = now;
-        inFlight.add(new InFlight(now, open.size(), !inFlight.isEmpty(), proofs.beginWrite()));
+        inFlight.add(new InFlight(now, open.size(), !inFlight.isEmpty(), stamp - 1, proofs.beginWrite()));
         backlog.written(open.size());
         entriesCut++;
         int entryBytes = open.size();
@@ -263,16 +297,23 @@ public final class OwnLog {
             long took = lastDurableNanos - written.sinceNanos();
             writeLatency.record(took, 1);
             backlog.durable(written.bytes(), took, written.queued(), lastDurableNanos);
+            durableStamp = written.stamp();
+            durableCutNanos = written.sinceNanos();
             proofs.completed(written.proofs(), lastDurableNanos);
         }
         releaseWaiters();
     }
 
     private void releaseWaiters() {
-        while (!waiters.isEmpty()
-                && waiters.peek().entries() <= entriesDurable
-                && waiters.peek().proofs() <= proofs.done()) {
-            waiters.remove().durable().run();
+        release(awaitingOnlyProof);
+        release(waiters);
+    }
+
+    private void release(Queue<Waiter> queue) {
+        while (!queue.isEmpty()
+                && queue.peek().entries() <= entriesDurable
+                && queue.peek().proofs() <= proofs.done()) {
+            queue.remove().durable().run();
         }
     }
 
@@ -303,6 +344,8 @@ public final class OwnLog {
 
     public void abandon() {
         writer.abandon();
+        waiters.addAll(awaitingOnlyProof);
+        awaitingOnlyProof.clear();
         while (!waiters.isEmpty()) {
             waiters.remove().lost().run();
         }

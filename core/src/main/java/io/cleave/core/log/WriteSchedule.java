@@ -66,10 +66,18 @@ final class WriteSchedule {
         if (requests == 1 && loneWrites >= LONE_WRITES_BEFORE_SKIPPING) {
             return 0;
         }
-        long gathering = hurried || openBytes >= BYTES_WORTH_A_WRITE
+        long least = duringWrite ? Math.min(lingerNanos, OVERLAP_AFTER_NANOS) : 0;
+        return Math.max(Math.max(gatheringNanos(openBytes), least), lingerNanos / MOST_WRITES_PER_LINGER);
+    }
+
+    /** Whether the next write waits only for the last. */
+    boolean skipsLinger(int openBytes) {
+        return gatheringNanos(openBytes) <= lingerNanos / MOST_WRITES_PER_LINGER;
+    }
+
+    private long gatheringNanos(int openBytes) {
+        return hurried || openBytes >= BYTES_WORTH_A_WRITE
                 ? 0
                 : lingerNanos - Math.max(shortenedNanos, usuallyShortenedNanos);
-        long least = duringWrite ? Math.min(lingerNanos, OVERLAP_AFTER_NANOS) : 0;
-        return Math.max(Math.max(gathering, least), lingerNanos / MOST_WRITES_PER_LINGER);
     }
 }

@@ -136,6 +136,32 @@ class OwnLogTest implements Clock, Logs.Writer {
         assertThat(log.backlogBytes()).isBetween(750_000L, 850_000L);
     }
 
+    @Test
+    void anAnswerThatRestsOnNothingPendingWaitsForNoSyncAndPrecedesLaterChanges() {
+        List<String> answered = twoReadersOfAQuietLog();
+        log.checked(1);
+        answered.clear();
+        log.begin(RecordKind.APPEND);
+        log.end();
+        log.afterDurable(() -> answered.add("append"));
+        assertThat(log.hasOnlyRoutinePending()).isTrue();
+        assertThat(log.isDurable(log.stamp())).isFalse();
+
+        log.afterProof(nanos, () -> answered.add("checked"), () -> {});
+        log.checkIfWanted();
+        log.afterProof(nanos, () -> answered.add("too late for the check"), () -> {});
+        log.checked(2);
+        assertThat(answered).containsExactly("checked");
+        log.flushEntry();
+        log.durable(2);
+        assertThat(answered).containsExactly("checked", "too late for the check", "append");
+
+        request();
+        assertThat(log.hasOnlyRoutinePending())
+                .as("after a change to a whole topic")
+                .isFalse();
+    }
+
     private void writeLargeEntry() {
         log.begin(RecordKind.TOPICS).sized(new byte[100_000]);
         log.end();

@@ -42,6 +42,11 @@ abstract class ClientRequest<T, R> {
     /** What a served item is told if the log is fenced before the answer may be given. */
     abstract R deposed();
 
+    /** False only if the answers would be the same without the appends and the changes to groups that aren't durable yet. */
+    boolean restsOnPendingAppends(OwnerState state) {
+        return true;
+    }
+
     /** Tells the log how urgent its open entry has become. */
     void waitFor(OwnLog log) {
         log.hurry();
@@ -73,14 +78,17 @@ abstract class ClientRequest<T, R> {
             }
         }
         if (settled) {
-            answerWhenSafe(state.log);
+            answerWhenSafe(state);
         }
         return settled;
     }
 
     /** Even an answer that stored nothing speaks for the topic's present state, which a deposed owner doesn't know. */
-    private void answerWhenSafe(OwnLog log) {
-        if (servedAny) {
+    private void answerWhenSafe(OwnerState state) {
+        OwnLog log = state.log;
+        if (servedAny && log.hasOnlyRoutinePending() && !restsOnPendingAppends(state)) {
+            log.afterProof(askedAtNanos, this::answer, this::abandon);
+        } else if (servedAny) {
             log.confirmAfter(askedAtNanos);
             waitFor(log);
             log.afterDurable(this::answer, this::abandon);

@@ -105,6 +105,11 @@ public final class RequestHandler {
             }
 
             @Override
+            boolean restsOnPendingAppends(OwnerState owner) {
+                return partitions.stream().anyMatch(each -> !owner.log.isDurable(owner.topics.stampOf(each.hash())));
+            }
+
+            @Override
             TopicStateResult deposed() {
                 return REFUSED_LOOK;
             }

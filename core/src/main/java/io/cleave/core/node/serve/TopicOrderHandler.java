@@ -98,6 +98,11 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
                     }
 
                     @Override
+                    boolean restsOnPendingAppends(OwnerState owner) {
+                        return orders.stream().anyMatch(order -> order.action() != TopicAction.CHECK);
+                    }
+
+                    @Override
                     TopicResult deposed() {
                         return TopicResult.UNKNOWN;
                     }
