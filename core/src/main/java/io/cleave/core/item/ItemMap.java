@@ -34,6 +34,9 @@ public final class ItemMap {
     /** By the lowest hash that each may hold. */
     private final TreeMap<Long, ItemPage> pages = new TreeMap<>(Map.of(Long.MIN_VALUE, new ItemPage()));
 
+    /** Null after whole ranges have changed, until it is needed. */
+    private @Nullable PageFinder finder;
+
     private long heapBytes;
     private long tombstones;
 
@@ -261,6 +264,7 @@ public final class ItemMap {
         within(changing, range).clear();
         inside.clear();
         pages.put(range.first(), new ItemPage());
+        finder = null;
         return removed;
     }
 
@@ -270,6 +274,7 @@ public final class ItemMap {
         tombstones += other.tombstones(range) - tombstones(range);
         pagesExactly(range).clear();
         pages.putAll(other.pagesExactly(range));
+        finder = null;
         mayNeedUpkeep |= other.mayNeedUpkeep;
         raiseFormatLevel(other.formatLevel);
 
@@ -289,7 +294,10 @@ public final class ItemMap {
     }
 
     private ItemPage pageOf(long hash) {
-        return pages.floorEntry(hash).getValue();
+        if (finder == null) {
+            finder = new PageFinder(pages);
+        }
+        return finder.pageOf(hash);
     }
 
     private Collection<ItemPage> pagesOver(HashRange range) {
@@ -306,7 +314,11 @@ public final class ItemMap {
 
     private void cutAt(long hash) {
         if (!pages.containsKey(hash)) {
-            pages.put(hash, pageOf(hash).splitAt(hash));
+            ItemPage upper = pages.floorEntry(hash).getValue().splitAt(hash);
+            pages.put(hash, upper);
+            if (finder != null) {
+                finder.add(hash, upper);
+            }
         }
     }
 }
