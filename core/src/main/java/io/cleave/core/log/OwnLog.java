@@ -33,7 +33,7 @@ public final class OwnLog {
 
     private record InFlight(long sinceNanos, int bytes, boolean queued, long stamp, long proofs) {}
 
-    private record Waiter(long entries, long proofs, Runnable durable, Runnable lost) {}
+    private record Waiter(long number, long entries, long proofs, Runnable durable, Runnable lost) {}
 
     private final long logId;
     private final Logs.Writer writer;
@@ -58,6 +58,7 @@ public final class OwnLog {
 
     private long durableCutNanos;
     private long replayFrom;
+    private long waitersAdded;
     private long lastCutNanos;
     private long lastDurableNanos;
     private int formatLevel = FormatLevel.FIRST;
@@ -150,7 +151,7 @@ public final class OwnLog {
         if (entries <= entriesDurable && proofs.wanted() == proofs.done()) {
             durable.run();
         } else {
-            waiters.add(new Waiter(entries, proofs.wanted(), durable, lost));
+            waiters.add(new Waiter(waitersAdded++, entries, proofs.wanted(), durable, lost));
         }
     }
 
@@ -194,7 +195,7 @@ public final class OwnLog {
             proved.run();
         } else {
             proofs.want(clock.nanos());
-            awaitingOnlyProof.add(new Waiter(0, proofs.wanted(), proved, lost));
+            awaitingOnlyProof.add(new Waiter(waitersAdded++, 0, proofs.wanted(), proved, lost));
         }
     }
 
@@ -304,17 +305,21 @@ public final class OwnLog {
         releaseWaiters();
     }
 
+    /** Those who may go do so in the order in which they came. */
     private void releaseWaiters() {
-        release(awaitingOnlyProof);
-        release(waiters);
+        while (mayRelease(waiters) || mayRelease(awaitingOnlyProof)) {
+            boolean proofFirst = mayRelease(awaitingOnlyProof)
+                    && (!mayRelease(waiters)
+                            || awaitingOnlyProof.element().number()
+                                    < waiters.element().number());
+            (proofFirst ? awaitingOnlyProof : waiters).remove().durable().run();
+        }
     }
 
-    private void release(Queue<Waiter> queue) {
-        while (!queue.isEmpty()
+    private boolean mayRelease(Queue<Waiter> queue) {
+        return !queue.isEmpty()
                 && queue.peek().entries() <= entriesDurable
-                && queue.peek().proofs() <= proofs.done()) {
-            queue.remove().durable().run();
-        }
+                && queue.peek().proofs() <= proofs.done();
     }
 
     /** How much has been written and only queues for the disks. */
