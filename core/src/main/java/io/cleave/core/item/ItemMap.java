@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -31,11 +30,7 @@ public final class ItemMap {
         boolean visit(RingItem item, long stamp);
     }
 
-    /** By the lowest hash that each may hold. */
-    private final TreeMap<Long, ItemPage> pages = new TreeMap<>(Map.of(Long.MIN_VALUE, new ItemPage()));
-
-    /** Null after whole ranges have changed, until it is needed. */
-    private @Nullable PageFinder finder;
+    private final ItemPages pages = new ItemPages();
 
     private long heapBytes;
     private long tombstones;
@@ -79,16 +74,9 @@ public final class ItemMap {
     }
 
     public @Nullable RingItem item(long hash) {
-        ItemPage page = pageOf(hash);
+        ItemPage page = pages.of(hash);
         int slot = page.find(hash);
         return slot < 0 ? null : page.topics[slot];
-    }
-
-    /** Of the item's last change, or 0 if the hash holds none. */
-    public long stampOf(long hash) {
-        ItemPage page = pageOf(hash);
-        int slot = page.find(hash);
-        return slot < 0 ? 0 : page.stamps[slot];
     }
 
     /** Brings the appends and their topics into the CPU's cache together, for the reason in {@link ItemPage#prefetch}. */
@@ -117,14 +105,14 @@ public final class ItemMap {
         } else if (ItemKind.of(topic).index == ItemKind.Index.KEPT) {
             indexOf(ItemKind.of(topic)).compute(topic.hash(), (hash, earlier) -> topic.isDeleted() ? null : topic);
         }
-        ItemPage page = pageOf(topic.hash());
+        ItemPage page = pages.of(topic.hash());
         heapBytes -= page.heapBytes;
         tombstones -= page.tombstones;
         page.put(topic, stamp);
         tombstones += page.tombstones;
         heapBytes += page.heapBytes;
         if (page.size >= ItemPage.CAPACITY) {
-            cutAt(page.hashes[page.size / 2]);
+            pages.cutAt(page.hashes[page.size / 2]);
         }
     }
 
@@ -158,7 +146,7 @@ public final class ItemMap {
     }
 
     public void remove(long hash) {
-        ItemPage page = pageOf(hash);
+        ItemPage page = pages.of(hash);
         heapBytes -= page.heapBytes;
         tombstones -= page.tombstones;
         page.remove(page.find(hash));
@@ -181,7 +169,7 @@ public final class ItemMap {
     }
 
     private long scan(HashRange range, long since, boolean prefetch, Visitor visitor) {
-        for (ItemPage page : pagesOver(range)) {
+        for (ItemPage page : pages.over(range)) {
             int first = page.firstAtOrAfter(range.first());
             for (int slot = first; slot < page.size && page.hashes[slot] <= range.last(); slot++) {
                 if (prefetch && (slot - first) % ItemPage.PREFETCHED == 0) {
@@ -203,7 +191,7 @@ public final class ItemMap {
     /** The stamp of the latest change, or 0. It touches no topic. */
     public long newestStamp() {
         long newest = 0;
-        for (ItemPage page : pages.values()) {
+        for (ItemPage page : pages.over(HashRange.ALL)) {
             for (int slot = 0; slot < page.size; slot++) {
                 newest = Math.max(newest, page.stamps[slot]);
             }
@@ -214,7 +202,7 @@ public final class ItemMap {
     /** Tombstones included. */
     public long count(HashRange range) {
         long count = 0;
-        for (ItemPage page : pagesOver(range)) {
+        for (ItemPage page : pages.over(range)) {
             count += page.firstAfter(range.last()) - page.firstAtOrAfter(range.first());
         }
         return count;
@@ -226,7 +214,7 @@ public final class ItemMap {
 
     public long tombstones(HashRange range) {
         long count = 0;
-        for (ItemPage page : pagesOver(range)) {
+        for (ItemPage page : pages.over(range)) {
             count += page.tombstones(page.firstAtOrAfter(range.first()), page.firstAfter(range.last()));
         }
         return count;
@@ -239,7 +227,7 @@ public final class ItemMap {
 
     public long heapBytes(HashRange range) {
         long bytes = 0;
-        for (ItemPage page : pagesOver(range)) {
+        for (ItemPage page : pages.over(range)) {
             bytes += page.heapBytes(page.firstAtOrAfter(range.first()), page.firstAfter(range.last()));
         }
         return bytes;
@@ -247,9 +235,8 @@ public final class ItemMap {
 
     /** Removes the range's topics and returns them. */
     public ItemMap cutOut(HashRange range) {
-        NavigableMap<Long, ItemPage> inside = pagesExactly(range);
         ItemMap removed = new ItemMap();
-        removed.pages.putAll(inside);
+        removed.pages.take(range, pages);
         removed.mayNeedUpkeep = mayNeedUpkeep;
         removed.heapBytes = heapBytes(range);
         heapBytes -= removed.heapBytes;
@@ -262,9 +249,7 @@ public final class ItemMap {
         });
         removed.changing.putAll(within(changing, range));
         within(changing, range).clear();
-        inside.clear();
-        pages.put(range.first(), new ItemPage());
-        finder = null;
+        pages.take(range, new ItemPages());
         return removed;
     }
 
@@ -272,9 +257,7 @@ public final class ItemMap {
     public void paste(HashRange range, ItemMap other) {
         heapBytes += other.heapBytes(range) - heapBytes(range);
         tombstones += other.tombstones(range) - tombstones(range);
-        pagesExactly(range).clear();
-        pages.putAll(other.pagesExactly(range));
-        finder = null;
+        pages.take(range, other.pages);
         mayNeedUpkeep |= other.mayNeedUpkeep;
         raiseFormatLevel(other.formatLevel);
 
@@ -291,34 +274,5 @@ public final class ItemMap {
 
     private static <T> Map<Long, T> within(TreeMap<Long, T> items, HashRange range) {
         return items.subMap(range.first(), true, range.last(), true);
-    }
-
-    private ItemPage pageOf(long hash) {
-        if (finder == null) {
-            finder = new PageFinder(pages);
-        }
-        return finder.pageOf(hash);
-    }
-
-    private Collection<ItemPage> pagesOver(HashRange range) {
-        return pages.subMap(pages.floorKey(range.first()), true, range.last(), true)
-                .values();
-    }
-
-    private NavigableMap<Long, ItemPage> pagesExactly(HashRange range) {
-        cutAt(range.first());
-        // After the last hash this wraps to the first, where a page always starts.
-        cutAt(range.last() + 1);
-        return pages.subMap(range.first(), true, range.last(), true);
-    }
-
-    private void cutAt(long hash) {
-        if (!pages.containsKey(hash)) {
-            ItemPage upper = pages.floorEntry(hash).getValue().splitAt(hash);
-            pages.put(hash, upper);
-            if (finder != null) {
-                finder.add(hash, upper);
-            }
-        }
     }
 }
