@@ -166,7 +166,6 @@ final class NodeThread implements Broker, GroupBroker, Relaying, AutoCloseable {
         Consumer<Node> task = node -> {
             node.append(ringVersion, now, appends, answer);
             if (bytes >= BulkAppends.MIN_BYTES) {
-                bulk.update(node.logBacklogBytes(), now);
                 bulk.arrived();
             }
         };

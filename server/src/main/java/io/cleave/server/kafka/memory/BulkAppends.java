@@ -1,29 +1,42 @@
 package io.cleave.server.kafka.memory;
 
-import io.cleave.server.security.Principal;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
  * Lets large appends in only as fast as the log stores them. The rest stay in their sockets and take turns, so the queue in
  * front of the disks stays short, and a small append passes them all.
+ *
+ * <p>Tokens get equal bytes, and so do the connections of each. A request is due once all who wait could have had as many
+ * bytes as it has. Turns by request would leave a small writer that had once fallen behind there for good.
  */
 public final class BulkAppends {
     public static final int MIN_BYTES = 8 << 10;
 
     /** For what has been let in and hasn't reached the node, and for what the log is behind with. */
-    static final int WINDOW_BYTES = 1 << 20;
+    static final int WINDOW_BYTES = 2 << 20;
 
     /** A request that arrives slowly, or is refused on its way to the node, keeps the others waiting no longer than this. */
     static final long MAX_TRANSIT_NANOS = Duration.ofMillis(5).toNanos();
 
-    private record Admitted(MemoryPool share, int bytes, long atNanos) {}
+    private record Admitted(int bytes, long atNanos) {}
 
-    private final MemoryPool window = new MemoryPool(WINDOW_BYTES);
-    private final Queue<Admitted> inTransit = new ConcurrentLinkedQueue<>();
+    private record Waiter(String token, int bytes, long dueAtShare, Runnable granted) {}
+
+    private final Queue<Waiter> waiters = new PriorityQueue<>(Comparator.comparingLong(Waiter::dueAtShare));
+    private final Multiset<String> waitingTokens = HashMultiset.create();
+    private final Queue<Admitted> inTransit = new ArrayDeque<>();
     private final Runnable updateWanted;
+    private long inTransitBytes;
     private long backlogBytes;
+
+    /** The bytes that a token would have had by now, if it had always been waiting. */
+    private long share;
 
     /** @param updateWanted is called on any thread, and must lead to an {@link #update} */
     public BulkAppends(Runnable updateWanted) {
@@ -31,39 +44,49 @@ public final class BulkAppends {
     }
 
     /** From any thread. Returns true if the request may begin. Otherwise it may once {@code granted} is called, on any thread. */
-    boolean admit(Principal principal, int bytes, Runnable granted) {
-        MemoryPool share = window.shareOf(principal);
-        Runnable note = () -> inTransit.add(new Admitted(share, bytes, System.nanoTime()));
-        boolean admitted = share.take(bytes, () -> {
-            note.run();
-            granted.run();
-        });
-        if (admitted) {
-            note.run();
+    boolean admit(String token, int bytes, Runnable granted) {
+        synchronized (this) {
+            if (waiters.isEmpty() && hasRoom()) {
+                letIn(bytes);
+                return true;
+            }
+            waitingTokens.add(token);
+            waiters.add(new Waiter(token, bytes, share + (long) bytes * waitingTokens.count(token), granted));
         }
-        if (!share.hasRoom()) {
-            updateWanted.run();
-        }
-        return admitted;
+        updateWanted.run();
+        return false;
     }
 
     /** For the node's thread, once for each large request that it has taken in. */
-    public void arrived() {
+    public synchronized void arrived() {
         Admitted oldest = inTransit.poll();
-        if (oldest != null) {
-            oldest.share().giveBack(oldest.bytes());
-        }
+        inTransitBytes -= oldest == null ? 0 : oldest.bytes();
     }
 
     /** For the node's thread. Returns when it must be called again at the latest. */
-    public long update(long logBacklogBytes, long nowNanos) {
-        if (logBacklogBytes != backlogBytes) {
-            window.giveBack(backlogBytes - logBacklogBytes);
-            backlogBytes = logBacklogBytes;
-        }
+    public synchronized long update(long logBacklogBytes, long nowNanos) {
+        backlogBytes = logBacklogBytes;
         while (!inTransit.isEmpty() && nowNanos - inTransit.element().atNanos() >= MAX_TRANSIT_NANOS) {
             arrived();
         }
-        return inTransit.isEmpty() ? Long.MAX_VALUE : inTransit.element().atNanos() + MAX_TRANSIT_NANOS;
+        while (!waiters.isEmpty() && hasRoom()) {
+            Waiter next = waiters.remove();
+            share += next.bytes() / waitingTokens.elementSet().size();
+            waitingTokens.remove(next.token());
+            letIn(next.bytes());
+            next.granted().run();
+        }
+        return waiters.isEmpty() || inTransit.isEmpty()
+                ? Long.MAX_VALUE
+                : inTransit.element().atNanos() + MAX_TRANSIT_NANOS;
+    }
+
+    private boolean hasRoom() {
+        return inTransitBytes + backlogBytes < WINDOW_BYTES;
+    }
+
+    private void letIn(int bytes) {
+        inTransit.add(new Admitted(bytes, System.nanoTime()));
+        inTransitBytes += bytes;
     }
 }

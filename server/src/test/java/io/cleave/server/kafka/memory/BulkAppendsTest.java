@@ -33,6 +33,7 @@ class BulkAppendsTest {
         bulk.update(WINDOW / 2, beganNanos);
         assertThat(granted).containsExactly("first");
         bulk.arrived();
+        bulk.update(WINDOW / 2, beganNanos);
         assertThat(granted).containsExactly("first", "second");
     }
 
@@ -47,6 +48,24 @@ class BulkAppendsTest {
         assertThat(dueAt).isLessThanOrEqualTo(System.nanoTime() + BulkAppends.MAX_TRANSIT_NANOS);
         bulk.update(0, dueAt);
         assertThat(granted).containsExactly("next");
+    }
+
+    @Test
+    void aWriterThatHasFallenALittleBehindOvertakesAFloodButCannotStarveIt() {
+        bulk.update(WINDOW, beganNanos);
+        for (int flood = 0; flood < 64; flood++) {
+            passes("flood", 1 << 20);
+        }
+        passes("behind", 16 << 10);
+        for (int turn = 0; turn < 2000; turn++) {
+            bulk.update(WINDOW - 1, beganNanos);
+            bulk.arrived();
+            if (granted.get(turn).equals("behind")) {
+                passes("behind", 16 << 10);
+            }
+        }
+        assertThat(granted.subList(0, 3)).contains("behind");
+        assertThat(granted).filteredOn("flood"::equals).hasSize(64);
     }
 
     private boolean passes(String name, int bytes) {
