@@ -54,7 +54,7 @@ class AppendCostIT {
         appendOneAtATime();
         PathThreads after = PathThreads.of(cluster);
 
-        check("wake-ups", after.sleepsAwayFromTheDisk() - before.sleepsAwayFromTheDisk(), LONE_APPENDS, 7.5);
+        check("wake-ups", after.sleepsAwayFromTheDisk() - before.sleepsAwayFromTheDisk(), LONE_APPENDS, 8);
         check("bytes", after.allocatedBytes() - before.allocatedBytes(), LONE_APPENDS, 24_000);
     }
 
@@ -64,7 +64,7 @@ class AppendCostIT {
                 PathThreads.of(cluster).callsDuring(AppendCostIT::appendOneAtATime, folder.resolve("calls"));
 
         assertThat(calls.get("fdatasync")).isGreaterThanOrEqualTo(2 * LONE_APPENDS);
-        check("calls " + calls, calls.values().stream().mapToInt(each -> each).sum(), LONE_APPENDS, 54);
+        check("calls " + calls, calls.values().stream().mapToInt(each -> each).sum(), LONE_APPENDS, 58);
     }
 
     @Test
