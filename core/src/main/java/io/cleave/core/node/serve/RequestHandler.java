@@ -72,7 +72,11 @@ public final class RequestHandler {
 
             @Override
             void waitFor(OwnLog log) {
-                log.appendsWait(appends.size());
+                long records = 0;
+                for (Append append : appends) {
+                    records += append.records();
+                }
+                log.appendsWait((int) Math.min(Integer.MAX_VALUE, records));
             }
 
             @Override
