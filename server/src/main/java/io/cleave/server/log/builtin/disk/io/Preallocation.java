@@ -9,8 +9,8 @@ import java.util.concurrent.TimeUnit;
  * that, but send every block to the disk twice.
  */
 public final class Preallocation {
-    /** Writes below this come from a quiet node, where latency matters and bytes are few. */
-    private static final int SMALL_WRITE_BYTES = 8 << 10;
+    /** Writes below this come from a disk that keeps up, where latency matters and bytes are few. */
+    private static final int SMALL_WRITE_BYTES = 56 << 10;
 
     /** Writes get this large only when entries queue behind the disk, which then can't spare the bandwidth. */
     private static final int LARGE_WRITE_BYTES = 128 << 10;

@@ -21,8 +21,8 @@ class PreallocationTest {
     @Test
     void largerOnesGetNoneWhileLengtheningIsMostlyQuick() {
         for (int stall = 0; stall < 10; stall++) {
-            write(20, 30_000, QUICK_NANOS);
-            write(10, 30_000, SLOW_NANOS);
+            write(20, 120_000, QUICK_NANOS);
+            write(10, 120_000, SLOW_NANOS);
         }
 
         assertThat(preallocation.bytesAhead()).isZero();
@@ -30,17 +30,17 @@ class PreallocationTest {
 
     @Test
     void aQuickDiskIsForgivenASlowSpellButNotALastingChange() {
-        write(5_000, 30_000, QUICK_NANOS);
-        write(500, 30_000, SLOW_NANOS);
+        write(5_000, 120_000, QUICK_NANOS);
+        write(500, 120_000, SLOW_NANOS);
         assertThat(preallocation.bytesAhead()).isZero();
 
-        write(1_000, 30_000, SLOW_NANOS);
+        write(1_000, 120_000, SLOW_NANOS);
         assertThat(preallocation.bytesAhead()).isPositive();
     }
 
     @Test
     void whereItIsSlowTheyGetZerosUntilTheDiskIsBusy() {
-        write(60, 30_000, SLOW_NANOS);
+        write(60, 120_000, SLOW_NANOS);
         assertThat(preallocation.bytesAhead()).isPositive();
 
         write(100, 300_000, SLOW_NANOS);
@@ -50,7 +50,7 @@ class PreallocationTest {
     @Test
     void aDiskThatIsSlowEitherWayGetsNone() {
         overwritingNanos = SLOW_NANOS * 2 / 3;
-        write(5_000, 30_000, SLOW_NANOS);
+        write(5_000, 120_000, SLOW_NANOS);
         assertThat(preallocation.bytesAhead()).isZero();
     }
 
