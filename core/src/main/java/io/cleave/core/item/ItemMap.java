@@ -79,6 +79,13 @@ public final class ItemMap {
         return slot < 0 ? null : page.topics[slot];
     }
 
+    /** Of the item's last change, or 0 if the hash holds none. */
+    public long stampOf(long hash) {
+        ItemPage page = pages.of(hash);
+        int slot = page.find(hash);
+        return slot < 0 ? 0 : page.stamps[slot];
+    }
+
     /** Brings the appends and their topics into the CPU's cache together, for the reason in {@link ItemPage#prefetch}. */
     public void prefetch(List<Append> appends) {
         @Nullable Topic[] found = new Topic[appends.size()];

@@ -152,9 +152,10 @@ class OwnLogTest implements Clock, Logs.Writer {
         log.afterProof(nanos, () -> answered.add("too late for the check"), () -> {});
         log.checked(2);
         assertThat(answered).containsExactly("checked");
+        log.afterDurable(() -> answered.add("later append"));
         log.flushEntry();
         log.durable(2);
-        assertThat(answered).containsExactly("checked", "too late for the check", "append");
+        assertThat(answered).containsExactly("checked", "append", "too late for the check", "later append");
 
         request();
         assertThat(log.hasOnlyRoutinePending())
