@@ -54,7 +54,7 @@ class AppendCostIT {
         appendOneAtATime();
         PathThreads after = PathThreads.of(cluster);
 
-        check("wake-ups", after.sleepsAwayFromTheDisk() - before.sleepsAwayFromTheDisk(), LONE_APPENDS, 8);
+        check("wake-ups", after.sleepsAwayFromTheDisk() - before.sleepsAwayFromTheDisk(), LONE_APPENDS, 7.5);
         check("bytes", after.allocatedBytes() - before.allocatedBytes(), LONE_APPENDS, 24_000);
     }
 
@@ -73,7 +73,7 @@ class AppendCostIT {
         appendToAllTopics();
         PathThreads after = PathThreads.of(cluster);
 
-        check("bytes", after.allocatedBytes() - before.allocatedBytes(), ROUNDS * TOPICS, 3600);
+        check("bytes", after.allocatedBytes() - before.allocatedBytes(), ROUNDS * TOPICS, 2800);
     }
 
     private static void check(String what, long total, int appends, double most) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.server.audit.AuditLog;
 import io.cleave.server.security.Principal;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -57,14 +58,14 @@ class BulkAppendsTest {
             passes("flood", 1 << 20);
         }
         passes("behind", 16 << 10);
-        for (int turn = 0; turn < 2000; turn++) {
+        for (int turn = 0; turn < 2000 && Collections.frequency(granted, "flood") < 64; turn++) {
             bulk.update(WINDOW - 1, beganNanos);
             bulk.arrived();
             if (granted.get(turn).equals("behind")) {
                 passes("behind", 16 << 10);
             }
         }
-        assertThat(granted.subList(0, 3)).contains("behind");
+        assertThat(granted).doesNotContainSequence("flood", "flood", "flood");
         assertThat(granted).filteredOn("flood"::equals).hasSize(64);
     }
 
