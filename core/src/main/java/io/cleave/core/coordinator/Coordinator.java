@@ -5,6 +5,7 @@ import io.cleave.core.Invariant;
 import io.cleave.core.coordinator.admin.FormatUpgrade;
 import io.cleave.core.coordinator.admin.LostRevocations;
 import io.cleave.core.coordinator.admin.PendingRequests;
+import io.cleave.core.coordinator.balance.DiskEvener;
 import io.cleave.core.coordinator.balance.PolicyRunner;
 import io.cleave.core.coordinator.balance.Rebalancer;
 import io.cleave.core.coordinator.expiry.RoundRunner;
@@ -92,6 +93,7 @@ public final class Coordinator {
     private final IsolationDetector isolationDetector;
     private final Membership membership;
     private final UnrecordedZones zones;
+    private final DiskEvener disks;
     private final InitialAssignment initialAssignment;
     private final LogClosings closings;
     private final HeirPlanner heirPlanner;
@@ -150,6 +152,7 @@ public final class Coordinator {
                 new DiskAdmission(time, settings.grace(), failureDetector, logs, thread),
                 network);
         zones = new UnrecordedZones(time);
+        disks = new DiskEvener(time, failureDetector, network);
         initialAssignment = new InitialAssignment(settings, failureDetector);
         closings = new LogClosings(time, logs, thread);
         heirPlanner = new HeirPlanner(time, failureDetector, hotNodes, loads, network, logs);
@@ -204,6 +207,8 @@ public final class Coordinator {
             shutdowns.asked(from, leaving, table);
         } else if (message instanceof Control.InZone placed) {
             zones.heard(placed);
+        } else if (message instanceof Control.NothingToShed report) {
+            disks.heard(report);
         } else if (message instanceof Control.Surveyed surveyed) {
             surveys.answered(surveyed);
         } else if (message instanceof Control.Standby standby) {
@@ -254,6 +259,7 @@ public final class Coordinator {
             rebalancer.tick(index);
         }
         closings.tick();
+        disks.tick(index.table());
         formats.tick();
         followers.tick(index);
         policyRunner.tick(index);

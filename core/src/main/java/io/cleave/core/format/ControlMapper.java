@@ -25,6 +25,12 @@ final class ControlMapper {
             proto.setSurveyed(LoadMapper.toProto(surveyed));
         } else if (control instanceof Control.Leaving leaving) {
             proto.setLeaving(toProto(leaving));
+        } else if (control instanceof Control.Shed shed) {
+            proto.setShed(ControlProto.Shed.newBuilder().setTaker(shed.taker()).setLackingBytes(shed.lackingBytes()));
+        } else if (control instanceof Control.NothingToShed spent) {
+            proto.setNothingToShed(ControlProto.NothingToShed.newBuilder()
+                    .setGiver(spent.giver())
+                    .setTaker(spent.taker()));
         } else if (control instanceof Control.InZone placed) {
             proto.setInZone(ControlProto.InZone.newBuilder()
                     .setFrom(TableMapper.toProto(placed.from()))
@@ -70,6 +76,12 @@ final class ControlMapper {
                 new Control.InZone(
                         TableMapper.fromProto(proto.getInZone().getFrom()),
                         proto.getInZone().getZone());
+            case SHED ->
+                new Control.Shed(proto.getShed().getTaker(), proto.getShed().getLackingBytes());
+            case NOTHING_TO_SHED ->
+                new Control.NothingToShed(
+                        proto.getNothingToShed().getGiver(),
+                        proto.getNothingToShed().getTaker());
             case JOIN -> fromProto(proto.getJoin());
             case JOIN_DEFERRED ->
                 new Control.JoinDeferred(proto.getJoinDeferred().getWhy());

@@ -17,6 +17,15 @@ public interface Logs extends LogReader, LogEnds {
         return DiskUsage.UNKNOWN;
     }
 
+    /**
+     * For the next moments, moves old copies from this process's disk to that node's. It doesn't block.
+     *
+     * @return false if it has lately found none that can move
+     */
+    default boolean shed(int taker, long lackingBytes) {
+        return false;
+    }
+
     /** As {@link #firstKept}, but it knows of every drop that landed before this call, and fails if it can't find out. */
     default CompletableFuture<Long> firstKeptAfresh(long logId) {
         return firstKept(logId);

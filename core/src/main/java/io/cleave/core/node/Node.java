@@ -205,6 +205,10 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
             environment.events().accept("can't join yet: " + deferred.why());
         } else if (message instanceof Control.NoDestinations answer && current != null) {
             toldOfNoDestinations |= answer.leaver().equals(current.state.self);
+        } else if (message instanceof Control.Shed order) {
+            if (!environment.logs().shed(order.taker(), order.lackingBytes())) {
+                environment.network().send(from, new Control.NothingToShed(info.id(), order.taker()));
+            }
         } else if (message instanceof Control.Suspected warning && current != null) {
             current.mayInherit(warning);
         } else if (message instanceof Control.Follow order && current != null) {

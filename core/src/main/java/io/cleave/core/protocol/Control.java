@@ -123,6 +123,19 @@ public sealed interface Control extends Message {
     /** Sent with each heartbeat by a node that joined before the table could hold its zone, once it can. */
     record InZone(Incarnation from, String zone) implements Control {}
 
+    /**
+     * Asks a node to move old copies from its disk to another's. It is repeated for as long as that is wanted, and needs no
+     * fence, since the chains decide each move.
+     *
+     * @param lackingBytes how much the taker is to get from everybody, which sets the pace
+     */
+    record Shed(int taker, long lackingBytes) implements Control {
+        public static final long REPEATED_EVERY_MS = 1000;
+    }
+
+    /** The answer to {@link Shed} of a node that has no file left whose ledgers could all go there. */
+    record NothingToShed(int giver, int taker) implements Control {}
+
     /** Tells a leaving node not to wait, because too few would stay to take its partitions. */
     record NoDestinations(Incarnation leaver) implements Control {}
 

@@ -13,6 +13,7 @@ import io.cleave.core.coordinator.state.Overview;
 import io.cleave.core.load.Heaviest;
 import io.cleave.core.load.Load;
 import io.cleave.core.load.NamedLoad;
+import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.LogEnds;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Control.Adoption;
@@ -89,6 +90,7 @@ final class ScriptedCluster implements Clock {
         List<HashRange> warnedOf = List.of();
         Incarnation following = Incarnation.NONE;
         TopicMemory memory = ROOMY;
+        DiskUsage disk = DiskUsage.UNKNOWN;
 
         Actor(int id) {
             this(id, Address.ANY_DISK);
@@ -118,6 +120,7 @@ final class ScriptedCluster implements Clock {
     final Set<Long> closedLogs = new HashSet<>();
     final Set<Incarnation> cutFromSource = new HashSet<>();
     final Map<Integer, String> diskObjections = new HashMap<>();
+    final Map<Integer, Integer> takerByGiver = new HashMap<>();
     Table table = Table.UNSEEDED;
     boolean bookiesAnswer = true;
     Set<Integer> nodesAwaited = Set.of();
@@ -395,7 +398,7 @@ final class ScriptedCluster implements Clock {
                                         child.partition(), (long) (copied * child.topics()), steps(child), copied >= 1))
                                 .toList(),
                 node.memory,
-                Control.Storage.UNKNOWN,
+                new Control.Storage(node.disk, false, List.of()),
                 node.following,
                 node.machineBusyPercent);
     }
@@ -418,6 +421,8 @@ final class ScriptedCluster implements Clock {
             nodes.get(to.port()).warnings++;
         } else if (message instanceof Control.Follow follow) {
             nodes.get(to.port()).following = follow.writer();
+        } else if (message instanceof Control.Shed order) {
+            takerByGiver.put(to.port(), order.taker());
         } else if (message instanceof Survey survey) {
             HashRange range = survey.range();
             double load = heat.getOrDefault(table.partitionOf(range.first()).id(), 0.0);

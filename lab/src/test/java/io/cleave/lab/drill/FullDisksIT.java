@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.client.CleaveClient;
 import io.cleave.client.ClientOptions;
+import io.cleave.core.log.DiskUsage;
 import io.cleave.lab.Needs;
 import io.cleave.lab.client.CheckedWriter;
 import io.cleave.lab.cluster.ClusterSpec;
@@ -136,6 +137,40 @@ class FullDisksIT {
         onCall.awaitAllClear();
         cluster.node(0).kill();
         load.finishAndCheck();
+    }
+
+    @Test
+    void oneNewNodeRelievesThreeFullDisks(Drill drill) throws Exception {
+        LocalCluster cluster = drill.start(THREE.with(Setting.REPAIR_RATE, "400"));
+        List<ServerProcess> old = cluster.nodes();
+        moveToSmallDisks(cluster, old);
+        try (CleaveClient impatient = CleaveClient.connect(
+                cluster.kafkaAddresses(), ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(5)))) {
+            // This limit deletes nothing. It makes files and ledgers as small beside these disks as they are beside
+            // real ones.
+            cluster.admin().setRetention(new RetentionOrder(null, (long) DISK_MIB << 20, true, false));
+            assertThatThrownBy(() -> {
+                        while (true) {
+                            appendToEach(impatient);
+                            Thread.sleep(100);
+                        }
+                    })
+                    .hasMessageContaining("disks are full");
+        }
+
+        ServerProcess added = cluster.addNode();
+        awaitLogged(added, "joined as");
+        for (ServerProcess node : old) {
+            awaitLogged(node, "has moved to node 3");
+        }
+        await(
+                "no disk is full",
+                () -> cluster.admin().status().nodes().stream()
+                        .noneMatch(node -> node.disk().level() == DiskUsage.Level.FULL));
+
+        appendToEach(drill.client());
+        cluster.node(0).kill();
+        checkReadable(drill.client());
     }
 
     /** Waits for every answer, so that it knows each topic's end. */

@@ -136,6 +136,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
         process.peers().on(Control.JoinDeferred.class, role::deliver);
         process.peers().on(Control.Suspected.class, role::deliver);
         process.peers().on(Control.Follow.class, role::deliver);
+        process.peers().on(Control.Shed.class, role::deliver);
         process.peers().on(Handover.class, role::deliver);
         process.peers().on(Quotas.TopicGrants.class, role::deliver);
         process.peers().on(Relayed.class, role::deliverRelayed);

@@ -30,10 +30,12 @@ import io.cleave.server.log.builtin.read.EntryReader;
 import io.cleave.server.log.builtin.read.ReadWarmup;
 import io.cleave.server.log.builtin.repair.Absences;
 import io.cleave.server.log.builtin.repair.CopyFiller;
+import io.cleave.server.log.builtin.repair.CopyMover;
 import io.cleave.server.log.builtin.repair.DamageReporter;
 import io.cleave.server.log.builtin.repair.Repairer;
 import io.cleave.server.log.builtin.repair.Scrubber;
 import io.cleave.server.log.builtin.space.DiskMonitor;
+import io.cleave.server.log.builtin.space.DiskShedder;
 import io.cleave.server.log.builtin.space.DiskSweeper;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.EntryIds;
@@ -87,6 +89,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private final CopyCensus census;
     private volatile @Nullable LogWriter newestWriter;
     private volatile @Nullable Repairer repairer;
+    private volatile @Nullable DiskShedder shedder;
     private volatile @Nullable RetentionWorker retentionWorker;
     private volatile @Nullable DiskMonitor diskMonitor;
     private volatile @Nullable Scrubber scrubber;
@@ -288,14 +291,39 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     /** Starts this node's share of restoring missing copies, which goes on until {@link #close()}. */
     public void startRepair() {
-        Pacer pacer = new Pacer(repairBytesPerSecond(), writeLatency, scheduler.nanos());
-        CopyFiller filler = new CopyFiller(reading, reader, pacer, scheduler);
+        CopyFiller filler = pacedFiller();
         Deadline deadline = new Deadline(config.duration(Setting.REPAIR_TIME));
         Absences absences = new Absences(config.duration(Setting.REPAIR_DELAY));
         Repairer started =
                 new Repairer(config.number(Setting.NODE_ID), tables, chains, filler, absences, deadline, scheduler);
         started.start();
         repairer = started;
+    }
+
+    /** From now on {@link #shed} has an effect. */
+    public void startShedding(LocalBookie bookie, Losses losses) {
+        int node = config.number(Setting.NODE_ID);
+        CopyMover mover = new CopyMover(
+                node, tables, chains, pacedFiller(), new Deadline(config.duration(Setting.REPAIR_TIME)), scheduler);
+        DiskShedder started = new DiskShedder(node, tables, chains, bookie, losses, mover, scheduler);
+        started.start(() -> repairBacklog() > 0);
+        shedder = started;
+    }
+
+    @Override
+    public boolean shed(int taker, long lackingBytes) {
+        DiskShedder running = shedder;
+        return running != null && running.shed(taker, lackingBytes);
+    }
+
+    private CopyFiller pacedFiller() {
+        return new CopyFiller(
+                reading, reader, new Pacer(repairBytesPerSecond(), writeLatency, scheduler.nanos()), scheduler);
+    }
+
+    private long repairBacklog() {
+        Repairer repairing = repairer;
+        return repairing == null ? 0 : repairing.backlogEntries();
     }
 
     /** Starts looking for damage on this node's own disk, which goes on until {@link #close()}. */
@@ -310,7 +338,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     void collect(Samples samples) {
         Repairer repairing = repairer;
         Scrubber scrubbing = scrubber;
-        samples.add(Metric.REPAIR_BACKLOG_ENTRIES, repairing == null ? 0 : repairing.backlogEntries());
+        samples.add(Metric.REPAIR_BACKLOG_ENTRIES, repairBacklog());
         samples.add(Metric.REPAIRED_BYTES_TOTAL, repairing == null ? 0 : repairing.bytesDone());
         samples.add(Metric.SCRUBBED_BYTES_TOTAL, scrubbing == null ? 0 : scrubbing.bytesDone());
     }
@@ -393,6 +421,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         if (reaping != null) {
             reaping.close();
         }
+        Optional.ofNullable(shedder).ifPresent(DiskShedder::close);
         damageReporter.stop();
         Scrubber scrubbing = scrubber;
         if (scrubbing != null) {

@@ -134,6 +134,7 @@ public final class BuiltinEngine implements LogEngine {
             logs.startFollowingChains();
             tables.onChange(table -> logs.tableChanged());
             logs.startRepair();
+            logs.startShedding(bookie, new LossFolder(config.dataDir()));
             logs.startScrub(bookie);
             logs.startRetention(bookie, new LossFolder(config.dataDir()));
         }

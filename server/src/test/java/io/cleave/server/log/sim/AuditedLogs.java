@@ -134,4 +134,9 @@ record AuditedLogs(Logs real, LogAudit audit, Runnable onAppend, Host host) impl
     public ExpiryWish expiryWish() {
         return real.expiryWish();
     }
+
+    @Override
+    public boolean shed(int taker, long lackingBytes) {
+        return real.shed(taker, lackingBytes);
+    }
 }

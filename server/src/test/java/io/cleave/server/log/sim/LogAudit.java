@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,9 +153,26 @@ final class LogAudit {
                         || syncs.log()
                                 .chain
                                 .ledger(ledgerId)
-                                .filter(kept -> kept.isOpen() || entry >= kept.first())
+                                .filter(kept -> kept.isOpen() || (entry >= kept.first() && !hasMovedOff(disk, kept)))
                                 .isEmpty(),
                 () -> "deleted too soon: ledger " + ledgerId + " from " + disk + ", while its chain has it");
+        if (syncs != null
+                && entry == Long.MAX_VALUE
+                && syncs.log().chain.ledger(ledgerId).isPresent()) {
+            layer.moments.announce(LogMoment.COPY_SHED, List.of(writerOf(syncs.log().id)));
+        }
+    }
+
+    /** Whether the chain does without this disk, and lists three others that have each synced every entry. */
+    private boolean hasMovedOff(FakeDisk disk, Ledger ledger) {
+        Map<Long, BitSet> synced =
+                Objects.requireNonNull(ledgers.get(ledger.id())).disks();
+        return ledger.copies().size() >= Ledger.COPIES
+                && ledger.copies().stream()
+                        .allMatch(copy -> copy.disk() != disk.number
+                                && LongStream.range(ledger.first(), ledger.end())
+                                        .allMatch(entry -> synced.getOrDefault(entry, new BitSet())
+                                                .get((int) copy.disk())));
     }
 
     void acknowledged(long logId, long entries) {

@@ -14,5 +14,6 @@ enum LogMoment {
     DISKS_FULL,
     EXPIRED,
     DROPPED_FOR_SIZE,
+    COPY_SHED,
     CHAIN_REMOVED
 }

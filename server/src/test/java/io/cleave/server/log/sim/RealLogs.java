@@ -186,6 +186,7 @@ final class RealLogs implements LogLayer {
         SimulatedBookie bookie = bookieOf(host);
         BookieLogs logs = newLogs(bookie.process, host.id(), host::table);
         logs.startRepair();
+        logs.startShedding(bookie, new NoLosses());
         logs.startScrub(bookie);
         logs.startRetention(bookie, new NoLosses());
         return logs;

@@ -44,6 +44,7 @@ public final class DistrustingBookie extends PlainBookie {
     private final Map<Integer, Long> newestLedgers = new HashMap<>();
 
     private volatile LongConsumer onNewLedger = ledgerId -> {};
+    private volatile long disowned = Ledger.UNKNOWN;
     private volatile long admittedAt = Long.MAX_VALUE;
 
     public DistrustingBookie(Entries store, DiskSpace space, RecordSource records) {
@@ -67,6 +68,11 @@ public final class DistrustingBookie extends PlainBookie {
 
     public DiskSpace space() {
         return space;
+    }
+
+    /** Until the next call it vouches for no entry of this ledger, which is about to be forgotten. */
+    public void disown(long ledgerId) {
+        disowned = ledgerId;
     }
 
     public void delete(long ledgerId) throws IOException {
@@ -167,7 +173,8 @@ public final class DistrustingBookie extends PlainBookie {
             return records.cut(ledgerId, id);
         }
         if (EntryIds.isFirstMissing(id)) {
-            long missing = store.firstMissing(ledgerId, EntryIds.searchedFrom(id));
+            long from = EntryIds.searchedFrom(id);
+            long missing = ledgerId == disowned ? from : store.firstMissing(ledgerId, from);
             return Optional.of(Envelope.stored(ledgerId).wrapFlat(id, Unpooled.copyLong(missing)));
         }
         return id == EntryIds.LAST ? store.readLast(ledgerId, EntryIds.HIGHEST_ENTRY) : store.read(ledgerId, id);

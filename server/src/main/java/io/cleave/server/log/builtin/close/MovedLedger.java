@@ -47,9 +47,19 @@ final class MovedLedger {
                 >= Ledger.quorum(open.copies().size());
     }
 
+    /** Its own disks may all have given their copies away to emptier ones. */
+    private static boolean mayAllBeDown(Ledger open, Table table) {
+        return table.members().stream()
+                        .filter(member -> !member.live()
+                                && !member.draining()
+                                && open.copyOn(member.id()).isEmpty())
+                        .count()
+                >= Ledger.COPIES;
+    }
+
     /** A node that is down is waited for only if it may have the last copy, or every quiet log would wait for it. */
     private static List<Integer> nodesToAsk(Ledger open, Table table) {
-        boolean patient = hasLostItsDisks(open, table);
+        boolean patient = hasLostItsDisks(open, table) || mayAllBeDown(open, table);
         return table.members().stream()
                 .filter(member -> member.live() || (patient && !member.draining()))
                 .map(Member::id)

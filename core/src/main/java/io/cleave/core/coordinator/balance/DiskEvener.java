@@ -1,0 +1,159 @@
+package io.cleave.core.coordinator.balance;
+
+import io.cleave.core.coordinator.membership.FailureDetector;
+import io.cleave.core.coordinator.state.Overview;
+import io.cleave.core.coordinator.state.TermClock;
+import io.cleave.core.log.DiskUsage;
+import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Network;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.Retention;
+import io.cleave.core.table.Table;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Has a disk that holds far less than its share of the records, such as a new node's, given copies from the fullest ones.
+ * Shares go by size, and copies stay in their zone.
+ *
+ * <p>A disk takes from one other at a time. A giver gets room only from files whose ledgers have all gone, and two givers
+ * would each take some of the other's only way out.
+ */
+public final class DiskEvener {
+    private static final double BEGIN_BELOW_SHARE = 0.8;
+    private static final double END_AT_SHARE = 0.95;
+
+    /** Less isn't worth the copying while every disk has room. */
+    private static final long WORTHWHILE_BYTES = 1L << 30;
+
+    /** Before a giver that had nothing for a taker is asked again, which has it read the chains of all its files. */
+    private static final long REST_MS = 60_000;
+
+    private record Disk(Member node, DiskUsage usage, long shareBytes) {
+        long excessBytes() {
+            return usage.recordBytes() - shareBytes;
+        }
+
+        boolean isBelow(double part) {
+            return usage.recordBytes() < part * shareBytes;
+        }
+    }
+
+    private record Pair(int giver, int taker) {}
+
+    private final TermClock time;
+    private final FailureDetector failureDetector;
+    private final Network network;
+    private final Map<Pair, Long> spentAt = new HashMap<>();
+    private Map<Integer, Integer> giverByTaker = Map.of();
+    private long plannedAt;
+
+    public DiskEvener(TermClock time, FailureDetector failureDetector, Network network) {
+        this.time = time;
+        this.failureDetector = failureDetector;
+        this.network = network;
+    }
+
+    public void heard(Control.NothingToShed report) {
+        spentAt.put(new Pair(report.giver(), report.taker()), time.now());
+    }
+
+    public void tick(Table table) {
+        if (table.formatLevel() < FormatLevel.THIRD
+                || failureDetector.inGrace()
+                || time.since(plannedAt) < Control.Shed.REPEATED_EVERY_MS) {
+            return;
+        }
+        plannedAt = time.now();
+        spentAt.values().removeIf(then -> time.since(then) > REST_MS);
+        Map<Integer, Overview.NodeReport> reports = failureDetector.reports();
+        Map<String, Map<Member, DiskUsage>> byZone = new TreeMap<>();
+        for (Member member : table.members()) {
+            Overview.NodeReport report = reports.get(member.id());
+            if (report != null
+                    && capacityOf(report.storage().disk()) > 0
+                    && failureDetector.isHeard(member.incarnation())
+                    && !failureDetector.isRetiring(member)) {
+                byZone.computeIfAbsent(member.info().zone(), zone -> new LinkedHashMap<>())
+                        .put(member, report.storage().disk());
+            }
+        }
+        Map<Integer, Integer> pairs = new HashMap<>();
+        byZone.values().forEach(zone -> pair(withShares(zone), table.retention(), pairs));
+        giverByTaker = pairs;
+    }
+
+    private void pair(List<Disk> disks, Retention retention, Map<Integer, Integer> pairs) {
+        // A size limit evens disks out by itself, and is hindered by files that mix old records with new.
+        List<Disk> givers = disks.stream()
+                .filter(disk -> disk.excessBytes() > 0 && (!retention.limitsSize() || isPressed(disk)))
+                .sorted(Comparator.comparing((Disk disk) -> disk.usage().level())
+                        .thenComparingLong(Disk::excessBytes)
+                        .reversed())
+                .collect(Collectors.toCollection(ArrayList::new));
+        boolean pressing = givers.stream().anyMatch(DiskEvener::isPressed);
+        List<Disk> takers = disks.stream()
+                .filter(disk -> shouldTake(disk, pressing))
+                .sorted(Comparator.comparing(
+                        disk -> !giverByTaker.containsKey(disk.node().id())))
+                .toList();
+        Set<String> takingMachines = new HashSet<>();
+        for (Disk taker : takers) {
+            if (takingMachines.add(taker.node().info().machine())) {
+                giverFor(taker.node().id(), givers).ifPresent(giver -> {
+                    givers.remove(giver);
+                    pairs.put(taker.node().id(), giver.node().id());
+                    network.send(
+                            giver.node().info().peer(),
+                            new Control.Shed(taker.node().id(), -taker.excessBytes()));
+                });
+            }
+        }
+    }
+
+    private boolean shouldTake(Disk disk, boolean pressing) {
+        if (disk.usage().level() == DiskUsage.Level.FULL) {
+            return false;
+        }
+        return giverByTaker.containsKey(disk.node().id())
+                ? disk.isBelow(END_AT_SHARE)
+                : disk.isBelow(BEGIN_BELOW_SHARE) && (pressing || -disk.excessBytes() >= WORTHWHILE_BYTES);
+    }
+
+    private Optional<Disk> giverFor(int taker, List<Disk> fullestFirst) {
+        int last = giverByTaker.getOrDefault(taker, -1);
+        return fullestFirst.stream()
+                .filter(giver -> !spentAt.containsKey(new Pair(giver.node().id(), taker)))
+                .min(Comparator.comparing(giver -> giver.node().id() != last));
+    }
+
+    private static List<Disk> withShares(Map<Member, DiskUsage> disks) {
+        double meanFill = disks.values().stream()
+                        .mapToDouble(DiskUsage::recordBytes)
+                        .sum()
+                / disks.values().stream().mapToDouble(DiskEvener::capacityOf).sum();
+        return disks.entrySet().stream()
+                .map(each ->
+                        new Disk(each.getKey(), each.getValue(), Math.round(meanFill * capacityOf(each.getValue()))))
+                .toList();
+    }
+
+    /** Other programs' files are left out. */
+    private static double capacityOf(DiskUsage usage) {
+        return (double) (usage.recordBytes() + usage.freeBytes());
+    }
+
+    private static boolean isPressed(Disk disk) {
+        return disk.usage().level() != DiskUsage.Level.OK;
+    }
+}

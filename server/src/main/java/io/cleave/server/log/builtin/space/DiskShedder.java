@@ -1,0 +1,209 @@
+package io.cleave.server.log.builtin.space;
+
+import io.cleave.core.protocol.Control;
+import io.cleave.core.table.Table;
+import io.cleave.server.log.builtin.bookie.DistrustingBookie;
+import io.cleave.server.log.builtin.bookie.LocalBookie;
+import io.cleave.server.log.builtin.disk.Entries;
+import io.cleave.server.log.builtin.disk.FileId;
+import io.cleave.server.log.builtin.repair.CopyMover;
+import io.cleave.server.log.chain.ChainLookup;
+import io.cleave.server.log.chain.ChainStore;
+import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.log.time.Scheduler;
+import io.cleave.server.loss.Losses;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Frees room on this node's disk while the lease holder asks for that, by moving copies to an emptier one. A file mixes
+ * the ledgers of its time, so it moves all those of one file, deletes that, and goes on with the file before it. The newest
+ * go first, since the oldest will soon expire.
+ */
+public final class DiskShedder implements AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskShedder.class);
+    private static final Duration IDLE = Duration.ofSeconds(1);
+    private static final long NEWS_LASTS_NANOS = TimeUnit.MILLISECONDS.toNanos(3 * Control.Shed.REPEATED_EVERY_MS);
+
+    private record Order(int taker, long lackingBytes, long atNanos) {}
+
+    private final Supplier<Table> tables;
+    private final ChainStore chains;
+    private final DistrustingBookie bookie;
+    private final Entries store;
+    private final DiskWitness witness;
+    private final CopyMover mover;
+    private final Scheduler scheduler;
+    private final AtomicReference<@Nullable Order> wanted = new AtomicReference<>();
+    private volatile @Nullable Order fruitless;
+    private Scheduler.Task task = () -> {};
+
+    public DiskShedder(
+            int node,
+            Supplier<Table> tables,
+            ChainStore chains,
+            LocalBookie host,
+            Losses losses,
+            CopyMover mover,
+            Scheduler scheduler) {
+        this.tables = tables;
+        this.chains = chains;
+        this.mover = mover;
+        this.scheduler = scheduler;
+        bookie = host.bookie();
+        store = bookie.store();
+        witness = new DiskWitness(node, store, losses);
+    }
+
+    /** @param isRepairing whether missing copies are being made, which go first */
+    public void start(BooleanSupplier isRepairing) {
+        task = scheduler.repeat("log-shed", IDLE, () -> isRepairing.getAsBoolean() ? IDLE : round());
+    }
+
+    /** As {@code Logs.shed}. Any thread may call it. */
+    public boolean shed(int taker, long lackingBytes) {
+        Order last = fruitless;
+        if (last != null && last.taker() == taker && isRecent(last)) {
+            return false;
+        }
+        wanted.set(new Order(taker, lackingBytes, scheduler.nanos()));
+        return true;
+    }
+
+    @Override
+    public void close() {
+        task.stop();
+    }
+
+    /** An order is good for the moves of one file, so the lease holder sees what they did before there are more. */
+    private Duration round() throws InterruptedException {
+        Order order = wanted.getAndSet(null);
+        if (order != null && isRecent(order)) {
+            if (!tryToShed(order)) {
+                fruitless = new Order(order.taker(), 0, scheduler.nanos());
+            }
+            wanted.set(null);
+        }
+        return IDLE;
+    }
+
+    private boolean tryToShed(Order order) throws InterruptedException {
+        try {
+            if (shedNewest(order)) {
+                return true;
+            }
+            store.beginAnotherFile();
+            return shedNewest(order);
+        } catch (IOException | ExecutionException | TimeoutException e) {
+            LOG.warn("no copies move to node {} for now: {}", order.taker(), e.toString());
+            return false;
+        }
+    }
+
+    /** Files that need no move, because an earlier one's ledgers filled them too, go on the way. Says whether it got anywhere. */
+    private boolean shedNewest(Order order)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        ChainLookup lookup = new ChainLookup(scheduler.await(chains.logIds()), chains, scheduler);
+        Map<FileId, Set<Long>> newestFirst =
+                new TreeMap<>(Comparator.comparingLong(FileId::number).reversed());
+        newestFirst.putAll(store.filesUntouchedFor(Duration.ZERO));
+        boolean freed = false;
+        for (Map.Entry<FileId, Set<Long>> file : newestFirst.entrySet()) {
+            if (canAllGo(file.getValue(), order.taker(), lookup)) {
+                boolean moved = false;
+                for (long ledgerId : file.getValue()) {
+                    Optional<Ledger> needed = lookup.ledger(ledgerId).filter(ledger -> !mover.isSurplus(ledger));
+                    if (needed.isPresent() && !move(needed.get(), order, lookup)) {
+                        return false;
+                    }
+                    moved |= needed.isPresent();
+                    forget(ledgerId, lookup);
+                }
+                freed |= deleteIfEmpty(file.getKey());
+                if (moved) {
+                    return true;
+                }
+            }
+        }
+        return freed;
+    }
+
+    /** A file of which the index knows nothing is left to its age, and so is a ledger that the store doesn't mention. */
+    private boolean canAllGo(Set<Long> ledgerIds, int taker, ChainLookup lookup)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        for (long ledgerId : ledgerIds) {
+            boolean canGo = lookup.hasExpired(ledgerId)
+                    || lookup.ledger(ledgerId)
+                            .filter(ledger -> mover.isSurplus(ledger) || mover.canMove(ledger, taker))
+                            .isPresent();
+            if (!canGo || witness.showsALoss(ledgerId, lookup, tables.get())) {
+                return false;
+            }
+        }
+        return !ledgerIds.isEmpty();
+    }
+
+    private boolean move(Ledger ledger, Order order, ChainLookup lookup)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        boolean moved =
+                mover.move(lookup.logOf(ledger.id()).orElseThrow(), ledger, order.taker(), order.lackingBytes());
+        if (moved) {
+            LOG.info(
+                    "this node's copy of ledger {} has moved to node {}, whose disk is emptier",
+                    ledger.id(),
+                    order.taker());
+        }
+        return moved;
+    }
+
+    /**
+     * Repair may be about to count on this copy again. It asks the bookie between its read of the chain and its write. So it
+     * either finds the copy disowned, or wins against the write here, which changes nothing else, or has to ask again.
+     */
+    private void forget(long ledgerId, ChainLookup lookup)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        if (lookup.hasExpired(ledgerId)) {
+            bookie.delete(ledgerId);
+            return;
+        }
+        long logId = lookup.logOf(ledgerId).orElseThrow();
+        bookie.disown(ledgerId);
+        try {
+            ChainStore.Stored seen = scheduler.await(chains.fetch(logId));
+            Optional<Ledger> surplus = seen.chain().ledger(ledgerId).filter(mover::isSurplus);
+            if (surplus.isPresent()
+                    && mover.isConfirmed(surplus.get())
+                    && scheduler.await(chains.replace(logId, seen, seen.chain()))) {
+                store.forget(ledgerId);
+            }
+        } finally {
+            bookie.disown(Ledger.UNKNOWN);
+        }
+    }
+
+    private boolean deleteIfEmpty(FileId file) throws IOException, InterruptedException {
+        boolean empty = store.stretchesIn(file, Integer.MAX_VALUE).isEmpty();
+        if (empty) {
+            store.delete(file);
+        }
+        return empty;
+    }
+
+    private boolean isRecent(Order order) {
+        return scheduler.nanos() - order.atNanos() < NEWS_LASTS_NANOS;
+    }
+}
