@@ -306,14 +306,16 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         CopyMover mover = new CopyMover(
                 node, tables, chains, pacedFiller(), new Deadline(config.duration(Setting.REPAIR_TIME)), scheduler);
         DiskShedder started = new DiskShedder(node, tables, chains, bookie, losses, mover, scheduler);
-        started.start(() -> repairBacklog() > 0);
+        started.start();
         shedder = started;
     }
 
     @Override
     public boolean shed(int taker, long lackingBytes) {
         DiskShedder running = shedder;
-        return running != null && running.shed(taker, lackingBytes);
+        // Missing copies go first, unless they may be waiting for the very room that this makes.
+        boolean mayGo = repairBacklog() == 0 || diskUsage().level() != DiskUsage.Level.OK;
+        return running != null && mayGo && running.shed(taker, lackingBytes);
     }
 
     private CopyFiller pacedFiller() {

@@ -186,7 +186,7 @@ final class EntryFiles implements AutoCloseable {
     void delete(FileId file) throws IOException, InterruptedException {
         own.check();
         Path path = file.in(folder);
-        LOG.info("deleting {}, whose {} MiB have expired", path.getFileName(), Files.size(path) >> 20);
+        LOG.info("deleting {}, whose {} MiB have expired or moved", path.getFileName(), Files.size(path) >> 20);
         GradualFreeing.delete(path);
         writtenBytes.remove(file);
     }

@@ -23,7 +23,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -69,9 +68,8 @@ public final class DiskShedder implements AutoCloseable {
         witness = new DiskWitness(node, store, losses);
     }
 
-    /** @param isRepairing whether missing copies are being made, which go first */
-    public void start(BooleanSupplier isRepairing) {
-        task = scheduler.repeat("log-shed", IDLE, () -> isRepairing.getAsBoolean() ? IDLE : round());
+    public void start() {
+        task = scheduler.repeat("log-shed", IDLE, this::round);
     }
 
     /** As {@code Logs.shed}. Any thread may call it. */
