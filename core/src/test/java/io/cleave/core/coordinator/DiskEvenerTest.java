@@ -6,6 +6,7 @@ import io.cleave.core.log.DiskUsage;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.FormatLevel;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -51,8 +52,10 @@ class DiskEvenerTest {
     /** The taker by giver. */
     private static Map<Integer, Integer> ordersAt(ScriptedCluster stage, int... heldGib) {
         for (int node = 0; node < heldGib.length; node++) {
-            stage.nodes.get(node).disk =
-                    new DiskUsage(1000 * GIB, (1000 - heldGib[node]) * GIB, heldGib[node] * GIB, DiskUsage.Level.OK);
+            stage.nodes.get(node).storage = new Control.Storage(
+                    new DiskUsage(1000 * GIB, (1000 - heldGib[node]) * GIB, heldGib[node] * GIB, DiskUsage.Level.OK),
+                    false,
+                    List.of());
         }
         stage.run(1000);
         stage.takerByGiver.clear();

@@ -13,7 +13,6 @@ import io.cleave.core.coordinator.state.Overview;
 import io.cleave.core.load.Heaviest;
 import io.cleave.core.load.Load;
 import io.cleave.core.load.NamedLoad;
-import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.LogEnds;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Control.Adoption;
@@ -57,6 +56,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -90,7 +90,7 @@ final class ScriptedCluster implements Clock {
         List<HashRange> warnedOf = List.of();
         Incarnation following = Incarnation.NONE;
         TopicMemory memory = ROOMY;
-        DiskUsage disk = DiskUsage.UNKNOWN;
+        Control.Storage storage = Control.Storage.UNKNOWN;
 
         Actor(int id) {
             this(id, Address.ANY_DISK);
@@ -114,6 +114,8 @@ final class ScriptedCluster implements Clock {
     final List<Actor> nodes = new ArrayList<>();
     final List<Commit> commits = new ArrayList<>();
     final Map<Long, Double> heat = new HashMap<>();
+    ToDoubleFunction<Partition> heatOf = partition -> heat.getOrDefault(partition.id(), 0.0);
+    final Map<Long, NamedLoad> busiestTopics = new HashMap<>();
     /** By partition: how many times the usual topics it has. */
     final Map<Long, Long> growth = new HashMap<>();
 
@@ -372,8 +374,8 @@ final class ScriptedCluster implements Clock {
                                 partition.id(),
                                 TOPICS * growth.getOrDefault(partition.id(), 1L),
                                 PARTITION_BYTES * growth.getOrDefault(partition.id(), 1L),
-                                Load.ofAppends(heat.getOrDefault(partition.id(), 0.0)),
-                                NamedLoad.NONE))
+                                Load.ofAppends(heatOf.applyAsDouble(partition)),
+                                busiestTopics.getOrDefault(partition.id(), NamedLoad.NONE)))
                         .toList(),
                 Heaviest.NOBODY,
                 List.of(),
@@ -398,7 +400,7 @@ final class ScriptedCluster implements Clock {
                                         child.partition(), (long) (copied * child.topics()), steps(child), copied >= 1))
                                 .toList(),
                 node.memory,
-                new Control.Storage(node.disk, false, List.of()),
+                node.storage,
                 node.following,
                 node.machineBusyPercent);
     }
@@ -425,7 +427,7 @@ final class ScriptedCluster implements Clock {
             takerByGiver.put(to.port(), order.taker());
         } else if (message instanceof Survey survey) {
             HashRange range = survey.range();
-            double load = heat.getOrDefault(table.partitionOf(range.first()).id(), 0.0);
+            double load = heatOf.applyAsDouble(table.partitionOf(range.first()));
             long step = (range.last() - range.first()) / 100;
             List<Slice> slices = IntStream.range(0, 100)
                     .mapToObj(i -> new HashRange(

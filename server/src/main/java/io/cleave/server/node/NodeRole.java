@@ -23,6 +23,7 @@ import io.cleave.server.config.Config;
 import io.cleave.server.config.Setting;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.kafka.KafkaFront;
+import io.cleave.server.kafka.common.KafkaBatchFormat;
 import io.cleave.server.kafka.memory.AppendGate;
 import io.cleave.server.log.NodeLogs;
 import io.cleave.server.log.WriterWitness;
@@ -91,7 +92,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
         AppendGate gate = new AppendGate();
         thread = new NodeThread(config.duration(Setting.LOG_LINGER), gate);
         background.allowCoreThreadTimeOut(true);
-        logs = process.logEngine().forNode(process.store(), process.tables()::current);
+        logs = process.logEngine().forNode(process.store(), process.tables()::current, thread.loop());
         witness = new WriterWitness(config.dataDir(), process.store(), process.tables()::current);
         front = new KafkaFront(process, thread, thread, thread, gate, logs.logs());
         NodeEnvironment environment = new NodeEnvironment(
@@ -102,7 +103,8 @@ public final class NodeRole implements Monitored, AutoCloseable {
                 task -> thread.post(unused -> task.run()),
                 background,
                 front,
-                line -> background.execute(() -> LOG.info(line)));
+                line -> background.execute(() -> LOG.info(line)),
+                new KafkaBatchFormat());
         NodeSettings settings = NodeSettings.of(config.duration(Setting.LOG_LINGER), Retention.DEFAULT.grain())
                 .withMemory(TopicMemory.ofHeap(Runtime.getRuntime().maxMemory()))
                 .withRelayAbove(relayAbove(config));
@@ -303,7 +305,8 @@ public final class NodeRole implements Monitored, AutoCloseable {
     public void close() {
         witness.close();
         front.close();
-        thread.close();
+        thread.stopNode();
         logs.close();
+        thread.close();
     }
 }
