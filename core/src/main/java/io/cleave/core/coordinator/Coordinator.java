@@ -13,6 +13,7 @@ import io.cleave.core.coordinator.failover.Failover;
 import io.cleave.core.coordinator.failover.FollowerPlanner;
 import io.cleave.core.coordinator.failover.HeirPlanner;
 import io.cleave.core.coordinator.failover.LogClosings;
+import io.cleave.core.coordinator.failover.OverfullHeirs;
 import io.cleave.core.coordinator.failover.SizeNotes;
 import io.cleave.core.coordinator.membership.CommitBatching;
 import io.cleave.core.coordinator.membership.DiskAdmission;
@@ -100,6 +101,7 @@ public final class Coordinator {
     private final FollowerPlanner followers;
     private final Failover failover;
     private final SizeNotes sizes;
+    private final OverfullHeirs overfull;
     private final SplitProgress progress;
     private final AdoptionTracker adoptions;
     private final SplitSteps steps;
@@ -160,6 +162,7 @@ public final class Coordinator {
         followers = new FollowerPlanner(settings, time, failureDetector, loads, network);
         failover = new Failover(settings, time, failureDetector, loads, closings, heirPlanner);
         sizes = new SizeNotes(time, failureDetector, loads);
+        overfull = new OverfullHeirs(time, failureDetector, loads);
         progress = new SplitProgress(time);
         adoptions = new AdoptionTracker(settings, time, failureDetector, progress);
         steps = new SplitSteps(settings, time, failureDetector, loads, progress, adoptions);
@@ -203,6 +206,7 @@ public final class Coordinator {
             latencies.heard(heartbeat.from().node(), heartbeat.latencies());
             progress.heard(heartbeat, index);
             adoptions.heard(heartbeat, index);
+            overfull.heard(heartbeat, index);
             notifier.remind(from, heartbeat.from(), table);
         } else if (message instanceof Control.Leaving leaving) {
             shutdowns.asked(from, leaving, table);
@@ -298,6 +302,7 @@ public final class Coordinator {
                 () -> revocations.revoke(draft, index.table()),
                 () -> zones.record(draft, index),
                 () -> requests.weigh(draft, index),
+                () -> overfull.relieve(draft, index),
                 () -> adoptions.unstick(draft, index),
                 () -> progress.record(draft),
                 () -> sizes.record(draft, index),
@@ -358,6 +363,7 @@ public final class Coordinator {
         List<String> waitingFor = new ArrayList<>(membership.waitingFor(index.table()));
         waitingFor.addAll(initialAssignment.waitingFor(index));
         waitingFor.addAll(failover.waitingFor(index));
+        waitingFor.addAll(overfull.waitingFor());
         waitingFor.addAll(rebalancer.waitingFor(index));
         return new Overview(
                 index.table(),

@@ -226,12 +226,18 @@ final class ControlMapper {
                 .setSteps(copyProgress.steps())
                 .setCaughtUp(copyProgress.caughtUp())
                 .setFailedReads(copyProgress.failedReads())
+                .setLackingBytes(copyProgress.lackingBytes())
                 .build();
     }
 
     private static Control.CopyProgress fromProto(ControlProto.CopyProgress proto) {
         return new Control.CopyProgress(
-                proto.getPartition(), proto.getCopied(), proto.getSteps(), proto.getCaughtUp(), proto.getFailedReads());
+                proto.getPartition(),
+                proto.getCopied(),
+                proto.getSteps(),
+                proto.getCaughtUp(),
+                proto.getFailedReads(),
+                proto.getLackingBytes());
     }
 
     private static ControlProto.Leaving toProto(Control.Leaving leaving) {

@@ -90,7 +90,7 @@ public final class Owner implements Logs.Listener {
         sweeps = new SweepReporter(state, environment, keeper::report);
         names = new NameScanner(state, environment, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
-        replayCache = new ReplayCache(environment, this::rangesToReplay);
+        replayCache = new ReplayCache(environment, this::rangesToReplay, this::roomToInherit);
         follower = new LogFollower(state, environment, replayCache);
         destination = new HandoverDestination(
                 state, environment, checkpointer, replayCache, settings.chunkTopics(), totals.handOvers());
@@ -242,6 +242,13 @@ public final class Owner implements Logs.Listener {
     @Override
     public void fenced() {
         environment.mailbox().execute(this::depose);
+    }
+
+    /** What this node has held before, it can hold again. */
+    private long roomToInherit(Incarnation writer) {
+        return writer.node() == state.self.node()
+                ? Long.MAX_VALUE
+                : settings.memory().producerLimitBytes() - state.topicHeapBytes();
     }
 
     private List<HashRange> rangesToReplay() {

@@ -78,10 +78,12 @@ public sealed interface Control extends Message {
      *     changes whenever it has replayed or rewritten more of a closed log
      * @param caughtUp whether so little is left that cutover may be committed
      * @param failedReads for an heir, how often it has failed to read the logs that it still needs
+     * @param lackingBytes about what the partition takes, if its heir has found that it has no memory for it
      */
-    record CopyProgress(long partition, long copied, long steps, boolean caughtUp, long failedReads) {
+    record CopyProgress(
+            long partition, long copied, long steps, boolean caughtUp, long failedReads, long lackingBytes) {
         public CopyProgress(long partition, long copied, long steps, boolean caughtUp) {
-            this(partition, copied, steps, caughtUp, 0);
+            this(partition, copied, steps, caughtUp, 0, 0);
         }
     }
 

@@ -391,7 +391,8 @@ final class ScriptedCluster implements Clock {
                                         0,
                                         node.replays ? nowMs : 0,
                                         false,
-                                        node.failsToRead ? nowMs : 0))
+                                        node.failsToRead ? nowMs : 0,
+                                        0))
                                 .toList()
                         : table.openSplits().stream()
                                 .flatMap(split -> split.moving().stream())

@@ -3,12 +3,14 @@ package io.cleave.core.sim;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.coordinator.state.CoordinatorSettings;
 import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.OffsetKey;
 import io.cleave.core.node.state.Broker;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
@@ -112,6 +114,52 @@ class TopicLimitTest {
                 share.forEach(topic ->
                         assertThat(s.manage(node, TopicAction.CHECK, topic)).isEqualTo(Outcome.OK));
             }
+        });
+    }
+
+    @Test
+    void anHeirThatWasGivenTooMuchByAGuessHoldsWhatFitsAndTheRestWaitsForRoom() {
+        ClusterShape unnoted = new ClusterShape(
+                3,
+                3,
+                1,
+                3,
+                3,
+                Duration.ZERO,
+                SMALL.limits(),
+                new CoordinatorSettings(Duration.ofSeconds(1), Duration.ofSeconds(2), Duration.ofSeconds(5), 3),
+                FormatLevel.FIRST);
+        Scenario.idle(unnoted, s -> {
+            String heavy = "shared";
+            NodeHost victim = s.ownerOf(heavy);
+            s.cluster.nodes.stream()
+                    .filter(node -> !node.equals(victim))
+                    .forEach(node -> s.manageAll(
+                            node,
+                            TopicAction.CREATE,
+                            namesOf(s, node, "filler/").limit(100).toList()));
+            List<Append> crowd = IntStream.range(0, 3000)
+                    .mapToObj(producer -> new Batch(0, heavy, producer, 0, 1, 0).attempt(0))
+                    .toList();
+            s.<List<Appended>>awaitAnswer(
+                    answer -> victim.call(broker -> broker.append(Broker.NO_RING, crowd, answer)));
+            s.world.runFor(4 * SECOND);
+
+            victim.crash();
+            s.cluster.leader().crash();
+            s.cluster.leader().start();
+            s.await("it has an heir", () -> !s.ownerOf(heavy).equals(victim));
+            NodeHost heir = s.ownerOf(heavy);
+            Incarnation first = s.partitionOf(heavy).owner();
+            s.world.runFor(60 * SECOND);
+
+            assertThat(s.partitionOf(heavy).isSettled()).isFalse();
+            assertThat(heir.logged).anyMatch(line -> line.contains("has no memory for partition"));
+            assertThat(s.table().isLive(first)).isTrue();
+
+            victim.start();
+            s.await("its own node has it back", () -> s.ownerOf(heavy).equals(victim) && s.cluster.isAtRest());
+            assertThat(s.manage(victim, TopicAction.CHECK, heavy)).isEqualTo(Outcome.OK);
         });
     }
 

@@ -42,6 +42,7 @@ public final class Faults {
     public static boolean needsSandbox(Action action) {
         return action instanceof Action.Cut
                 || action instanceof Action.Slow
+                || action instanceof Action.Throttle
                 || (action instanceof Action.Kill kill && kill.silent())
                 || (action instanceof Action.RestartAll restart && restart.cutFromStore() > 0)
                 || (action instanceof Action.Pause pause && pause.target() == Target.CLIENTS);
@@ -86,6 +87,12 @@ public final class Faults {
             return cut(victims, cut);
         } else if (action instanceof Action.Slow slow) {
             return slow(victims, slow);
+        } else if (action instanceof Action.Throttle throttle) {
+            return running(victims.of(throttle.target()))
+                    .map(party -> lasting(
+                            party + ", to " + throttle.mbitPerSecond() + " Mbit/s",
+                            network().throttle(party, throttle.mbitPerSecond()),
+                            throttle.length()));
         } else if (action instanceof Action.RollingRestart rolling) {
             return Optional.of(new RollingRestart(cluster).fault(rolling.gap()));
         }

@@ -3,6 +3,7 @@ package io.cleave.lab.net;
 import io.cleave.core.Invariant;
 import io.cleave.lab.cluster.Host;
 import io.cleave.lab.cluster.Hosts;
+import io.cleave.lab.cluster.ServerProcess;
 import io.cleave.lab.os.LabException;
 import io.cleave.lab.os.Programs;
 import java.io.IOException;
@@ -14,7 +15,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -47,6 +50,7 @@ public final class VirtualNetwork implements Hosts {
     private final Nftables filter;
     private final List<Process> holders = new ArrayList<>();
     private final AtomicInteger disturbances = new AtomicInteger();
+    private final Map<String, String> cableByAddress = new ConcurrentHashMap<>();
     private final long seed;
     private @Nullable PacketDelayer relay;
 
@@ -69,6 +73,7 @@ public final class VirtualNetwork implements Hosts {
         int index = holders.size();
         String address = PREFIX + index / 250 + "." + (index % 250 + 1);
         String cable = "cable" + index;
+        cableByAddress.put(address, cable);
         long holder = newNamespace();
         List<String> enter = List.of(Sandbox.tool("nsenter"), "--net=/proc/" + holder + "/ns/net");
         ip(
@@ -132,6 +137,23 @@ public final class VirtualNetwork implements Hosts {
                     marking.end().run();
                     detour.remove(hindrance);
                 });
+    }
+
+    /** Limits each process's cable, both ways. Packets that would queue for over a fifth of a second are lost. */
+    public Disturbance throttle(Party party, int mbitPerSecond) {
+        String limit = " tbf rate %dmbit burst 128k latency 200ms".formatted(mbitPerSecond);
+        return new Disturbance(() -> shape(party, "replace", limit), () -> shape(party, "delete", ""));
+    }
+
+    private void shape(Party party, String verb, String queue) {
+        for (ServerProcess process : party.processes()) {
+            batch("tc", process.host().enter(), "qdisc " + verb + " dev eth0 root" + queue);
+            batch(
+                    "tc",
+                    List.of(),
+                    "qdisc " + verb + " dev "
+                            + cableByAddress.get(process.host().address()) + " root" + queue);
+        }
     }
 
     private static Set<Integer> numericAddresses(Party party) {
@@ -213,8 +235,12 @@ public final class VirtualNetwork implements Hosts {
     }
 
     private static void ip(List<String> enter, String... commands) {
+        batch("ip", enter, commands);
+    }
+
+    private static void batch(String tool, List<String> enter, String... commands) {
         List<String> command = new ArrayList<>(enter);
-        command.addAll(List.of(Sandbox.tool("ip"), "-batch", "-"));
+        command.addAll(List.of(Sandbox.tool(tool), "-batch", "-"));
         Programs.run(command, String.join("\n", commands) + "\n");
     }
 

@@ -31,6 +31,9 @@ public sealed interface Action {
 
     record Slow(Target target, Duration length, Duration delay, double loss) implements Action {}
 
+    /** Each process of the target gets a link of this many Mbit/s each way. */
+    record Throttle(Target target, Duration length, int mbitPerSecond) implements Action {}
+
     /** @param cutFromStore the share of the nodes that can't reach the store for {@code cutFor} after they start */
     record RestartAll(Duration length, double cutFromStore, Duration cutFor) implements Action {}
 

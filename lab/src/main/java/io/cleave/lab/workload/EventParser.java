@@ -59,13 +59,14 @@ final class EventParser {
             case "slow" ->
                 new Action.Slow(
                         target(in), in.duration("for"), in.duration("delay", Duration.ZERO), in.share("loss", 0));
+            case "throttle" -> new Action.Throttle(mortal(in), in.duration("for"), in.count("mbit_per_s", 1, 100));
             case "readdress" -> new Action.Readdress(mortal(in), in.duration("for"));
             case "restart_all" -> restartAll(in);
             case "rolling_restart" -> new Action.RollingRestart(in.duration("gap", Duration.ZERO));
             default ->
                 throw in.wrong(
                         "do",
-                        "one of split, abort, pause, kill, readdress, cut, slow, add_node, restart_all, rolling_restart");
+                        "one of split, abort, pause, kill, readdress, cut, slow, throttle, add_node, restart_all, rolling_restart");
         };
     }
 

@@ -58,6 +58,7 @@ public final class AdoptionTracker {
         long adoptedAt;
         long withoutStoreMs;
         long failedReads;
+        boolean lacksMemory;
         long firstFailedAtMs;
         long lastFailedAtMs;
 
@@ -119,7 +120,7 @@ public final class AdoptionTracker {
         pacing.visited(waits.size());
         boolean anyHasStore = !waits.isEmpty() && failureDetector.anyFitWithStore();
         for (Wait wait : waits.values()) {
-            wait.waitedMs += ms;
+            wait.waitedMs += wait.lacksMemory ? 0 : ms;
             wait.withoutStoreMs =
                     anyHasStore && failureDetector.lacksStore(wait.partition.owner()) ? wait.withoutStoreMs + ms : 0;
         }
@@ -128,6 +129,9 @@ public final class AdoptionTracker {
     public void heard(Heartbeat heartbeat, TableIndex index) {
         for (CopyProgress copy : heartbeat.copies()) {
             Wait wait = waits.get(copy.partition());
+            if (wait != null && wait.partition.owner().equals(heartbeat.from())) {
+                wait.lacksMemory = copy.lackingBytes() > 0;
+            }
             if (wait != null && wait.partition.owner().equals(heartbeat.from()) && isMoving(wait, copy)) {
                 // An heir that gets on has found the log, and needs no store to read it.
                 wait.withoutStoreMs = copy.steps() == wait.steps ? wait.withoutStoreMs : 0;

@@ -103,6 +103,12 @@ public final class PartitionLoads {
         planned.keySet().removeIf(child -> before.busyWith(child) == null);
     }
 
+    /** Of one that its heir couldn't hold. */
+    public void foundToTake(Partition partition, long heapBytes) {
+        PartitionLoad known = of(partition);
+        put(partition, new PartitionLoad(partition.id(), known.topics(), heapBytes, known.load(), known.busiest()));
+    }
+
     private void put(Partition partition, PartitionLoad load) {
         count(partition, byPartition.put(partition.id(), load), -1);
         count(partition, load, 1);

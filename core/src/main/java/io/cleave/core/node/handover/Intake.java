@@ -1,5 +1,6 @@
 package io.cleave.core.node.handover;
 
+import io.cleave.core.Units;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.node.handover.LineageCheck.Verdict;
 import io.cleave.core.node.recovery.Checkpointer;
@@ -63,6 +64,7 @@ final class Intake {
     private long stepsWritten;
     private List<Tenure> closedLineage = List.of();
     private boolean inherited;
+    private long lackingBytes;
     private long sourceEpoch;
     private @Nullable CopyCursor resumeFrom;
 
@@ -158,15 +160,23 @@ final class Intake {
             steps += replayCache.bytesReplayed(tenure.holder());
         }
         if (!closedLineage.isEmpty() && (failedReads > 0 || steps > 0)) {
-            return Optional.of(new Control.CopyProgress(partition, 0, steps, false, failedReads));
+            return Optional.of(new Control.CopyProgress(partition, 0, steps, false, failedReads, lackingBytes));
         }
         return copy == null ? Optional.empty() : Optional.of(copy.progress());
     }
 
-    /** Returns false while more of that log is being read. */
+    /** Returns false while more of that log is being read, or there is no memory for the range. */
     private boolean inherit(Tenure tenure) {
         Replay replay = Objects.requireNonNull(replayCache.replayOf(tenure.holder(), range));
-        if (replayCache.rewind(replay, tenure, range, state.table().tableEpoch())) {
+        long lacking = replayCache.lackingBytes(replay, range);
+        if (lacking > 0 && lackingBytes == 0) {
+            environment
+                    .events()
+                    .accept("has no memory for partition " + partition + ", which takes about " + Units.bytes(lacking));
+        }
+        lackingBytes = lacking;
+        if (lacking == 0
+                && replayCache.rewind(replay, tenure, range, state.table().tableEpoch())) {
             restage(replay.takeTopics(range), replay);
             sourceEpoch = tenure.epoch();
             inherited = true;

@@ -1,5 +1,6 @@
 package io.cleave.core.node.recovery;
 
+import io.cleave.core.Invariant;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.group.Group;
 import io.cleave.core.group.GroupChange;
@@ -36,6 +37,7 @@ public final class Replay {
 
     private record Adoption(long partition, long epoch) {}
 
+    final ReplayLimit limit;
     private final long logId;
     private final HashRanges wanted;
     private final ItemMap topics = new ItemMap();
@@ -54,8 +56,14 @@ public final class Replay {
     private volatile long bytesApplied;
 
     public Replay(long logId, HashRanges wanted) {
+        this(logId, wanted.toList());
+    }
+
+    /** @param ranges each of which its {@link #limit} keeps or gives up as a whole */
+    Replay(long logId, List<HashRange> ranges) {
         this.logId = logId;
-        this.wanted = wanted;
+        wanted = new HashRanges(ranges);
+        limit = new ReplayLimit(ranges);
     }
 
     /** Unlike the other methods, this may be called while another thread applies entries. */
@@ -66,6 +74,7 @@ public final class Replay {
     /** Forgets everything, so that entries may be applied from another checkpoint on. */
     void clear() {
         topics.cutOut(HashRange.ALL);
+        limit.clear();
         stages.clear();
         cursors.clear();
         adoptions.clear();
@@ -101,6 +110,7 @@ public final class Replay {
             RecordPosition position = new RecordPosition(logId, entry, in.position());
             apply(in.slice(in.int32()), position, header);
         }
+        limit.enforce(topics);
     }
 
     private void apply(ByteReader record, RecordPosition position, EntryHeader header) {
@@ -242,7 +252,10 @@ public final class Replay {
     }
 
     public ItemMap takeTopics(HashRange range) {
-        return topics.cutOut(range);
+        Invariant.check(limit.lackingBytes(range) == 0, "a range that was given up was inherited");
+        ItemMap taken = topics.cutOut(range);
+        limit.recount(topics);
+        return taken;
     }
 
     public Optional<Staged> takeStage(long partition) {

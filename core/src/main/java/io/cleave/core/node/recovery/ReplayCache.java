@@ -3,7 +3,6 @@ package io.cleave.core.node.recovery;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.ring.HashRange;
-import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Tenure;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +34,7 @@ public final class ReplayCache {
 
         boolean reading;
         boolean whole;
+        boolean wasReadAhead;
         long failures;
         long wantedAtNanos;
         long retryAtNanos = Long.MIN_VALUE;
@@ -42,25 +43,38 @@ public final class ReplayCache {
         boolean closing;
 
         Archive(Incarnation writer) {
-            replay = new Replay(writer.logId(), new HashRanges(List.of()));
+            replay = new Replay(writer.logId(), List.of());
+        }
+
+        /** A replay that ran ahead for long has counted what it gave up once for each checkpoint. */
+        boolean isWorthRepeatingFor(HashRange range) {
+            long lacking = replay.limit.lackingBytes(range);
+            return lacking > 0 && (wasReadAhead || replay.limit.hasRoomFor(lacking));
         }
 
         void restartWith(List<HashRange> ranges) {
-            replay = new Replay(replay.logId(), new HashRanges(ranges));
+            replay = new Replay(replay.logId(), ranges);
             whole = false;
+            wasReadAhead = false;
         }
     }
 
     private final NodeEnvironment environment;
     private final Supplier<List<HashRange>> incoming;
+    private final ToLongFunction<Incarnation> room;
     private final Replayer replayer;
     private final RangeRewinder rewinder;
     private final Map<Incarnation, Archive> archives = new HashMap<>();
     private List<PreviousLog> previousLogs = List.of();
     private String lastFailure = "";
 
-    /** @param incoming the ranges that are on their way in, and may yet need a log */
-    public ReplayCache(NodeEnvironment environment, Supplier<List<HashRange>> incoming) {
+    /**
+     * @param incoming the ranges that are on their way in, and may yet need a log
+     * @param room how much more memory topics may take, for the sake of a writer's log
+     */
+    public ReplayCache(
+            NodeEnvironment environment, Supplier<List<HashRange>> incoming, ToLongFunction<Incarnation> room) {
+        this.room = room;
         this.environment = environment;
         this.incoming = incoming;
         replayer = new Replayer(environment.logs(), environment.background());
@@ -86,7 +100,7 @@ public final class ReplayCache {
     public void fetch(Incarnation evicted, HashRange range) {
         Archive archive = wanted(evicted);
         archive.closing = true;
-        if (!archive.reading && !archive.replay.covers(range)) {
+        if (!archive.reading && (!archive.replay.covers(range) || archive.isWorthRepeatingFor(range))) {
             archive.restartWith(incoming.get());
         }
         if (!archive.whole && !archive.reading && environment.clock().nanos() >= archive.retryAtNanos) {
@@ -98,6 +112,11 @@ public final class ReplayCache {
     public long failedReads(Incarnation writer) {
         Archive archive = archives.get(writer);
         return archive == null || archive.whole ? 0 : archive.failures;
+    }
+
+    /** What the range would take if a whole replay had to give it up for lack of memory, and otherwise 0. */
+    public long lackingBytes(Replay whole, HashRange range) {
+        return whole.limit.lackingBytes(range);
     }
 
     /** How much of this log has been replayed so far. */
@@ -170,7 +189,19 @@ public final class ReplayCache {
                     .removeIf(archive -> archive.whole
                             ? !taking && previousLogs.isEmpty()
                             : !archive.reading && now - archive.wantedAtNanos > KEEP_NANOS);
+            archives.forEach(this::allotRoom);
         }
+    }
+
+    /** Logs of one lineage don't count against each other, or the one that matters could find no room for good. */
+    private void allotRoom(Incarnation writer, Archive archive) {
+        long bytes = room.applyAsLong(writer);
+        for (Archive other : archives.values()) {
+            if (!other.equals(archive) && other.replay.limit.ranges().stream().noneMatch(archive.replay::covers)) {
+                bytes -= other.replay.limit.heldBytes();
+            }
+        }
+        archive.replay.limit.setRoom(bytes);
     }
 
     private Archive wanted(Incarnation writer) {
@@ -182,6 +213,8 @@ public final class ReplayCache {
     private void read(Incarnation writer, Archive archive, boolean toTheEnd, Runnable whenRead) {
         Replay sofar = archive.replay;
         archive.reading = true;
+        archive.wasReadAhead |= !toTheEnd;
+        allotRoom(writer, archive);
         (toTheEnd
                         ? environment.logs().close(writer.logId())
                         : environment.logs().knownDurable(writer.logId()))

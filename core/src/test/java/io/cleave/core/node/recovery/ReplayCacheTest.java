@@ -42,7 +42,8 @@ class ReplayCacheTest implements Clock, Logs, WholeEntries {
         }
         ReplayCache cache = new ReplayCache(
                 new NodeEnvironment(null, this, this, new Random(1), Runnable::run, Runnable::run, null, event -> {}),
-                () -> List.of(HashRange.ALL));
+                () -> List.of(HashRange.ALL),
+                writer -> Long.MAX_VALUE);
 
         Replay whole = null;
         for (int attempt = 0; attempt < 10 && whole == null; attempt++) {
