@@ -8,7 +8,7 @@ The authors knew of three holes by reasoning.
 If small batches were followed by large ones, that could be 512 MB. A result for which the response has no room is now let go as it arrives. It costs nothing, since such results were never sent.
 `RecordReaderTest.aWaveThatMeetsLargeBatches…` failed before the fix and passes with it.
 
-**A new lease holder guesses sizes. This is partly fixed.** Only heartbeats carry sizes, and it took the partitions of nodes that died before its term to be average. Two things have changed.
+**A new lease holder guesses sizes. A low guess no longer kills the heir.** Only heartbeats carry sizes, and it took the partitions of nodes that died before its term to be average. Two things have changed.
 
 - Topics are spread evenly over the hashes, so it guesses from the width of a partition's range, once it has measured 1,000 topics. Unequal ranges are the usual reason for unequal sizes.
 - An heir is given several partitions of unknown size at once only if they would fit at four times the guess. Otherwise it gets one, and the next when it has reported that one's size.
@@ -18,16 +18,20 @@ So a failover with memory to spare is as fast as before. The cost falls on nearl
 its last partition can wait for memory although it would just have fitted.
 `TopicMemoryTest.norDoTheyIfTheLeaseHolderIsNew` failed before and passes now. These cases were played with the real coordinator among scripted nodes, and not with real processes.
 
-A guess can still be too low, as when one range has unusually heavy topics, or when no node has reported any size yet. `TopicMemoryTest.norIfTheyAreSixTimesAsLarge…` is expected to fail.
+A guess can still be too low, as when one range has unusually heavy topics, or when no node has reported any size yet. `TopicMemoryTest.norIfTheyAreSixTimesAsLarge…` shows such a guess at level 1, and is expected to fail.
 Passing on one partition at a time always would slow every recovery from the loss of the lease holder's machine, and would still not bound that one partition.
 
 **From format level 2 on, the table notes such sizes** (`SizeNotes`). Every 5 s the lease holder looks for partitions that take over a 64th of their owner's memory, and over one and a half times what the
 sparsest quarter of the ring suggests. It renews a note when the size has changed by half, so an even or steady cluster writes none. Noting every size would have sent every node a commit for routine growth.
 `TopicMemoryTest.fromLevelTwoOn…` plays the case above, which still fails at level 1. A guess can still be low by a third, or by what has grown in the last 5 s. The margin for several guesses covers
-that, but a single partition gets none at a node under its limit, since it would otherwise wait although it fits. A whole fix needs an heir that can give up a replay.
+that, but a single partition gets none at a node under its limit, since it would otherwise wait although it fits.
+
+**An heir gives up what doesn't fit** (`ReplayLimit`). After each entry, a replay that has outgrown its node's memory drops its largest partition, and from then on only adds up that one's size. The limit is a quarter above
+the one that the lease holder plans with, so a slightly low guess costs nothing. The heir reports the size and serves the rest. Once another node has room, the heir is evicted, since nothing else takes a partition from a live owner
+that might yet adopt it (`OverfullHeirs`). A node's own earlier log has no limit, or a node that had grown beyond it could never restart. Nor has a dead destination's unfinished copy: counting it too could leave the log that matters without room for good.
+`TopicLimitTest.anHeirThatWasGivenTooMuch…` plays this in the simulator. It wasn't run with real processes.
 
 **Indexes may grow into the reserve. This is open.** The growth is counted, so no heir is overfilled, but a failover may then find no room and wait, as in `whatFitsInNoReserveWaitsForItsOwnNode`.
 The alternative is to refuse appends to existing topics on a healthy node.
 
-Known issue: when nodes are near their limit of topics, a failover can wait for memory, because topics with long histories grow into the reserve. If nodes are lost together with the lease holder, an heir
-can be given more than it can hold, and exit: at format level 1, or if their partitions have just grown, or if a single one nearly fills it. No record is lost. Add nodes or memory before `cleave status` shows nodes near their limit.
+Known issue: when nodes are near their limit of topics, a failover can wait for memory, because topics with long histories grow into the reserve. No record is lost. Add nodes or memory before `cleave status` shows nodes near their limit.
