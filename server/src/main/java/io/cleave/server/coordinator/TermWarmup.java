@@ -6,6 +6,7 @@ import io.cleave.core.table.Commit;
 import io.cleave.core.table.Table;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.log.CoordinatorLogs;
+import io.cleave.server.store.TableReader;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -43,7 +44,8 @@ final class TermWarmup {
             for (Commit commit : FailoverWarmup.play(Term.settings(process.config()), table)) {
                 Formats.COMMIT.encode(commit);
             }
-            logs.knownDurable(table.partitions().get(0).owner().logId())
+            new TableReader(process.store()).load();
+            logs.rehearseClose(table.partitions().get(0).owner().logId())
                     .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
         } catch (RuntimeException e) {

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps an {@link Intake} going for everything that the table sends this way, and adopts each when it is ready. */
 public final class HandoverDestination {
+    private static final long REWRITE_BYTES_PER_CHUNK_TOPIC = 512;
+
     private record Task(
             Intake intake, LongSupplier step, @Nullable LocalPartition owned) {}
 
@@ -35,6 +37,7 @@ public final class HandoverDestination {
     private final NodeEnvironment environment;
     private final Checkpointer checkpointer;
     private final ReplayCache replayCache;
+    private final RewriteWindow window;
     private final int chunkTopics;
     private final Map<LocalPartition, Control.Adoption> durableAdoptions = new LinkedHashMap<>();
     private Map<Long, Task> tasks = new TreeMap<>();
@@ -52,6 +55,8 @@ public final class HandoverDestination {
         this.checkpointer = checkpointer;
         this.chunkTopics = chunkTopics;
         this.replayCache = replayCache;
+        window = new RewriteWindow(
+                state.log::afterDurable, environment.clock(), chunkTopics * REWRITE_BYTES_PER_CHUNK_TOPIC);
     }
 
     public void tableChanged() {
@@ -182,6 +187,6 @@ public final class HandoverDestination {
         Task running = tasks.get(partition);
         return running != null
                 ? running.intake()
-                : new Intake(state, environment, checkpointer, replayCache, chunkTopics, partition, range);
+                : new Intake(state, environment, checkpointer, replayCache, window, chunkTopics, partition, range);
     }
 }

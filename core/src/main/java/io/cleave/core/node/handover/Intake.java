@@ -41,15 +41,11 @@ final class Intake {
     /** A copy can be made again, so an unreadable one isn't waited for long. */
     private static final long RESUME_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
-    private static final int REWRITE_BYTES_PER_CHUNK_TOPIC = 512;
-
-    /** Writers are waiting, so an inheritance is streamed into the log, not written one round trip at a time. */
-    private static final int REWRITE_STEPS_IN_FLIGHT = 32;
-
     private final OwnerState state;
     private final NodeEnvironment environment;
     private final Checkpointer checkpointer;
     private final ReplayCache replayCache;
+    private final RewriteWindow window;
     private final int chunkTopics;
     private final long partition;
     private final HashRange range;
@@ -60,7 +56,6 @@ final class Intake {
     /** What is left to write of a stage that came from a closed log. */
     private @Nullable HashRange unwritten;
 
-    private int stepsInFlight;
     private long stepsWritten;
     private List<Tenure> closedLineage = List.of();
     private boolean inherited;
@@ -73,6 +68,7 @@ final class Intake {
             NodeEnvironment environment,
             Checkpointer checkpointer,
             ReplayCache replayCache,
+            RewriteWindow window,
             int chunkTopics,
             long partition,
             HashRange range) {
@@ -80,6 +76,7 @@ final class Intake {
         this.environment = environment;
         this.checkpointer = checkpointer;
         this.replayCache = replayCache;
+        this.window = window;
         this.chunkTopics = chunkTopics;
         this.partition = partition;
         this.range = range;
@@ -224,20 +221,20 @@ final class Intake {
     /** Writes more of a stage that came from a closed log, and returns whether all of it is written. */
     private boolean rewrite() {
         if (unwritten != null && mayRewrite()) {
-            long bytes = (long) chunkTopics * REWRITE_BYTES_PER_CHUNK_TOPIC;
+
             long before = state.log.bytesAdded();
-            long through = stage().writeSome(unwritten.first(), bytes);
+            long through = stage().writeSome(unwritten.first(), window.stepBytes);
             checkpointer.inherited(state.log.bytesAdded() - before);
             unwritten = through == range.last() ? null : new HashRange(through + 1, range.last());
-            stepsInFlight++;
+
             stepsWritten++;
-            state.log.afterDurable(() -> stepsInFlight--);
+            window.added(state.log.bytesAdded() - before);
         }
         return unwritten == null;
     }
 
     private boolean mayRewrite() {
-        return unwritten != null && stepsInFlight < REWRITE_STEPS_IN_FLIGHT;
+        return unwritten != null && window.isOpen();
     }
 
     private long nextRewriteNanos() {
