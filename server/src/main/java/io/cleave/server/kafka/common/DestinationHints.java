@@ -1,4 +1,4 @@
-package io.cleave.server.kafka.fetch;
+package io.cleave.server.kafka.common;
 
 import io.cleave.common.Tags;
 import io.cleave.core.bytes.ByteWriter;
@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 
-/** Tells live readers where this node's topics are about to go, so that they connect before they are sent there. */
+/** Tells clients that hold the ring where this node's topics are about to go, so that they connect before they are sent there. */
 public final class DestinationHints {
     private record Notice(long tableVersion, List<RawTaggedField> fields) {}
 
@@ -22,7 +22,7 @@ public final class DestinationHints {
         this.tables = tables;
     }
 
-    void attach(ApiMessage response) {
+    public void attach(ApiMessage response) {
         Table table = tables.get();
         Notice notice = latest;
         if (notice.tableVersion() != table.version()) {
