@@ -10,8 +10,8 @@ the rejected designs that they held are gone.
 | --- | --- |
 | the split | [the hand-over](hand-over.md), [the same under overload](overloaded-hand-over.md), [relays](relays.md), [choosing the cut](choosing-the-cut.md), [the measure of load](measure-of-load.md), [keeping nodes even](even-nodes.md), [the hash of a name](name-hash.md), [fencing and intent records](fencing-and-intent-records.md), [spreading the table](gossip.md), [memory for peers](peer-memory.md), [an idle node](idle-node.md), [real networks](real-networks.md), [splitting unasked](automatic-splits.md) |
 | the log | [its engine](engine.md), [stock BookKeeper as a second one](stock-bookkeeper.md), [a bookie's files](bookie-files.md), [the page cache](page-cache.md), [write amplification](write-amplification.md), [one log a node](one-log-a-node.md), [its layout](log-layout.md), [batching](batching.md), [the append path](append-path.md) |
-| failures | [noticing them](failure-detection.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [a full restart](full-restart.md), [a control plane for 1,000 nodes](control-plane-at-scale.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
-| bad disks | [bookies](distrusting-bookies.md), [store members](store-disks.md), [a store that goes back](store-rollback.md), [refusing a stock ZooKeeper](own-members-only.md), [witnesses of a loss](witnesses-of-a-loss.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [overload and new ledgers](roll-storms.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |
+| failures | [noticing them](failure-detection.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [zones](zones.md), [a full restart](full-restart.md), [a control plane for 1,000 nodes](control-plane-at-scale.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
+| bad disks | [bookies](distrusting-bookies.md), [store members](store-disks.md), [a store that goes back](store-rollback.md), [refusing a stock ZooKeeper](own-members-only.md), [witnesses of a loss](witnesses-of-a-loss.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [filling a new disk](evening-disks.md), [overload and new ledgers](roll-storms.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |
 | forgetting | [retention](retention.md), [who may change it](changing-retention.md), [full disks](full-disks.md), [long chains](long-chains.md), [sharing the chains out](sharing-chains.md), [deleting topics](deleting-topics.md), [ordering late requests at the owner](ordering-at-the-owner.md), [requests after a pause](requests-after-a-pause.md), [topic settings](topic-settings.md), [producers](producers.md) |
 | operating | [status, alerts and a quiet start](monitoring.md), [the console and the commands](console-and-commands.md) |
 | upgrades | [formats that can change](formats.md), [the second level and the frozen folders](format-level-2.md) |
@@ -103,7 +103,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [An admin client failed after another one with the same id had touched the topic](bugs/same-id-admin-refused.md) | partly fixed |
 | [A wiped store is seeded again if every process that is asked is empty too](bugs/second-ring-beside-unlisted-nodes.md) | a limit of the fault model |
 | [A slow failover made librdkafka's group rebalance and skip records](bugs/slow-failover-skips-rdkafka.md) | fixed |
-| [On links of 50 Mbit/s or less, heirs are evicted as they take over](bugs/slow-link-evicts-heirs.md) | open |
+| [On links of 50 Mbit/s or less, heirs are evicted as they take over](bugs/slow-link-evicts-heirs.md) | fixed |
 | [Two store members that are rolled back together can outvote the one that is right](bugs/two-members-rolled-back.md) | a limit of the fault model |
 | [A store member kept a write that was never committed, and acknowledged records were lost](bugs/uncommitted-write-returns.md) | fixed |
 | [Groups that commit faster than the write rate lose their members](bugs/write-rate-expels-members.md) | open |

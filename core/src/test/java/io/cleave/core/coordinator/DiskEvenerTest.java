@@ -38,6 +38,16 @@ class DiskEvenerTest {
     }
 
     @Test
+    void aHugeNewDiskIsNotFilledFromOneGiverAlone() {
+        ScriptedCluster stage = cluster(false, FormatLevel.THIRD);
+        stage.nodes.get(3).storage = new Control.Storage(
+                new DiskUsage(100_000 * GIB, 99_700 * GIB, 300 * GIB, DiskUsage.Level.OK), false, List.of());
+
+        assertThat(ordersAt(stage, 900, 750, 750)).isEqualTo(Map.of(0, 3));
+        assertThat(ordersAt(stage, 590, 910, 900)).isEqualTo(Map.of(1, 3));
+    }
+
+    @Test
     void copiesStayInTheirZone() {
         assertThat(ordersAt(cluster(true, FormatLevel.THIRD), 600, 700, 300, 600, 700, 0))
                 .isEqualTo(Map.of(2, 5));

@@ -10,6 +10,7 @@ import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
+import io.cleave.core.table.Zones;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ import java.util.stream.Collectors;
  * would each take some of the other's only way out.
  */
 public final class DiskEvener {
+    private static final int COPIES = 3;
     private static final double BEGIN_BELOW_SHARE = 0.8;
     private static final double END_AT_SHARE = 0.95;
 
@@ -89,7 +91,8 @@ public final class DiskEvener {
             }
         }
         Map<Integer, Integer> pairs = new HashMap<>();
-        byZone.values().forEach(zone -> pair(withShares(zone), table.retention(), pairs));
+        int copiesInAZone = Zones.usable(table) > 1 ? 1 : COPIES;
+        byZone.values().forEach(zone -> pair(withShares(zone, copiesInAZone), table.retention(), pairs));
         giverByTaker = pairs;
     }
 
@@ -130,22 +133,33 @@ public final class DiskEvener {
                 : disk.isBelow(BEGIN_BELOW_SHARE) && (pressing || -disk.excessBytes() >= WORTHWHILE_BYTES);
     }
 
+    /** The last giver goes on unless another is in more need, since each change leaves a few files that neither can empty. */
     private Optional<Disk> giverFor(int taker, List<Disk> fullestFirst) {
         int last = giverByTaker.getOrDefault(taker, -1);
         return fullestFirst.stream()
                 .filter(giver -> !spentAt.containsKey(new Pair(giver.node().id(), taker)))
-                .min(Comparator.comparing(giver -> giver.node().id() != last));
+                .min(Comparator.comparing((Disk giver) -> giver.usage().level())
+                        .reversed()
+                        .thenComparing(giver -> giver.node().id() != last));
     }
 
-    private static List<Disk> withShares(Map<Member, DiskUsage> disks) {
-        double meanFill = disks.values().stream()
-                        .mapToDouble(DiskUsage::recordBytes)
-                        .sum()
-                / disks.values().stream().mapToDouble(DiskEvener::capacityOf).sum();
-        return disks.entrySet().stream()
-                .map(each ->
-                        new Disk(each.getKey(), each.getValue(), Math.round(meanFill * capacityOf(each.getValue()))))
-                .toList();
+    /** However large a disk is, it holds one copy of a ledger. The others share what is left, or the first giver would leave them nothing to give. */
+    private static List<Disk> withShares(Map<Member, DiskUsage> disks, int copiesAmongThem) {
+        double bytes =
+                disks.values().stream().mapToDouble(DiskUsage::recordBytes).sum();
+        double capacity =
+                disks.values().stream().mapToDouble(DiskEvener::capacityOf).sum();
+        double most = bytes / Math.min(copiesAmongThem, disks.size());
+        List<Map.Entry<Member, DiskUsage>> largestFirst = new ArrayList<>(disks.entrySet());
+        largestFirst.sort(Comparator.comparingDouble(each -> -capacityOf(each.getValue())));
+        List<Disk> shared = new ArrayList<>();
+        for (Map.Entry<Member, DiskUsage> each : largestFirst) {
+            double share = Math.min(most, bytes * capacityOf(each.getValue()) / capacity);
+            shared.add(new Disk(each.getKey(), each.getValue(), Math.round(share)));
+            bytes -= share;
+            capacity -= capacityOf(each.getValue());
+        }
+        return shared;
     }
 
     /** Other programs' files are left out. */

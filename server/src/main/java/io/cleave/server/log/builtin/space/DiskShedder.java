@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.space;
 
+import com.google.common.collect.Sets;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.bookie.DistrustingBookie;
@@ -14,7 +15,9 @@ import io.cleave.server.log.time.Scheduler;
 import io.cleave.server.loss.Losses;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -36,6 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class DiskShedder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskShedder.class);
     private static final Duration IDLE = Duration.ofSeconds(1);
+    private static final Duration UNTIL_IT_IS_SEEN = Duration.ofMillis(2 * Control.Shed.REPEATED_EVERY_MS);
     private static final long NEWS_LASTS_NANOS = TimeUnit.MILLISECONDS.toNanos(3 * Control.Shed.REPEATED_EVERY_MS);
 
     private record Order(int taker, long lackingBytes, long atNanos) {}
@@ -95,6 +99,7 @@ public final class DiskShedder implements AutoCloseable {
                 fruitless = new Order(order.taker(), 0, scheduler.nanos());
             }
             wanted.set(null);
+            return UNTIL_IT_IS_SEEN;
         }
         return IDLE;
     }
@@ -120,24 +125,31 @@ public final class DiskShedder implements AutoCloseable {
                 new TreeMap<>(Comparator.comparingLong(FileId::number).reversed());
         newestFirst.putAll(store.filesUntouchedFor(Duration.ZERO));
         boolean freed = false;
+        boolean moved = false;
         for (Map.Entry<FileId, Set<Long>> file : newestFirst.entrySet()) {
-            if (canAllGo(file.getValue(), order.taker(), lookup)) {
-                boolean moved = false;
-                for (long ledgerId : file.getValue()) {
-                    Optional<Ledger> needed = lookup.ledger(ledgerId).filter(ledger -> !mover.isSurplus(ledger));
-                    if (needed.isPresent() && !move(needed.get(), order, lookup)) {
-                        return false;
-                    }
-                    moved |= needed.isPresent();
-                    forget(ledgerId, lookup);
-                }
-                freed |= deleteIfEmpty(file.getKey());
-                if (moved) {
-                    return true;
+            boolean canGo = canAllGo(file.getValue(), order.taker(), lookup);
+            List<Ledger> needed = canGo ? stillNeeded(file.getValue(), lookup) : List.of();
+            if (moved && (!canGo || !needed.isEmpty())) {
+                break;
+            }
+            for (Ledger ledger : needed) {
+                moved = move(ledger, order, lookup);
+                if (!moved) {
+                    return false;
                 }
             }
+            freed |= canGo && empty(file.getKey(), file.getValue(), lookup);
         }
-        return freed;
+        return moved || freed;
+    }
+
+    private List<Ledger> stillNeeded(Set<Long> ledgerIds, ChainLookup lookup)
+            throws InterruptedException, ExecutionException, TimeoutException {
+        List<Ledger> needed = new ArrayList<>();
+        for (long ledgerId : ledgerIds) {
+            lookup.ledger(ledgerId).filter(ledger -> !mover.isSurplus(ledger)).ifPresent(needed::add);
+        }
+        return needed;
     }
 
     /** A file of which the index knows nothing is left to its age, and so is a ledger that the store doesn't mention. */
@@ -193,7 +205,11 @@ public final class DiskShedder implements AutoCloseable {
         }
     }
 
-    private boolean deleteIfEmpty(FileId file) throws IOException, InterruptedException {
+    private boolean empty(FileId file, Set<Long> ledgerIds, ChainLookup lookup)
+            throws IOException, InterruptedException, ExecutionException, TimeoutException {
+        for (long ledgerId : Sets.intersection(ledgerIds, store.ledgers())) {
+            forget(ledgerId, lookup);
+        }
         boolean empty = store.stretchesIn(file, Integer.MAX_VALUE).isEmpty();
         if (empty) {
             store.delete(file);
