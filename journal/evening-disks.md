@@ -31,9 +31,9 @@ A restored backup can list only disks that have since given a ledger away. Reade
 
 ## Wrong guesses
 
-- **That shares go by size alone.** In the first run with real processes the new disk was 300 times the size of the full ones. The first giver handed over 19 of about 30 ledgers, and the other two moved nothing. A disk holds one copy
-  of a ledger, so its share is now at most a third of all bytes, and a full giver goes before one that has room again.
-- **That missing copies should always go first.** Repair may be waiting for the very room that a move makes, so a nearly full disk doesn't wait for it.
+In three runs with real processes, only one of three full disks gave anything away. We first blamed the rule that missing copies go first, and then a first giver that left the others nothing to give.
+Neither was the cause: the test had put the new node on that disk's machine, where no other's copy may go. Both changes stayed, since each case can happen. A nearly full disk doesn't wait for repair, which may need the very room that it makes.
+And a disk holds one copy of a ledger, so its share is at most a third of all bytes, and a full giver goes before one that has room again.
 
 ## Checks and limits
 
