@@ -37,6 +37,9 @@ class KeptSimulationTest {
                 .toList();
         List<KeptTopic> topics =
                 names.stream().map(name -> new KeptTopic(cluster, name)).toList();
+        if (world.chance(0.5)) {
+            expiry.ageUnevenly();
+        }
         expiry.onRelease(released -> {
             // What was promised must have been durable.
             if (cluster.nemesis.isAtWork() && world.chance(0.1)) {
