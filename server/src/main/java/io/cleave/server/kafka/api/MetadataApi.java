@@ -1,8 +1,11 @@
 package io.cleave.server.kafka.api;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
 import io.cleave.common.ListTags;
 import io.cleave.common.Tags;
 import io.cleave.core.access.Permission;
+import io.cleave.core.access.Scope;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.listing.ListQuery;
 import io.cleave.core.protocol.TopicOrder;
@@ -20,19 +23,23 @@ import io.cleave.server.kafka.common.RingUpdates;
 import io.cleave.server.kafka.common.TopicDirectory;
 import io.cleave.server.kafka.common.TopicIds;
 import io.cleave.server.kafka.memory.MemoryPool;
+import io.cleave.server.kafka.memory.WideRequests;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.LateRequestGuard;
+import io.cleave.server.kafka.wire.SharedResponse;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** Shows the ring to a stock client as brokers and leaders, and to a ring-aware one as it is. */
 public final class MetadataApi {
@@ -44,6 +51,15 @@ public final class MetadataApi {
 
     private static final int BYTES_PER_PARTITION = 48;
     private static final short FIRST_VERSION_BY_ID = 12;
+
+    /** All that the answer to a request depends on. */
+    private record Question(
+            HashCode body, short version, String token, Scope scope, boolean mayBeLate, boolean listsEvicted) {}
+
+    private record Findings(List<ClusterMetadata.Entry> entries, SharedResponse response) {}
+
+    /** After a change of owner, every member of a group asks about all of the group's topics, in the same bytes. */
+    private final SharedRounds<Question, Optional<Findings>> wideRequests = new SharedRounds<>();
 
     private final NodeInfo self;
     private final Supplier<Table> tables;
@@ -89,6 +105,54 @@ public final class MetadataApi {
 
     public void handle(
             KafkaRequest request, LateRequestGuard lateRequests, OwnerlessTopics ownerless, Executor thread) {
+        if (request.size() < WideRequests.SMALLEST_BYTES || request.client().isNoConsumer()) {
+            handleAlone(request, lateRequests, ownerless, thread);
+            return;
+        }
+        Question question = new Question(
+                Hashing.sha256().hashBytes(request.body().buffer()),
+                request.version(),
+                request.access().principalName(),
+                request.access().scope(),
+                lateRequests.mayBeLate(request),
+                request.client().needsEvictedNodesListed());
+        var place = wideRequests.join(
+                question,
+                () -> CompletableFuture.completedFuture(request)
+                        .thenComposeAsync(
+                                first -> findForAll(first, lateRequests, question.listsEvicted(), thread), thread));
+        if (!place.leads()) {
+            request.memory().expectNoGarbage();
+        }
+        request.after(place.result(), thread, () -> {
+            Findings found = place.result().join().orElse(null);
+            if (found == null) {
+                handleAlone(request, lateRequests, ownerless, thread);
+            } else if (!ownerless.withhold(
+                    request,
+                    lacksPartitions(found.entries()),
+                    () -> handle(request, lateRequests, ownerless, thread))) {
+                answerWhenThereIsRoom(request, found.entries(), place.leads() ? null : found.response(), thread);
+            }
+        });
+    }
+
+    /** Empty if the request has Cleave's own fields, or names no topics. */
+    private CompletableFuture<Optional<Findings>> findForAll(
+            KafkaRequest request, LateRequestGuard lateRequests, boolean listsEvicted, Executor thread) {
+        MetadataRequestData asked = parse(request);
+        if (asked.topics() == null
+                || asked.topics().isEmpty()
+                || !asked.unknownTaggedFields().isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        return find(request, topicsOf(request, asked), asked.allowAutoTopicCreation(), lateRequests, thread)
+                .thenApply(entries ->
+                        Optional.of(new Findings(entries, new SharedResponse(() -> describe(entries, listsEvicted)))));
+    }
+
+    private void handleAlone(
+            KafkaRequest request, LateRequestGuard lateRequests, OwnerlessTopics ownerless, Executor thread) {
         MetadataRequestData asked = parse(request);
         if (asked.topics() == null || (request.version() == 0 && asked.topics().isEmpty())) {
             lists.listAll(request);
@@ -103,10 +167,14 @@ public final class MetadataApi {
             handleRingQuestion(request, asked, thread);
             return;
         }
+        lookUp(request, topicsOf(request, asked), asked.allowAutoTopicCreation(), lateRequests, ownerless, thread);
+    }
+
+    private static Set<PartitionRef> topicsOf(KafkaRequest request, MetadataRequestData asked) {
         request.memory().holdEntries(asked.topics().size());
         Set<PartitionRef> topics = new LinkedHashSet<>();
         asked.topics().forEach(topic -> topics.add(TopicIds.partition(topic.name(), topic.topicId(), 0)));
-        lookUp(request, topics, asked.allowAutoTopicCreation(), lateRequests, ownerless, thread);
+        return topics;
     }
 
     private void lookUp(
@@ -116,7 +184,29 @@ public final class MetadataApi {
             LateRequestGuard lateRequests,
             OwnerlessTopics ownerless,
             Executor thread) {
+        var found = find(request, topics, wantsTopicsCreated, lateRequests, thread);
+        Runnable askAgain = () -> lookUp(request, topics, wantsTopicsCreated, lateRequests, ownerless, thread);
+        found.thenAccept(entries -> request.guarded(() -> {
+                    if (!ownerless.withhold(request, lacksPartitions(entries), askAgain)) {
+                        answerWhenThereIsRoom(request, entries, null, thread);
+                    }
+                }))
+                .exceptionally(request::fail);
+    }
+
+    private static boolean lacksPartitions(List<ClusterMetadata.Entry> entries) {
+        return entries.stream().anyMatch(topic -> topic.error() == Errors.LEADER_NOT_AVAILABLE);
+    }
+
+    /** Call it on the thread, where it also completes. */
+    private CompletableFuture<List<ClusterMetadata.Entry>> find(
+            KafkaRequest request,
+            Set<PartitionRef> topics,
+            boolean wantsTopicsCreated,
+            LateRequestGuard lateRequests,
+            Executor thread) {
         // A client that still wants a missing topic asks again.
+
         boolean mayCreate = wantsTopicsCreated && !lateRequests.mayBeLate(request);
         List<TopicOrder> orders = new ArrayList<>();
         List<ClusterMetadata.Entry> entries = new ArrayList<>();
@@ -133,20 +223,16 @@ public final class MetadataApi {
                 orders.add(TopicOrder.of(creates ? TopicAction.CREATE : TopicAction.CHECK, topic));
             }
         }
-        lookups.submit(orders, request.lateness()::isStillWanted, thread)
-                .thenAccept(results -> request.on(thread, () -> {
-                    for (int i = 0; i < orders.size(); i++) {
-                        entries.add(entryOf(request, orders.get(i).partition(), results.get(i), wantsTopicsCreated));
-                    }
-                    boolean lacksPartitions =
-                            entries.stream().anyMatch(topic -> topic.error() == Errors.LEADER_NOT_AVAILABLE);
-                    Runnable askAgain =
-                            () -> lookUp(request, topics, wantsTopicsCreated, lateRequests, ownerless, thread);
-                    if (!ownerless.withhold(request, lacksPartitions, askAgain)) {
-                        answerWhenThereIsRoom(request, entries, thread);
-                    }
-                }))
-                .exceptionally(request::fail);
+        return lookups.submit(orders, request.lateness()::isStillWanted, thread)
+                .thenApplyAsync(
+                        results -> {
+                            for (int i = 0; i < orders.size(); i++) {
+                                entries.add(entryOf(
+                                        request, orders.get(i).partition(), results.get(i), wantsTopicsCreated));
+                            }
+                            return entries;
+                        },
+                        thread);
     }
 
     private static ClusterMetadata.Entry entryOf(
@@ -200,32 +286,49 @@ public final class MetadataApi {
     }
 
     /** The limits on requests don't bound responses about topics with many partitions, so those take turns with fetches. */
-    private void answerWhenThereIsRoom(KafkaRequest request, List<ClusterMetadata.Entry> topics, Executor thread) {
+    private void answerWhenThereIsRoom(
+            KafkaRequest request,
+            List<ClusterMetadata.Entry> topics,
+            @Nullable SharedResponse shared,
+            Executor thread) {
         long partitions =
                 topics.stream().mapToLong(ClusterMetadata.Entry::partitions).sum();
         if (partitions > MAX_PARTITIONS) {
             request.hangUp("it asked about more than " + MAX_PARTITIONS + " partitions at once");
-        } else if (partitions <= topics.size() + FEW_PARTITIONS) {
+        } else if (shared == null && partitions <= topics.size() + FEW_PARTITIONS) {
             answer(request, topics);
         } else {
-            long bytes = partitions * BYTES_PER_PARTITION;
+            long bytes = partitions * BYTES_PER_PARTITION + (shared == null ? 0 : request.size());
+            Runnable answer = shared == null ? () -> answer(request, topics) : () -> request.answer(shared);
             Runnable granted = () -> request.on(thread, () -> {
-                request.guarded(() -> answer(request, topics));
+                request.guarded(answer);
                 // By then the connection has charged the budget for the response itself.
                 request.onIoThread(() -> request.memory().shareOf(responses).giveBack(bytes));
             });
-            if (request.memory().shareOf(responses).take(bytes, granted)) {
+            MemoryPool budget = request.memory().shareOf(responses);
+            boolean taken = shared != null && budget.tryTake(bytes);
+            if (shared != null && !taken) {
+                // It may outlast the request that has counted them so far.
+                request.memory().holdEntries(topics.size());
+            }
+            if (taken || budget.take(bytes, granted)) {
                 granted.run();
             }
         }
     }
 
-    private void answer(KafkaRequest request, List<ClusterMetadata.Entry> topics) {
+    private MetadataResponseData describe(List<ClusterMetadata.Entry> topics, boolean listsEvicted) {
         ClusterMetadata cluster = new ClusterMetadata(self, tables.get());
         MetadataResponseData response = cluster.describe(topics);
-        if (!topics.isEmpty() && request.client().needsEvictedNodesListed()) {
+        if (listsEvicted) {
             cluster.standInForEvictedNodes(response);
         }
+        return response;
+    }
+
+    private void answer(KafkaRequest request, List<ClusterMetadata.Entry> topics) {
+        MetadataResponseData response =
+                describe(topics, !topics.isEmpty() && request.client().needsEvictedNodesListed());
         if (request.tags().ringVersion().isPresent() && !ringUpdates.attach(request, response)) {
             refreshTable.run();
         }

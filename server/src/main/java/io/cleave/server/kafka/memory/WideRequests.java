@@ -4,6 +4,7 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -72,7 +73,7 @@ public final class WideRequests {
         }
     }
 
-    /** Returns what to run once it is answered. */
+    /** Returns what to run once it is answered, or will make no garbage after all. It may be run twice. */
     public Runnable begin(String token, int bytes, long nowNanos) {
         if (bytes < SMALLEST_BYTES) {
             return () -> {};
@@ -84,7 +85,13 @@ public final class WideRequests {
             account.lastGarbage = garbage;
             account.lastAtNanos = nowNanos;
         }
-        return () -> end(token, garbage);
+        AtomicLong open = new AtomicLong(garbage);
+        return () -> end(token, open.getAndSet(0));
+    }
+
+    /** The token's last request shares another's work, so the next needn't wait for it. */
+    public synchronized void excuseLast(String token) {
+        accountOf(token).lastGarbage = 0;
     }
 
     private synchronized void end(String token, long garbage) {

@@ -204,7 +204,8 @@ final class Inbox {
         MemoryPool budget = budgets.forRequest(length, frames.isWhole(length));
         Slot slot = new Slot(budget, length);
         if (mayBeWide) {
-            slot.whenReleased(budgets.wide().begin(principal.name(), length, connection.nanos()));
+            slot.endGarbage = budgets.wide().begin(principal.name(), length, connection.nanos());
+            slot.whenReleased(slot.endGarbage);
         }
         awaitingBudget = !budget.take(slot.cost, () -> connection.post(() -> admitAfterWait(slot)));
         if (!awaitingBudget) {

@@ -32,6 +32,9 @@ final class OpenRequests {
         @Nullable
         Runnable whenAbandoned;
 
+        /** Says that a wide request will make no more garbage. */
+        Runnable endGarbage = () -> {};
+
         /** What its response has taken of the {@link LargeResponses}. */
         int largeBytes;
 

@@ -39,6 +39,12 @@ public final class RequestMemory {
         slot.whenReleased(connection.budgets.takeEntries(count));
     }
 
+    /** For a wide request that won't be parsed, since it shares the work of an equal one. */
+    public void expectNoGarbage() {
+        slot.endGarbage.run();
+        connection.budgets.wide().excuseLast(connection.principal().name());
+    }
+
     /** Counts memory that is kept for the response until it is encoded. If there is none, this throws. */
     public void keepPartOfResponse(int bytes) {
         if (bytes > LargeResponses.SMALL_BYTES) {

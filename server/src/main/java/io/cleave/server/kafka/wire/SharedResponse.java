@@ -16,7 +16,7 @@ public final class SharedResponse {
         this.build = build;
     }
 
-    ByteBuffer body(short version) {
+    synchronized ByteBuffer body(short version) {
         // Only the latest version's is kept, since a client could ask in all thirteen.
         bodies.keySet().removeIf(other -> other != version);
         return bodies.computeIfAbsent(
