@@ -7,7 +7,6 @@ import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.settings.SettingRules;
-import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import io.cleave.server.kafka.common.ConfigMessages;
 import io.cleave.server.kafka.common.InternalTopics;
@@ -19,7 +18,6 @@ import io.cleave.server.kafka.common.Unkeyed;
 import io.cleave.server.kafka.topic.CreateTopicsRequest.NewTopic;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -58,7 +56,7 @@ public final class TopicAdminApi {
 
     public void create(KafkaRequest request, Executor thread) {
         CreateTopicsRequest asked = CreateTopicsRequest.parse(request);
-        SettingRules rules = new SettingRules(tables.get().retention());
+        SettingRules rules = SettingRules.of(tables.get());
         Map<String, TopicCreator.Change> changes = new LinkedHashMap<>();
         for (NewTopic topic : asked.topics()) {
             Refusal objection = changes.containsKey(topic.name()) ? Refusal.REPEATED : objectionTo(topic);
@@ -115,7 +113,7 @@ public final class TopicAdminApi {
     }
 
     private static List<CreatableTopicConfigs> configsOf(TopicSettings settings, SettingRules rules) {
-        return Arrays.stream(TopicSetting.values())
+        return ConfigMessages.shownFor(settings).stream()
                 .map(setting -> new CreatableTopicConfigs()
                         .setName(setting.key())
                         .setValue(rules.valueOf(setting, settings))
