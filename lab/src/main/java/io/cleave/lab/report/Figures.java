@@ -120,9 +120,9 @@ final class Figures {
                 .times(1 / timeline.secondsAt(run.trafficEnd()));
         put(Figure.MB_IN_PER_S, traffic.bytesIn() / 1e6);
         put(Figure.MB_OUT_PER_S, traffic.bytesOut() / 1e6);
-        Imbalance imbalance = new Imbalance(run, parts);
-        put(Figure.IMBALANCE, imbalance.atTheEnd());
-        put(Figure.EVEN_S, imbalance.secondsUntilEven());
+
+        put(Figure.IMBALANCE, timeline.imbalance.atTheEnd());
+        put(Figure.EVEN_S, timeline.imbalance.secondsUntilEven());
     }
 
     private long splitsIn(Phase phase) {

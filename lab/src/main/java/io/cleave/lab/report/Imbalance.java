@@ -25,6 +25,10 @@ final class Imbalance {
         parts.forEach(part -> loads.add(part.nodeLoads()));
     }
 
+    double in(int second) {
+        return second < loads.seconds() ? between(second, second + 1) : Double.NaN;
+    }
+
     double atTheEnd() {
         return between(Math.max(0, loads.seconds() - FINAL_SECONDS), loads.seconds());
     }
@@ -32,7 +36,7 @@ final class Imbalance {
     /** From the last event, or the end of the last fault, until every further second was even. */
     double secondsUntilEven() {
         int evenFrom = loads.seconds();
-        while (evenFrom > 0 && between(evenFrom - 1, evenFrom) <= EVEN) {
+        while (evenFrom > 0 && in(evenFrom - 1) <= EVEN) {
             evenFrom--;
         }
         long lastEvent = run.events().stream()

@@ -105,6 +105,7 @@ final class JsonReport {
                     .put("p99_ms", rounded(row.allP99()))
                     .put("worst_ms", rounded(row.allWorst()))
                     .put("tail_p99_ms", rounded(row.tailP99()))
+                    .put("imbalance", rounded(timeline.imbalance.in(row.second())))
                     .put("generator_late_worst_ms", rounded(row.lateWorst()));
         }
     }

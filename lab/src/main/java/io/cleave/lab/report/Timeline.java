@@ -39,6 +39,7 @@ final class Timeline {
     final List<SplitHistory> splits;
     final List<Eviction> evictions;
     final List<Row> rows;
+    final Imbalance imbalance;
 
     /** The hot partitions' topics, or all topics in a workload that has no hot partition. */
     final List<Of> watched;
@@ -51,6 +52,7 @@ final class Timeline {
         splits = SplitHistory.commandedIn(run);
         watched = workload.topics().hot().isEmpty() ? ALL : List.of(Of.HOT);
         evictions = Eviction.allOf(run);
+        imbalance = new Imbalance(run, parts);
         waits = new Waits(run);
         parts.forEach(part -> waits.add(part.seconds()));
         rows = IntStream.range(0, waits.seconds()).mapToObj(this::rowOf).toList();
