@@ -8,7 +8,7 @@ topics:
 traffic:
   rate: 50000
   warmup: 20s
-  duration: 120s
+  duration: 100s
   producers: 32
   zipf: 1.0
   sizes: {100: 0.4, 400: 0.5, 1500: 0.1}

@@ -183,6 +183,18 @@ class EvenLoadTest {
         assertThat(cluster.moves()).isEqualTo(moves);
     }
 
+    @Test
+    void aRollingRestartKeepsAHotPartitionOffTheNodeThatHasJustStarted() {
+        LoadedCluster cluster = flat();
+        Partition hot = cluster.stage.ownedBy(2).get(0);
+        cluster.loadOfRange[cluster.rangeOf(hot)] = 100_000;
+        cluster.stage.run(MINUTE);
+        cluster.restart(1);
+        cluster.stage.run(1000);
+        cluster.restart(2);
+        assertThat(cluster.stage.ownedBy(1)).isNotEmpty().map(Partition::range).doesNotContain(hot.range());
+    }
+
     private static void assertEvenAndAtRest(LoadedCluster cluster, int mostMoves) {
         long moves = cluster.moves();
         assertThat(cluster.imbalance()).isLessThan(EVEN);

@@ -34,7 +34,11 @@ final class Drains {
                         Collections.max(left, Comparator.comparingDouble(loads::weightOf)),
                         Collections.min(left, Comparator.comparingLong(loads::heapBytesOf)))
                 .flatMap(partition -> placement
-                        .destination(index.memberOf(partition.owner()), List.of(), 0, loads.heapBytesOf(partition))
+                        .destination(
+                                index.memberOf(partition.owner()),
+                                List.of(),
+                                loads.totalOf(partition),
+                                loads.heapBytesOf(partition))
                         .map(to -> new Move(partition, to))
                         .stream())
                 .findFirst();

@@ -29,6 +29,9 @@ public final class Placement {
     /** For a single one, at a node that has begun to use its reserve. */
     private static final double MARGIN_FOR_ONE_GUESS = 1.5;
 
+    /** For about so long after a node has joined, its JVM is still compiling. */
+    private static final long COLD_MS = 30_000;
+
     private static final class Burden {
         double weight;
         long heapBytes;
@@ -136,7 +139,7 @@ public final class Placement {
      * Where a child should go. A machine that has none of its siblings is worth up to half the child's own weight,
      * since nodes on one machine share its disks and its network. So is sparing a follower, which would have to be replaced.
      * An idle machine is worth as much again, against one with no CPU to spare: a destination takes on thousands of appends a
-     * second at once, and they wait whenever its threads wait for a core.
+     * second at once, and they wait whenever its threads wait for a core. A node whose code has been compiled is worth the child's whole weight.
      */
     public Optional<Member> destination(Member source, List<Member> siblings, double weight, long bytes) {
         Set<String> taken = Stream.concat(Stream.of(source), siblings.stream())
@@ -147,6 +150,7 @@ public final class Placement {
                         + weight
                                 / 2
                                 * (busyShareOf(member)
+                                        + (hasJustStarted(member) ? 2 : 0)
                                         + (taken.contains(member.info().machine()) || isFollower(member) ? 1 : 0))));
         chosen.ifPresent(member -> give(member, weight, bytes));
         return chosen;
@@ -167,6 +171,10 @@ public final class Placement {
         boolean stopping = failureDetector.isLeaving(source.incarnation());
         return destinationsFrom(source)
                 .filter(member -> stopping ? hasRoomWithReserve(member, bytes) : hasRoom(member, bytes));
+    }
+
+    private boolean hasJustStarted(Member member) {
+        return failureDetector.writableForMs(member.incarnation()) < COLD_MS;
     }
 
     private boolean isFollower(Member member) {
