@@ -116,18 +116,20 @@ public final class MetadataApi {
                 request.access().scope(),
                 lateRequests.mayBeLate(request),
                 request.client().needsEvictedNodesListed());
+        request.memory().deferParsing();
         var place = wideRequests.join(
                 question,
-                () -> CompletableFuture.completedFuture(request)
+                () -> request.memory()
+                        .awaitTurnToParse()
                         .thenComposeAsync(
-                                first -> findForAll(first, lateRequests, question.listsEvicted(), thread), thread));
-        if (!place.leads()) {
-            request.memory().expectNoGarbage();
-        }
+                                now -> findForAll(request, lateRequests, question.listsEvicted(), thread), thread));
         request.after(place.result(), thread, () -> {
             Findings found = place.result().join().orElse(null);
             if (found == null) {
-                handleAlone(request, lateRequests, ownerless, thread);
+                request.after(
+                        request.memory().awaitTurnToParse(),
+                        thread,
+                        () -> handleAlone(request, lateRequests, ownerless, thread));
             } else if (!ownerless.withhold(
                     request,
                     lacksPartitions(found.entries()),

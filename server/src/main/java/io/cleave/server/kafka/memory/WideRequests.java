@@ -89,7 +89,7 @@ public final class WideRequests {
         return () -> end(token, open.getAndSet(0));
     }
 
-    /** The token's last request shares another's work, so the next needn't wait for it. */
+    /** The token's last request makes no garbage yet, so the next needn't wait for it. */
     public synchronized void excuseLast(String token) {
         accountOf(token).lastGarbage = 0;
     }

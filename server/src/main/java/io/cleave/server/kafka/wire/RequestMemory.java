@@ -6,6 +6,7 @@ import io.cleave.server.kafka.memory.LargeResponses;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.OpenRequests.Slot;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Counts what a request keeps in memory against its token's share of the process's. */
@@ -39,10 +40,26 @@ public final class RequestMemory {
         slot.whenReleased(connection.budgets.takeEntries(count));
     }
 
-    /** For a wide request that won't be parsed, since it shares the work of an equal one. */
-    public void expectNoGarbage() {
+    /**
+     * For a wide request that may share the work of an equal one. If such were admitted at intervals, they would never meet. So it
+     * holds up nobody now, and may be parsed only after {@link #awaitTurnToParse}.
+     */
+    public void deferParsing() {
         slot.endGarbage.run();
         connection.budgets.wide().excuseLast(connection.principal().name());
+    }
+
+    /** Completes on any thread. */
+    public CompletableFuture<Void> awaitTurnToParse() {
+        String account = connection.principal().name() + " deferred";
+        long delay = connection.budgets.wide().delay(account, request.size(), connection.nanos());
+        if (delay > 0) {
+            return new CompletableFuture<Boolean>()
+                    .completeOnTimeout(true, delay, TimeUnit.NANOSECONDS)
+                    .thenCompose(over -> awaitTurnToParse());
+        }
+        slot.whenReleased(connection.budgets.wide().begin(account, request.size(), connection.nanos()));
+        return CompletableFuture.completedFuture(null);
     }
 
     /** Counts memory that is kept for the response until it is encoded. If there is none, this throws. */
