@@ -25,6 +25,12 @@ final class ControlMapper {
             proto.setSurveyed(LoadMapper.toProto(surveyed));
         } else if (control instanceof Control.Leaving leaving) {
             proto.setLeaving(toProto(leaving));
+        } else if (control instanceof Control.Shed shed) {
+            proto.setShed(ControlProto.Shed.newBuilder().setTaker(shed.taker()).setLackingBytes(shed.lackingBytes()));
+        } else if (control instanceof Control.NothingToShed spent) {
+            proto.setNothingToShed(ControlProto.NothingToShed.newBuilder()
+                    .setGiver(spent.giver())
+                    .setTaker(spent.taker()));
         } else if (control instanceof Control.InZone placed) {
             proto.setInZone(ControlProto.InZone.newBuilder()
                     .setFrom(TableMapper.toProto(placed.from()))
@@ -70,6 +76,12 @@ final class ControlMapper {
                 new Control.InZone(
                         TableMapper.fromProto(proto.getInZone().getFrom()),
                         proto.getInZone().getZone());
+            case SHED ->
+                new Control.Shed(proto.getShed().getTaker(), proto.getShed().getLackingBytes());
+            case NOTHING_TO_SHED ->
+                new Control.NothingToShed(
+                        proto.getNothingToShed().getGiver(),
+                        proto.getNothingToShed().getTaker());
             case JOIN -> fromProto(proto.getJoin());
             case JOIN_DEFERRED ->
                 new Control.JoinDeferred(proto.getJoinDeferred().getWhy());
@@ -214,12 +226,18 @@ final class ControlMapper {
                 .setSteps(copyProgress.steps())
                 .setCaughtUp(copyProgress.caughtUp())
                 .setFailedReads(copyProgress.failedReads())
+                .setLackingBytes(copyProgress.lackingBytes())
                 .build();
     }
 
     private static Control.CopyProgress fromProto(ControlProto.CopyProgress proto) {
         return new Control.CopyProgress(
-                proto.getPartition(), proto.getCopied(), proto.getSteps(), proto.getCaughtUp(), proto.getFailedReads());
+                proto.getPartition(),
+                proto.getCopied(),
+                proto.getSteps(),
+                proto.getCaughtUp(),
+                proto.getFailedReads(),
+                proto.getLackingBytes());
     }
 
     private static ControlProto.Leaving toProto(Control.Leaving leaving) {
