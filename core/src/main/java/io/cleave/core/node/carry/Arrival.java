@@ -1,0 +1,43 @@
+package io.cleave.core.node.carry;
+
+/** A producer's batch for a carrier, from its arrival until its answer. */
+final class Arrival {
+    final String carrier;
+    final Append append;
+    final long atNanos;
+
+    /** Null until the batch has been divided. */
+    @Nullable KeyedParts parts;
+
+    /** How many members have yet to say whether they would take their parts, or -1 until they are asked. */
+    int unanswered = -1;
+
+    /** Why it can't be stored, or OK. */
+    Outcome obstacle = Outcome.OK;
+
+    /** Whether what the owner did with it is durable. */
+    boolean isConfirmed;
+
+    private final Consumer<Appended> answer;
+    private boolean isAnswered;
+
+    Arrival(String carrier, Append append, long atNanos, Consumer<Appended> answer) {
+        this.carrier = carrier;
+        this.append = append;
+        this.atNanos = atNanos;
+        this.answer = answer;
+    }
+
+    /** Whether its members needn't be asked any more. */
+    boolean isDecided() {
+        return unanswered == 0 || obstacle != Outcome.OK;
+    }
+
+    /** Only the first answer counts. */
+    void answer(Appended result) {
+        if (!isAnswered) {
+            isAnswered = true;
+            answer.accept(result);
+        }
+    }
+}

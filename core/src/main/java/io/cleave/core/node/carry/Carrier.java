@@ -1,0 +1,224 @@
+package io.cleave.core.node.carry;
+
+/**
+ * One partition of a carrier that has work in hand. A batch is stored only once every member has promised to take its part,
+ * so no member can hold up a stored batch. Its producer is answered once they all have it.
+ */
+final class Carrier {
+    private static final long PROMISE_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** Just under Kafka's usual timeout. A producer that isn't idempotent stores its batch again after either. */
+    private static final long DELIVERY_TIMEOUT_NANOS = Duration.ofSeconds(25).toNanos();
+
+    /** The next owner repeats what was delivered in so long. */
+    private static final long CURSOR_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
+    private record Waiter(Arrival arrival, Appended result, long end) {}
+
+    private final Topic topic;
+    private final OwnerState state;
+    private final NodeEnvironment environment;
+    private final RequestHandler handler;
+    private final TopicStore store;
+    private final Courier courier;
+    private final UndeliveredBatches inherited;
+
+    /** In the order of their arrival, in which they pass through the three. */
+    private final Queue<Arrival> unasked = new ArrayDeque<>();
+
+    private final Queue<Arrival> asked = new ArrayDeque<>();
+    private final Queue<Waiter> stored = new ArrayDeque<>();
+
+    private CarrierCursor cursor;
+    private Deliveries deliveries;
+    private long cursorDueNanos;
+    private long undurableHeapBytes;
+
+    Carrier(Topic topic, OwnerState state, NodeEnvironment environment, RequestHandler handler, TopicStore store, Courier courier) {
+        this.topic = topic;
+        this.state = state;
+        this.environment = environment;
+        this.handler = handler;
+        this.store = store;
+        this.courier = courier;
+        // No loss has this version, so the first step begins a stream.
+        cursor = Objects.requireNonNullElse(topic.cursor(), new CarrierCursor(0, -1, topic.end()));
+        deliveries = new Deliveries(cursor, courier);
+        inherited = new UndeliveredBatches(topic, deliveries, environment);
+        cursorDueNanos = environment.clock().nanos() + CURSOR_INTERVAL_NANOS;
+    }
+
+    /** A repeat asks no member, or it could create one that has been deleted since. */
+    void add(Arrival arrival) {
+        if (RequestHandler.isRepeat(topic.answerWithoutStoring(arrival.append))) {
+            arrival.obstacle = Outcome.NOT_OWNER;
+        }
+        unasked.add(arrival);
+    }
+
+    long heapBytes() {
+        return undurableHeapBytes + deliveries.heapBytes();
+    }
+
+    boolean isIdle() {
+        return unasked.isEmpty() && asked.isEmpty() && stored.isEmpty() && deliveries.deliveredTo() == topic.end() && !hasCursorToStore();
+    }
+
+    /** Returns when to be called again. */
+    long step(long nowNanos) {
+        long wakeAt = inherited.step(nowNanos);
+        Arrival oldest = asked.isEmpty() ? unasked.peek() : asked.peek();
+        if (!isServed() || (oldest != null && nowNanos - oldest.atNanos >= PROMISE_TIMEOUT_NANOS)) {
+            refuseUnstored();
+        } else if (hasCurrentStream()) {
+            askMembers();
+            while (inherited.areRead() && !asked.isEmpty() && asked.element().isDecided()) {
+                store(asked.remove());
+            }
+        }
+        answerDelivered(nowNanos);
+        if (hasCursorToStore() && nowNanos >= cursorDueNanos) {
+            cursorDueNanos = nowNanos + CURSOR_INTERVAL_NANOS;
+            storeCursor(new CarrierCursor(cursor.stream(), cursor.lossVersion(), deliveries.deliveredTo()));
+        }
+        // Heartbeats wake the node often enough for the timeouts.
+        return hasCursorToStore() ? Math.min(wakeAt, cursorDueNanos) : wakeAt;
+    }
+
+    void abandon() {
+        refuseUnstored();
+        stored.forEach(waiter -> waiter.arrival.answer(Appended.without(Outcome.UNKNOWN)));
+    }
+
+    private boolean isServed() {
+        return state.served(topic.hash()) == topic && !topic.partitioning().deleting();
+    }
+
+    private boolean hasCursorToStore() {
+        return cursor.deliveredTo() < deliveries.deliveredTo() && !state.log.isOutOfSpace() && isServed();
+    }
+
+    /** What is left of the old stream goes first, to keep each member's order. */
+    private boolean hasCurrentStream() {
+        if (cursor.lossVersion() != state.firstSettingsVersion() && deliveries.deliveredTo() == topic.end()) {
+            if (!asked.isEmpty()) {
+                refuseUnstored();
+            }
+            storeCursor(new CarrierCursor(environment.random().nextLong(), state.firstSettingsVersion(), topic.end()));
+            deliveries = new Deliveries(cursor, courier);
+        }
+        return cursor.lossVersion() == state.firstSettingsVersion();
+    }
+
+    private void storeCursor(CarrierCursor changed) {
+        cursor = changed;
+        topic.moveCursor(changed);
+        store.replaceWith(topic);
+    }
+
+    private void askMembers() {
+        while (!unasked.isEmpty() && (unasked.element().isDecided() || unasked.element().parts != null)) {
+            Arrival arrival = unasked.remove();
+            asked.add(arrival);
+            KeyedParts parts = arrival.parts;
+            if (parts != null && !arrival.isDecided()) {
+                arrival.obstacle = parts.outcome();
+                arrival.unanswered = parts.parts().size();
+                undurableHeapBytes += parts.heapBytes();
+                parts.parts().forEach(part -> courier.add(new Question(arrival, part, 0, 0)));
+            }
+        }
+    }
+
+    private void store(Arrival arrival) {
+        long offset = topic.end();
+        Appended result = handler.storeInCarrier(arrival.append, topic, arrival.obstacle);
+        long end = topic.end();
+        // Each of these tells a producer that some records are stored.
+        boolean awaitsMembers = RequestHandler.isRepeat(result) || result.overlaps();
+        Waiter waiter = new Waiter(arrival, result, end);
+        if (awaitsMembers) {
+            stored.add(waiter);
+        }
+        handler.afterConfirmation(
+                arrival.atNanos,
+                () -> {
+                    release(arrival);
+                    arrival.isConfirmed = true;
+                    if (end > offset) {
+                        deliveries.add(offset, end, Objects.requireNonNull(arrival.parts));
+                    } else if (!awaitsMembers) {
+                        arrival.answer(result);
+                    }
+                },
+                () -> arrival.answer(Appended.without(Outcome.UNKNOWN)));
+    }
+
+    private void answerDelivered(long nowNanos) {
+        while (!stored.isEmpty()) {
+            Waiter waiter = stored.element();
+            boolean isDelivered = waiter.arrival.isConfirmed && waiter.end <= deliveries.deliveredTo();
+            if (!isDelivered && nowNanos - waiter.arrival.atNanos < DELIVERY_TIMEOUT_NANOS) {
+                return;
+            }
+            stored.remove().arrival.answer(isDelivered ? waiter.result : Appended.without(Outcome.UNKNOWN));
+        }
+    }
+
+    /** All together, so that no producer's batch overtakes its earlier one. */
+    private void refuseUnstored() {
+        asked.addAll(unasked);
+        unasked.clear();
+        while (!asked.isEmpty()) {
+            Arrival arrival = asked.remove();
+            release(arrival);
+            arrival.obstacle = Outcome.NOT_OWNER;
+            arrival.answer(RequestHandler.REFUSED_APPEND);
+        }
+    }
+
+    private void release(Arrival arrival) {
+        undurableHeapBytes -= arrival.unanswered < 0 ? 0 : Objects.requireNonNull(arrival.parts).heapBytes();
+    }
+
+    /** Whether a member would take its part. */
+    private final class Question implements Courier.Trip {
+        private final Arrival arrival;
+        private final KeyedParts.Part part;
+        private final Carried.Errand errand;
+
+        Question(Arrival arrival, KeyedParts.Part part, long ticket, long mark) {
+            this.arrival = arrival;
+            this.part = part;
+            errand = new Carried.Errand(part.member().topic(), part.member().hash(), deliveries.stream, part.batch().length, ticket, mark, List.of());
+        }
+
+        @Override
+        public Carried.Errand errand() {
+            return errand;
+        }
+
+        @Override
+        public boolean isWanted() {
+            return !arrival.isDecided();
+        }
+
+        @Override
+        public boolean accepts(Carried.Reply reply) {
+            if (!isWanted() || !isServed()) {
+                return !isWanted();
+            }
+            switch (reply.outcome()) {
+                case OK -> arrival.unanswered--;
+                case NEEDS_TICKET -> {
+                    // The mark must be past all that an earlier life of the member can have had, and no next owner may
+                    // use an offset below it.
+                    Question marking = new Question(arrival, part, reply.ticket(), topic.end());
+                    handler.afterConfirmation(environment.clock().nanos(), () -> courier.add(marking), () -> {});
+                }
+                default -> arrival.obstacle = reply.outcome();
+            }
+            return true;
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package io.cleave.core.node.carry;
+
+/** An incarnation's work for the partitions of carriers that it serves, or has lately served. */
+public final class Carriers implements RequestHandler.Carrying {
+    /** Beyond it, arriving batches stay as they came, in their requests' share of the memory. */
+    private static final long MAX_HEAP_BYTES = 32 << 20;
+
+    private final OwnerState state;
+    private final NodeEnvironment environment;
+    private final RequestHandler handler;
+    private final TopicStore store;
+    private final Courier courier;
+    private final Divider divider;
+
+    /** A partition that has left and come back is another object. */
+    private final Map<Topic, Carrier> busy = new LinkedHashMap<>();
+
+    public Carriers(OwnerState state, NodeEnvironment environment, RequestHandler handler, TopicStore store) {
+        this.state = state;
+        this.environment = environment;
+        this.handler = handler;
+        this.store = store;
+        courier = new Courier(state, environment);
+        divider = new Divider(environment);
+    }
+
+    @Override
+    public void carry(Topic carrier, Append append, Consumer<Appended> answer) {
+        Arrival arrival = new Arrival(carrier.name(), append, environment.clock().nanos(), answer);
+        workFor(carrier).add(arrival);
+        divider.add(arrival);
+    }
+
+    /** For any topic that is served here. It finishes an earlier owner's deliveries even if no producer comes. */
+    public void lookAfter(Topic topic) {
+        CarrierCursor cursor = topic.cursor();
+        if (cursor != null && cursor.deliveredTo() < topic.end()) {
+            workFor(topic);
+        }
+    }
+
+    public void tableChanged() {
+        courier.tableChanged();
+    }
+
+    public void receive(Carried.Replies replies) {
+        courier.receive(replies);
+    }
+
+    /** Returns when to be called again. */
+    public long step(long nowNanos) {
+        long wakeAt = Long.MAX_VALUE;
+        long heapBytes = 0;
+        if (!busy.isEmpty()) {
+            for (Carrier carrier : List.copyOf(busy.values())) {
+                wakeAt = Math.min(wakeAt, carrier.step(nowNanos));
+                heapBytes += carrier.heapBytes();
+            }
+            busy.values().removeIf(Carrier::isIdle);
+        }
+        divider.step(heapBytes < MAX_HEAP_BYTES);
+        return Math.min(wakeAt, courier.step(nowNanos));
+    }
+
+    public void abandon() {
+        List.copyOf(busy.values()).forEach(Carrier::abandon);
+    }
+
+    private Carrier workFor(Topic carrier) {
+        return busy.computeIfAbsent(carrier, topic -> new Carrier(topic, state, environment, handler, store, courier));
+    }
+}

@@ -1,0 +1,28 @@
+package io.cleave.core.protocol;
+
+/** What a carrier's owner and its members' owners say to each other. {@code docs/internals/carriers.md} has the steps. */
+public sealed interface Carried extends Message {
+    /** One member's records from the carrier's batch at that offset, as a batch without a producer. */
+    @SuppressWarnings("ArrayRecordComponent")
+    record Piece(long offset, int records, long maxTimestamp, byte[] batch) {}
+
+    /**
+     * With pieces, it delivers them. Without, it asks whether the member would take a piece of so many bytes.
+     *
+     * @param stream names one carrier partition's offsets
+     * @param ticket from the member's owner, or 0. With one, the member is created if need be, and given the mark.
+     * @param pieces begin with the first that the member hasn't confirmed
+     */
+    record Errand(String member, long hash, long stream, int bytes, long ticket, long mark, List<Piece> pieces) {}
+
+    record Errands(long id, List<Errand> errands) implements Carried {}
+
+    record Reply(Outcome outcome, long ticket) {
+        public static Reply of(Outcome outcome) {
+            return new Reply(outcome, 0);
+        }
+    }
+
+    /** @param ringVersion the answering node's, by which a sender with old routes knows that it is behind */
+    record Replies(long id, long ringVersion, List<Reply> replies) implements Carried {}
+}

@@ -1,0 +1,17 @@
+package io.cleave.core.topic;
+
+/**
+ * How far a carrier's partition is known to have been delivered. It may lag, since members recognise repeats.
+ *
+ * @param stream a random name for its offsets in the members' {@link Marks}
+ * @param lossVersion as of the stream's start. A later loss may have offsets used again, so those need another stream.
+ */
+public record CarrierCursor(long stream, long lossVersion, long deliveredTo) {
+    static CarrierCursor read(ByteReader in) {
+        return new CarrierCursor(in.int64(), in.varint(), in.varint());
+    }
+
+    void writeTo(ByteWriter out) {
+        out.int64(stream).varint(lossVersion).varint(deliveredTo);
+    }
+}

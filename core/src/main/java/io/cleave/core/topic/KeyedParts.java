@@ -1,0 +1,30 @@
+package io.cleave.core.topic;
+
+/** A carrier's batch, divided by the topics that its keys name. It has no parts unless the outcome is OK. */
+public record KeyedParts(Outcome outcome, List<Part> parts) {
+    /** Bounds the memory that one batch can take, however well it is compressed. */
+    public static final int MAX_PARTS = 1 << 16;
+
+    /** What a carrier's owner spends on a part besides its batch. */
+    private static final int PART_HEAP_BYTES = 400;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Part(PartitionRef member, int records, long maxTimestamp, byte[] batch) {}
+
+    public static KeyedParts refused(Outcome outcome) {
+        return new KeyedParts(outcome, List.of());
+    }
+
+    /** A carrier's name is its members' prefix, so whoever may write to it may write to them. */
+    public static boolean isMember(String key, String carrier) {
+        return key.length() > carrier.length() && key.startsWith(carrier) && TopicNames.isLegal(key);
+    }
+
+    public long heapBytes() {
+        long bytes = 0;
+        for (Part part : parts) {
+            bytes += PART_HEAP_BYTES + part.batch.length;
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,64 @@
+package io.cleave.core.topic;
+
+/** For each carrier partition that writes to a topic, the lowest of its offsets that the topic would still take. */
+public final class Marks {
+    /** A stream without a mark may store nothing. */
+    public static final long NONE = Long.MAX_VALUE;
+
+    private static final int MAX_STREAMS = 4 * TopicNames.MAX_PARTITIONS;
+    private static final int BASE_HEAP_BYTES = 40;
+
+    /** Each stream, and then its mark. Most topics have one. */
+    private long[] pairs = {};
+
+    static Marks read(ByteReader in) {
+        Marks marks = new Marks();
+        marks.pairs = new long[2 * in.count()];
+        for (int i = 0; i < marks.pairs.length; i += 2) {
+            marks.pairs[i] = in.int64();
+            marks.pairs[i + 1] = in.varint();
+        }
+        return marks;
+    }
+
+    void writeTo(ByteWriter out) {
+        out.varint(pairs.length / 2);
+        for (int i = 0; i < pairs.length; i += 2) {
+            out.int64(pairs[i]).varint(pairs[i + 1]);
+        }
+    }
+
+    public static long of(Topic topic, long stream) {
+        Marks marks = topic.marks;
+        int place = marks == null ? 0 : marks.placeOf(stream);
+        return marks == null || place == marks.pairs.length ? NONE : marks.pairs[place + 1];
+    }
+
+    public static boolean areFull(Topic topic) {
+        return topic.marks != null && topic.marks.pairs.length >= 2 * MAX_STREAMS;
+    }
+
+    /** The change must be logged too, and the topic put again. */
+    public static void set(Topic topic, long stream, long mark) {
+        Marks marks = topic.marks == null ? new Marks() : topic.marks;
+        topic.marks = marks;
+        int place = marks.placeOf(stream);
+        if (place == marks.pairs.length) {
+            marks.pairs = Arrays.copyOf(marks.pairs, place + 2);
+            marks.pairs[place] = stream;
+        }
+        marks.pairs[place + 1] = mark;
+    }
+
+    int heapBytes() {
+        return BASE_HEAP_BYTES + pairs.length * Long.BYTES;
+    }
+
+    private int placeOf(long stream) {
+        int place = 0;
+        while (place < pairs.length && pairs[place] != stream) {
+            place += 2;
+        }
+        return place;
+    }
+}

@@ -1,0 +1,106 @@
+package io.cleave.core.sim;
+
+import static io.cleave.core.sim.World.MS;
+import static io.cleave.core.sim.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** A carrier's records reach their members through splits, failures and deletions. {@link CarrierClients} checks. */
+class CarrierSimulationTest {
+    private static final PartitionRef CARRIER = PartitionRef.named(CarriedRecord.CARRIER);
+
+    @Test
+    void anAcknowledgedRecordIsInItsMemberOnceAndInOrderAndNoDeletedOneReturns() throws IOException {
+        Seeds.runAll(150, "mvn -pl core test -Dtest=CarrierSimulationTest", CarrierSimulationTest::run);
+    }
+
+    private static void run(long seed, @Nullable Consumer<String> trace) {
+        World world = new World(seed, trace);
+        Cluster cluster = new Cluster(world, ClusterShape.draw(world).foundedAt(FormatLevel.newest()));
+        cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
+        CarrierClients clients = new CarrierClients(cluster);
+        clients.start(world.between(10 * MS, 200 * MS));
+
+        cluster.traffic.touchAll();
+        Operator operator = new Operator(cluster, cluster.traffic.topics(), world.between(100 * MS, SECOND));
+        cluster.wire.setWeather(BackgroundFaults.draw(world));
+        cluster.nemesis.start(world.between(300 * MS, 5 * SECOND));
+        world.runFor(world.between(3 * SECOND, 15 * SECOND));
+        operator.stop();
+        cluster.heal();
+        clients.stop();
+        cluster.settleAndReadBack();
+        clients.check();
+
+        cluster.restartEverything();
+        world.runFor(10 * SECOND);
+        clients.check();
+        world.require(clients.acknowledged() > 0, () -> "nothing was acknowledged");
+    }
+
+    @Test
+    void aBatchThatOneMemberWouldRefuseIsStoredNowhereAndHoldsUpNoOther() {
+        Scenario.idle(s -> {
+            CarrierClients clients = new CarrierClients(s.cluster);
+            PartitionRef strict = CarriedRecord.refOf(1);
+            s.order(s.ownerOf(strict.topic()), TopicOrder.of(TopicAction.CREATE, strict).with(new TopicSettings(1, Map.of(TopicSetting.MAX_MESSAGE_BYTES, 1L))));
+
+            assertThat(append(s, 0, -1)).isEqualTo(Appended.without(Outcome.NO_MEMBER));
+            assertThat(s.manage(s.ownerOf("family.0"), TopicAction.CHECK, "family.0")).isEqualTo(Outcome.NO_SUCH_TOPIC);
+            assertThat(append(s, 0, 1)).isEqualTo(Appended.without(Outcome.TOO_LARGE));
+            assertThat(append(s, 0, 2)).isEqualTo(new Appended(Outcome.OK, 0));
+            assertThat(clients.read(0)).hasSize(1);
+        });
+    }
+
+    @Test
+    void anHeirDeliversWhatWasStoredThoughItIsTrimmedAndNoProducerComes() {
+        Scenario.idle(s -> {
+            CarrierClients clients = new CarrierClients(s.cluster);
+            s.wire.drop(packet -> packet.message() instanceof Carried.Errands message && !message.errands().get(0).pieces().isEmpty());
+            send(s, result -> {}, 0, 1);
+            s.world.runFor(SECOND);
+            NodeHost owner = s.ownerOf(CARRIER.topic());
+            List<TopicStateResult> trimmed = s.awaitAnswer(answer -> owner.call(broker -> broker.deleteRecords(Broker.NO_RING, List.of(new RecordDeletion(CARRIER, 2, false, null)), answer)));
+            assertThat(Objects.requireNonNull(trimmed.get(0).view()).deletedBefore()).isEqualTo(2);
+            assertThat(clients.read(0)).isEmpty();
+
+            owner.crash();
+            s.loseNothing();
+            s.world.runFor(5 * SECOND);
+
+            assertThat(List.of(clients.read(0), clients.read(1))).allMatch(held -> held.size() == 1);
+        });
+    }
+
+    @Test
+    void offsetsThatALossMayHaveFreedGoUnderAnotherStream() {
+        Scenario.idle(s -> {
+            CarrierClients clients = new CarrierClients(s.cluster);
+            Set<Long> streams = new HashSet<>();
+            s.wire.tap(packet -> {
+                if (packet.message() instanceof Carried.Errands message) {
+                    streams.add(message.errands().get(0).stream());
+                }
+            });
+            append(s, 0);
+            s.ask(new OperatorRequest.AcceptLoss(0, "operator"));
+            s.world.runFor(3 * SECOND);
+            append(s, 0);
+
+            assertThat(streams).hasSize(2);
+            assertThat(clients.read(0)).hasSize(2);
+        });
+    }
+
+    private static Appended append(Scenario s, int... members) {
+        return s.awaitAnswer(answer -> send(s, answer, members));
+    }
+
+    private static void send(Scenario s, Consumer<Appended> answer, int... members) {
+        ByteBuffer batch = CarriedRecord.batchOf(IntStream.of(members).mapToObj(member -> new CarriedRecord(member, 0, 0)).toList());
+        Append append = new Append(CARRIER, false, Append.NO_PRODUCER, 0, -1, members.length, 0, batch);
+        s.ownerOf(CARRIER.topic()).call(broker -> broker.append(Broker.NO_RING, List.of(append), results -> answer.accept(results.get(0))));
+    }
+}

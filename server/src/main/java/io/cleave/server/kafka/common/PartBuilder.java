@@ -1,0 +1,57 @@
+package io.cleave.server.kafka.common;
+
+/** Gathers the records of a carrier's batch that have one key, as a batch without a producer or compression. */
+final class PartBuilder {
+    private final PartitionRef member;
+    private final long baseTimestamp;
+    private final ByteBufferOutputStream bytes;
+    private long maxTimestamp = RecordBatch.NO_TIMESTAMP;
+    private int count;
+
+    private PartBuilder(String member, RecordCursor first) {
+        this.member = PartitionRef.named(member);
+        baseTimestamp = first.timestamp();
+        bytes = new ByteBufferOutputStream(Batches.bare(first.bytes().remaining()).position(Batches.RECORDS));
+    }
+
+    static KeyedParts divide(ByteBuffer batch, String carrier) {
+        Map<String, PartBuilder> byKey = new LinkedHashMap<>();
+        for (RecordCursor cursor = new RecordCursor(0, batch); cursor.next(); ) {
+            ByteBuffer key = cursor.keyed().key();
+            String name = key == null ? "" : new String(key.array(), key.arrayOffset(), key.limit(), StandardCharsets.ISO_8859_1);
+            PartBuilder part = byKey.get(name);
+            if (part == null) {
+                if (!KeyedParts.isMember(name, carrier) || InternalTopics.include(name)) {
+                    return KeyedParts.refused(Outcome.NO_MEMBER);
+                }
+                part = new PartBuilder(name, cursor);
+                byKey.put(name, part);
+            }
+            part.add(cursor);
+            if (part.bytes.position() > Append.MAX_BATCH_BYTES || byKey.size() > KeyedParts.MAX_PARTS) {
+                return KeyedParts.refused(Outcome.TOO_LARGE);
+            }
+        }
+        return new KeyedParts(Outcome.OK, byKey.values().stream().map(PartBuilder::build).toList());
+    }
+
+    private void add(RecordCursor record) {
+        ByteBuffer contents = record.contents();
+        long timestampDelta = record.timestamp() - baseTimestamp;
+        int length = 1 + ByteUtils.sizeOfVarlong(timestampDelta) + ByteUtils.sizeOfVarint(count) + contents.remaining();
+        bytes.ensureRemaining(ByteUtils.sizeOfVarint(length) + length);
+        ByteBuffer out = bytes.buffer();
+        ByteUtils.writeVarint(length, out);
+        out.put((byte) 0);
+        ByteUtils.writeVarlong(timestampDelta, out);
+        ByteUtils.writeVarint(count++, out);
+        out.put(contents);
+        maxTimestamp = Math.max(maxTimestamp, record.timestamp());
+    }
+
+    private KeyedParts.Part build() {
+        byte[] batch = Arrays.copyOf(bytes.buffer().array(), bytes.position());
+        Batches.sealed(ByteBuffer.wrap(batch).putInt(Batches.LAST_OFFSET_DELTA, count - 1).putLong(Batches.BASE_TIMESTAMP, baseTimestamp).putLong(Batches.MAX_TIMESTAMP, maxTimestamp).putInt(Batches.RECORD_COUNT, count));
+        return new KeyedParts.Part(member, count, maxTimestamp, batch);
+    }
+}
