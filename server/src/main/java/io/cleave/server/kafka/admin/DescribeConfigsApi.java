@@ -15,6 +15,7 @@ import io.cleave.server.kafka.common.TopicDirectory;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -121,7 +122,9 @@ record DescribeConfigsApi(TopicDirectory directory, Supplier<SettingRules> rules
                 return;
             }
             TopicSettings settings = found.settings();
-            for (TopicSetting setting : TopicSetting.values()) {
+            boolean wantsAll = wantedKeys == null || wantedKeys.isEmpty();
+            for (TopicSetting setting :
+                    wantsAll ? ConfigMessages.shownFor(settings) : EnumSet.allOf(TopicSetting.class)) {
                 var config = add(setting.key(), rules.valueOf(setting, settings), ConfigMessages.typeOf(setting))
                         .setConfigSource(ConfigMessages.sourceOf(setting, settings));
                 if (withSynonyms && settings.values().containsKey(setting)) {
