@@ -356,6 +356,7 @@ final class DirectoryMapper {
             case OK -> DirectoryProto.Outcome.OUTCOME_OK;
             case NOT_OWNER -> DirectoryProto.Outcome.OUTCOME_NOT_OWNER;
             case DISK_FULL -> DirectoryProto.Outcome.OUTCOME_DISK_FULL;
+            case NO_MEMBER -> DirectoryProto.Outcome.OUTCOME_NO_MEMBER;
             case KEY_MISSING -> DirectoryProto.Outcome.OUTCOME_KEY_MISSING;
             case TOO_LARGE -> DirectoryProto.Outcome.OUTCOME_TOO_LARGE;
             case TOPIC_QUOTA_EXCEEDED -> DirectoryProto.Outcome.OUTCOME_TOPIC_QUOTA_EXCEEDED;
@@ -381,6 +382,7 @@ final class DirectoryMapper {
             case OUTCOME_OK -> Outcome.OK;
             case OUTCOME_NOT_OWNER -> Outcome.NOT_OWNER;
             case OUTCOME_DISK_FULL -> Outcome.DISK_FULL;
+            case OUTCOME_NO_MEMBER -> Outcome.NO_MEMBER;
             case OUTCOME_KEY_MISSING -> Outcome.KEY_MISSING;
             case OUTCOME_TOO_LARGE -> Outcome.TOO_LARGE;
             case OUTCOME_TOPIC_QUOTA_EXCEEDED -> Outcome.TOPIC_QUOTA_EXCEEDED;

@@ -5,6 +5,7 @@ import static io.cleave.core.format.Format.map;
 import com.google.protobuf.ByteString;
 import io.cleave.core.log.KnownStarts;
 import io.cleave.core.proto.MessageProto;
+import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Gossip;
@@ -34,6 +35,8 @@ final class MessageMapper {
             proto.setRecords(toProto(records));
         } else if (message instanceof Relayed relayed) {
             proto.setRelayed(RelayMapper.toProto(relayed));
+        } else if (message instanceof Carried carried) {
+            proto.setCarried(CarriedMapper.toProto(carried));
         } else if (message instanceof Quotas quotas) {
             proto.setQuotas(QuotaMapper.toProto(quotas));
         } else {
@@ -50,6 +53,7 @@ final class MessageMapper {
             case DIRECTORY -> DirectoryMapper.fromProto(proto.getDirectory());
             case RECORDS -> fromProto(proto.getRecords());
             case RELAYED -> RelayMapper.fromProto(proto.getRelayed());
+            case CARRIED -> CarriedMapper.fromProto(proto.getCarried());
             case QUOTAS -> QuotaMapper.fromProto(proto.getQuotas());
             case KIND_NOT_SET -> throw new UnknownCaseException("message");
         };

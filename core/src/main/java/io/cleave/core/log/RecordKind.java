@@ -35,7 +35,9 @@ public enum RecordKind {
     /** Batches of one topic that have been rewritten. Only its archive leads to them. */
     BLOCK(16, FormatLevel.THIRD),
     /** A segment's directory of blocks, or a part of an archive's catalogue of segments. */
-    EXTENTS(17, FormatLevel.THIRD);
+    EXTENTS(17, FormatLevel.THIRD),
+    /** A topic's new mark for one of a carrier's streams. The batch that raised it follows. */
+    MARK(24, FormatLevel.THIRD);
 
     private static final @Nullable RecordKind[] BY_CODE = new RecordKind[256];
 

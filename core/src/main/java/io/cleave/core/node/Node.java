@@ -14,6 +14,7 @@ import io.cleave.core.node.serve.RingFetcher;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
+import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Gossip;
@@ -229,6 +230,13 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
 
         } else if (message instanceof Directory.Managed answer && current != null) {
             current.topics.driver.receive(answer);
+        } else if (message instanceof Carried.Errands errands && current != null) {
+            current.members.receive(from, errands);
+        } else if (message instanceof Carried.Replies replies && current != null) {
+            if (replies.ringVersion() > table.ringVersion()) {
+                catchUp.shown(replies.ringVersion());
+            }
+            current.carriers.receive(replies);
         } else if (message instanceof Directory.AskUptime question && current != null) {
             current.uptime.receive(from, question);
         } else if (message instanceof Directory.Uptime answer && current != null) {

@@ -3,6 +3,7 @@ package io.cleave.core.node;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
+import io.cleave.core.node.carry.Carriers;
 import io.cleave.core.node.handover.HandoverDestination;
 import io.cleave.core.node.handover.HandoverSource;
 import io.cleave.core.node.keep.Keeper;
@@ -14,6 +15,7 @@ import io.cleave.core.node.serve.GroupRequestHandler;
 import io.cleave.core.node.serve.HeldRequests;
 import io.cleave.core.node.serve.LoadReporter;
 import io.cleave.core.node.serve.LoadSurveyor;
+import io.cleave.core.node.serve.MemberHandler;
 import io.cleave.core.node.serve.NameScanner;
 import io.cleave.core.node.serve.RequestHandler;
 import io.cleave.core.node.serve.TopicOrderHandler;
@@ -33,10 +35,14 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.Topic;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 
 /** One incarnation at work: it serves, gives and takes partitions through one log, until it is deposed. */
 public final class Owner implements Logs.Listener {
@@ -52,6 +58,8 @@ public final class Owner implements Logs.Listener {
     final SweepReporter sweeps;
     final LoadReporter loads;
     final ClusterUptime uptime;
+    final Carriers carriers;
+    final MemberHandler members;
     private final NodeEnvironment environment;
     private final NodeSettings settings;
     private final Checkpointer checkpointer;
@@ -80,13 +88,15 @@ public final class Owner implements Logs.Listener {
         latencies = new AppendLatencies(state, totals.appends());
         quotas = new TopicQuotas(self, state.topics, state::servedRanges, environment.network(), environment.clock());
         TopicStore store = new TopicStore(state, environment, settings.memory(), quotas, checkpointer::cutEntry);
-        handler = new RequestHandler(state, environment, settings.memory(), waiting, store, latencies);
+        handler = new RequestHandler(state, environment, settings.memory(), waiting, store, latencies, this::carry);
+        carriers = new Carriers(state, environment, handler, store);
         uptime = new ClusterUptime(state, environment);
         TopicOrdering ordering = new TopicOrdering(state, store, uptime, environment.clock());
         topics = new TopicOrderHandler(state, environment, handler, store, ordering);
+        members = new MemberHandler(state, environment, handler, store, topics);
         groups = new GroupRequestHandler(state, environment, settings.memory(), waiting, checkpointer::cutEntry);
         trimmer = new TopicTrimmer(state, handler, store, ordering, environment.clock());
-        keeper = new Keeper(state, environment, settings, store, trimmer);
+        keeper = new Keeper(state, environment, settings, store, trimmer, carriers::lookAfter);
         sweeps = new SweepReporter(state, environment, keeper::report);
         names = new NameScanner(state, environment, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
@@ -108,6 +118,7 @@ public final class Owner implements Logs.Listener {
         destination.tableChanged();
         source.tableChanged();
         keeper.tableChanged();
+        carriers.tableChanged();
         quotas.tableChanged(table);
         handler.reconsiderHeld();
     }
@@ -152,7 +163,7 @@ public final class Owner implements Logs.Listener {
         names.step();
         wakeAt = Math.min(wakeAt, keeper.step(now, handler::isStalled));
         wakeAt = Math.min(wakeAt, Math.min(groups.step(), topics.step()));
-        wakeAt = Math.min(wakeAt, follower.step(now));
+        wakeAt = Math.min(wakeAt, Math.min(follower.step(now), carriers.step(now)));
         wakeAt = Math.min(wakeAt, Math.min(quotas.step(), uptime.step(now)));
         if (checkpointer.dueAtNanos() <= now) {
             state.log.writeAfter(now);
@@ -209,6 +220,7 @@ public final class Owner implements Logs.Listener {
             deposed = true;
             state.log.abandon();
             handler.abandonHeld();
+            carriers.abandon();
             groups.abandon();
             environment.watcher().left(HashRange.ALL);
             environment.watcher().deposed();
@@ -241,6 +253,10 @@ public final class Owner implements Logs.Listener {
     @Override
     public void fenced() {
         environment.mailbox().execute(this::depose);
+    }
+
+    private void carry(Topic carrier, Append append, Consumer<Appended> answer) {
+        carriers.carry(carrier, append, answer);
     }
 
     private List<HashRange> rangesToReplay() {

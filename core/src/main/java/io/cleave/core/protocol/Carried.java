@@ -1,5 +1,8 @@
 package io.cleave.core.protocol;
 
+import io.cleave.core.topic.Outcome;
+import java.util.List;
+
 /** What a carrier's owner and its members' owners say to each other. {@code docs/internals/carriers.md} has the steps. */
 public sealed interface Carried extends Message {
     /** One member's records from the carrier's batch at that offset, as a batch without a producer. */

@@ -29,6 +29,12 @@ public final class ItemFlags {
     /** One of several partitions that knows how many its topic has. */
     public static final int HAS_COUNT = 0x0400;
 
+    /** A topic that a carrier writes to. */
+    public static final int HAS_MARKS = 0x1000;
+
+    /** A carrier's partition that has been written to. */
+    public static final int HAS_CURSOR = 0x4000;
+
     /** All that format level 1 has. Any other needs level 2. */
     public static final int OF_FIRST_LEVEL = DELETED | HAS_FORGOTTEN | PARTITIONED | HAS_SETTINGS;
 

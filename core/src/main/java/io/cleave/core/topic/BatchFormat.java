@@ -29,6 +29,11 @@ public interface BatchFormat {
         }
 
         @Override
+        public KeyedParts divide(ByteBuffer batch, String carrier) {
+            return KeyedParts.refused(Outcome.NO_MEMBER);
+        }
+
+        @Override
         public ByteBuffer stamped(ByteBuffer batch, long appendTime) {
             return batch;
         }
@@ -54,6 +59,9 @@ public interface BatchFormat {
 
     /** A batch without records, which takes a reader past the offset. */
     StoredBatch empty(long offset);
+
+    /** For a batch of that carrier. */
+    KeyedParts divide(ByteBuffer batch, String carrier);
 
     /** A copy whose records all have this time. */
     ByteBuffer stamped(ByteBuffer batch, long appendTime);

@@ -1,5 +1,9 @@
 package io.cleave.core.topic;
 
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.ring.TopicNames;
+import java.util.List;
+
 /** A carrier's batch, divided by the topics that its keys name. It has no parts unless the outcome is OK. */
 public record KeyedParts(Outcome outcome, List<Part> parts) {
     /** Bounds the memory that one batch can take, however well it is compressed. */

@@ -13,6 +13,8 @@ public enum Outcome {
     TOO_LARGE,
     /** The topic is compacted, and a record has no key. Nothing was stored. */
     KEY_MISSING,
+    /** The topic is a carrier, and a record's key names none of its members. Nothing was stored. */
+    NO_MEMBER,
     NO_SUCH_TOPIC,
     ALREADY_EXISTS,
     /** The topic's partitions are being created or deleted. That will finish without further orders, so ask again. */

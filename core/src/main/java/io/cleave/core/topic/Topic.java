@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Topic implements RingItem {
 
     /** Its objects' headers and fields and its slot in a page, with the 8-byte references that ZGC uses. */
-    private static final int BASE_HEAP_BYTES = 328;
+    private static final int BASE_HEAP_BYTES = 344;
 
     /** Tombstones are limited by their number, and a deletion must free memory, so this much of their record isn't counted. */
     private static final int TOMBSTONES_FREE_HEAP_BYTES = 640;
@@ -63,6 +63,14 @@ public final class Topic implements RingItem {
 
     @Nullable
     TopicCounters counters;
+
+    /** Null unless a carrier writes to it. */
+    @Nullable
+    CarrierMarks marks;
+
+    /** Null unless it is a carrier. */
+    @Nullable
+    CarrierCursor cursor;
 
     /** When the last write of any forgotten producer was, or -1 if there is none. */
     long forgottenThroughSeconds = -1;
@@ -156,6 +164,7 @@ public final class Topic implements RingItem {
         int contents = Math.max(MIN_INDEX_HEAP_BYTES, index.heapBytes())
                 + Math.max(1, producers.length) * (HEAP_BYTES_PER_PRODUCER + (hasDigests ? LastBatches.HEAP_BYTES : 0))
                 + settings.heapBytes()
+                + (marks == null ? 0 : marks.heapBytes())
                 + (ages == null ? 0 : ages.heapBytes())
                 + (archive == null ? 0 : archive.heapBytes())
                 + (counters == null ? 0 : counters.heapBytes());
@@ -204,12 +213,12 @@ public final class Topic implements RingItem {
     }
 
     public TopicView view() {
-        return archive == null ? indexedView() : keptView();
+        return archive == null ? indexedView(deletedBefore) : keptView();
     }
 
     /** As it is kept, or as it would be if it were kept from now on. */
     public KeptView keptView() {
-        return new KeptView(indexedView(), archive == null ? Archive.empty(0) : archive);
+        return new KeptView(indexedView(deletedBefore), archive == null ? Archive.empty(0) : archive);
     }
 
     public @Nullable Archive archive() {
@@ -241,8 +250,26 @@ public final class Topic implements RingItem {
         return archive == null ? 0 : archive.bytes() + archive.tailBytesFrom(deletedBefore, end, bytesAppended);
     }
 
-    private IndexedView indexedView() {
-        return new IndexedView(hash, life, deletedBefore, end, bytesAppended, maxTimestamp, index.copyOfPointers());
+    private IndexedView indexedView(long start) {
+        return new IndexedView(hash, life, start, end, bytesAppended, maxTimestamp, index.copyOfPointers());
+    }
+
+    /** With the deleted records too, for as long as they are in the logs. */
+    public TopicView untrimmedView() {
+        return indexedView(0);
+    }
+
+    public long end() {
+        return end;
+    }
+
+    public @Nullable CarrierCursor cursor() {
+        return cursor;
+    }
+
+    /** The topic must then be written whole. */
+    public void moveCursor(CarrierCursor moved) {
+        cursor = moved;
     }
 
     public TopicSettings settings() {

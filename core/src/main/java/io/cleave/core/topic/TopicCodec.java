@@ -5,7 +5,9 @@ import static io.cleave.core.ring.ItemFlags.HAS_ARCHIVE;
 import static io.cleave.core.ring.ItemFlags.HAS_CHANGES;
 import static io.cleave.core.ring.ItemFlags.HAS_COUNT;
 import static io.cleave.core.ring.ItemFlags.HAS_COUNTERS;
+import static io.cleave.core.ring.ItemFlags.HAS_CURSOR;
 import static io.cleave.core.ring.ItemFlags.HAS_FORGOTTEN;
+import static io.cleave.core.ring.ItemFlags.HAS_MARKS;
 import static io.cleave.core.ring.ItemFlags.HAS_SETTINGS;
 import static io.cleave.core.ring.ItemFlags.PARTITIONED;
 
@@ -24,8 +26,16 @@ import java.util.Objects;
 /** The stored form of a {@link Topic}, from the end of the header that all items have. */
 public final class TopicCodec {
     /** A topic with any other flag is refused. */
-    public static final int KNOWN_FLAGS =
-            DELETED | HAS_FORGOTTEN | PARTITIONED | HAS_SETTINGS | HAS_COUNT | HAS_CHANGES | HAS_ARCHIVE | HAS_COUNTERS;
+    public static final int KNOWN_FLAGS = DELETED
+            | HAS_FORGOTTEN
+            | PARTITIONED
+            | HAS_SETTINGS
+            | HAS_COUNT
+            | HAS_CHANGES
+            | HAS_ARCHIVE
+            | HAS_COUNTERS
+            | HAS_MARKS
+            | HAS_CURSOR;
 
     private TopicCodec() {}
 
@@ -57,6 +67,8 @@ public final class TopicCodec {
         }
         topic.archive = (flags & HAS_ARCHIVE) != 0 ? Archive.read(in) : null;
         topic.counters = (flags & HAS_COUNTERS) != 0 ? TopicCounters.read(in) : null;
+        topic.marks = (flags & HAS_MARKS) != 0 ? CarrierMarks.read(in) : null;
+        topic.cursor = (flags & HAS_CURSOR) != 0 ? CarrierCursor.read(in) : null;
         topic.end = in.varint();
         topic.bytesAppended = in.varint();
         topic.maxTimestamp = in.signedVarint();
@@ -79,6 +91,8 @@ public final class TopicCodec {
                 | (topic.settings.partitions() > 0 && formatLevel >= FormatLevel.SECOND ? HAS_COUNT : 0)
                 | (topic.archive != null ? HAS_ARCHIVE : 0)
                 | (topic.counters != null && formatLevel >= FormatLevel.THIRD ? HAS_COUNTERS : 0)
+                | (topic.marks != null ? HAS_MARKS : 0)
+                | (topic.cursor != null ? HAS_CURSOR : 0)
                 | (topic.hasForgotten() ? HAS_FORGOTTEN : 0);
     }
 
@@ -112,6 +126,12 @@ public final class TopicCodec {
         }
         if ((flags & HAS_COUNTERS) != 0) {
             topic.counters().writeTo(out);
+        }
+        if (topic.marks != null) {
+            topic.marks.writeTo(out);
+        }
+        if (topic.cursor != null) {
+            topic.cursor.writeTo(out);
         }
         out.varint(topic.end)
                 .varint(topic.bytesAppended)

@@ -1,5 +1,14 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.KeyedParts;
+import io.cleave.core.topic.Outcome;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
 /**
  * A record of the simulated carrier. A batch is such records one after another.
  *
@@ -29,9 +38,11 @@ record CarriedRecord(int member, int producer, int number) {
 
     /** A negative member stands for a bad key. */
     static KeyedParts divide(ByteBuffer batch) {
-        Map<Integer, List<CarriedRecord>> byMember = allIn(batch).stream().collect(Collectors.groupingBy(CarriedRecord::member));
+        Map<Integer, List<CarriedRecord>> byMember =
+                allIn(batch).stream().collect(Collectors.groupingBy(CarriedRecord::member));
         List<KeyedParts.Part> parts = new ArrayList<>();
-        byMember.forEach((member, records) -> parts.add(new KeyedParts.Part(refOf(member), records.size(), 0, batchOf(records).array())));
+        byMember.forEach((member, records) -> parts.add(new KeyedParts.Part(
+                refOf(member), records.size(), 0, batchOf(records).array())));
         return byMember.containsKey(-1) ? KeyedParts.refused(Outcome.NO_MEMBER) : new KeyedParts(Outcome.OK, parts);
     }
 }

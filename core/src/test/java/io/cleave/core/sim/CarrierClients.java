@@ -3,6 +3,31 @@ package io.cleave.core.sim;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 
+import io.cleave.core.node.state.Broker;
+import io.cleave.core.protocol.TopicOrder;
+import io.cleave.core.protocol.TopicResult;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.TopicAction;
+import io.cleave.core.topic.TopicStateResult;
+import io.cleave.core.topic.TopicView;
+import io.cleave.core.topic.settings.TopicSetting;
+import io.cleave.core.topic.settings.TopicSettings;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
 /** Producers of a carrier and an admin who deletes its members, with a record of what each was told. */
 final class CarrierClients {
     static final int PARTITIONS = 3;
@@ -26,7 +51,8 @@ final class CarrierClients {
     CarrierClients(Cluster cluster) {
         this.cluster = cluster;
         world = cluster.world;
-        TopicOrder creation = TopicOrder.of(TopicAction.CREATE, PartitionRef.named(CarriedRecord.CARRIER), PARTITIONS).with(new TopicSettings(1, Map.of(TopicSetting.CARRIER, 1L)));
+        TopicOrder creation = TopicOrder.of(TopicAction.CREATE, PartitionRef.named(CarriedRecord.CARRIER), PARTITIONS)
+                .with(new TopicSettings(1, Map.of(TopicSetting.CARRIER, 1L)));
         order(creation, Set.of(Outcome.ALREADY_EXISTS), result -> {});
         awaitAnswers();
     }
@@ -55,12 +81,16 @@ final class CarrierClients {
             for (CarriedRecord record : held) {
                 Integer before = lastOfProducer.put(record.producer(), record.number());
                 world.require(record.member() == member, () -> record + " is in another topic");
-                world.require(before == null || before < record.number(), () -> record + " is repeated or out of order");
-                world.require(acknowledgedAt.getOrDefault(record, -1L) >= deletionBeganAt[member], () -> record + " has come back after its deletion");
+                world.require(
+                        before == null || before < record.number(), () -> record + " is repeated or out of order");
+                world.require(
+                        acknowledgedAt.getOrDefault(record, -1L) >= deletionBeganAt[member],
+                        () -> record + " has come back after its deletion");
             }
             Set<CarriedRecord> all = new HashSet<>(held);
             for (CarriedRecord record : acknowledgedAt.keySet()) {
-                boolean mustBeHeld = record.member() == member && sentAt.getOrDefault(record, 0L) >= deletionEndedAt[member];
+                boolean mustBeHeld =
+                        record.member() == member && sentAt.getOrDefault(record, 0L) >= deletionEndedAt[member];
                 world.require(!mustBeHeld || all.contains(record), () -> record + " was acknowledged, and is lost");
             }
         }
@@ -75,12 +105,17 @@ final class CarrierClients {
 
     private void look(int member, Consumer<List<CarriedRecord>> answer) {
         PartitionRef ref = CarriedRecord.refOf(member);
-        this.<TopicStateResult>insist(ref, (node, heard) -> node.call(broker -> broker.readState(Broker.NO_RING, node.nanos(), List.of(ref), heard)),
+        this.<TopicStateResult>insist(
+                ref,
+                (node, heard) ->
+                        node.call(broker -> broker.readState(Broker.NO_RING, node.nanos(), List.of(ref), heard)),
                 result -> result.outcome() == Outcome.OK || result.outcome() == Outcome.NO_SUCH_TOPIC,
                 result -> {
                     List<CarriedRecord> held = new ArrayList<>();
                     for (TopicView view = result.view(); view != null && held.size() < view.end(); ) {
-                        view.read(cluster.logs.instant(), held.size(), 1 << 20).join().forEach(batch -> held.addAll(CarriedRecord.allIn(ByteBuffer.wrap(batch.batch()))));
+                        view.read(cluster.logs.instant(), held.size(), 1 << 20)
+                                .join()
+                                .forEach(batch -> held.addAll(CarriedRecord.allIn(ByteBuffer.wrap(batch.batch()))));
                     }
                     answer.accept(held);
                 });
@@ -90,17 +125,24 @@ final class CarrierClients {
         if (!isRunning) {
             return;
         }
-        List<CarriedRecord> records = IntStream.rangeClosed(first, first + world.random.nextInt(4)).mapToObj(number -> new CarriedRecord(world.random.nextInt(MEMBERS), producer, number)).toList();
+        List<CarriedRecord> records = IntStream.rangeClosed(first, first + world.random.nextInt(4))
+                .mapToObj(number -> new CarriedRecord(world.random.nextInt(MEMBERS), producer, number))
+                .toList();
         records.forEach(record -> sentAt.put(record, world.now()));
         PartitionRef ref = PartitionRef.named(CarriedRecord.CARRIER, producer % PARTITIONS);
         Append append = new Append(ref, false, producer, 0, first, records.size(), 0, CarriedRecord.batchOf(records));
-        this.<Appended>insist(ref, (node, heard) -> node.call(broker -> broker.append(Broker.NO_RING, List.of(append), heard)),
+        this.<Appended>insist(
+                ref,
+                (node, heard) -> node.call(broker -> broker.append(Broker.NO_RING, List.of(append), heard)),
                 result -> result.outcome() == Outcome.OK,
                 result -> {
                     records.forEach(record -> acknowledgedAt.put(record, world.now()));
                     CarriedRecord one = records.get(0);
                     if (one.member() >= DELETED_MEMBERS && world.chance(0.1)) {
-                        look(one.member(), held -> world.require(held.contains(one), () -> one + " was acknowledged before it was delivered"));
+                        look(
+                                one.member(),
+                                held -> world.require(
+                                        held.contains(one), () -> one + " was acknowledged before it was delivered"));
                     }
                     world.after(world.between(MS, gap), () -> produce(producer, first + records.size(), gap));
                 });
@@ -128,11 +170,19 @@ final class CarrierClients {
     }
 
     private void order(TopicOrder order, Set<Outcome> awaited, Consumer<TopicResult> answer) {
-        this.<TopicResult>insist(order.partition(), (node, heard) -> node.call(broker -> broker.manage(List.of(order), heard)), result -> awaited.contains(result.outcome()), answer);
+        this.<TopicResult>insist(
+                order.partition(),
+                (node, heard) -> node.call(broker -> broker.manage(List.of(order), heard)),
+                result -> awaited.contains(result.outcome()),
+                answer);
     }
 
     /** Asks the present owner again and again, until any attempt has the awaited answer. */
-    private <R> void insist(PartitionRef ref, BiConsumer<NodeHost, Consumer<List<R>>> attempt, Predicate<R> isAwaited, Consumer<R> answer) {
+    private <R> void insist(
+            PartitionRef ref,
+            BiConsumer<NodeHost, Consumer<List<R>>> attempt,
+            Predicate<R> isAwaited,
+            Consumer<R> answer) {
         unanswered++;
         new Runnable() {
             private boolean isAnswered;
@@ -143,18 +193,22 @@ final class CarrierClients {
                     return;
                 }
                 world.after(world.between(10 * MS, 600 * MS), this);
-                attempt.accept(cluster.hostOf(cluster.store.table().partitionOf(ref.hash()).owner()), results -> {
-                    if (!isAnswered && isAwaited.test(results.get(0))) {
-                        isAnswered = true;
-                        unanswered--;
-                        answer.accept(results.get(0));
-                    }
-                });
+                attempt.accept(
+                        cluster.hostOf(
+                                cluster.store.table().partitionOf(ref.hash()).owner()),
+                        results -> {
+                            if (!isAnswered && isAwaited.test(results.get(0))) {
+                                isAnswered = true;
+                                unanswered--;
+                                answer.accept(results.get(0));
+                            }
+                        });
             }
         }.run();
     }
 
     private void awaitAnswers() {
-        cluster.await("the carrier's clients are answered", () -> unanswered == 0, Cluster.RECOVERY_BOUND + 10 * SECOND);
+        cluster.await(
+                "the carrier's clients are answered", () -> unanswered == 0, Cluster.RECOVERY_BOUND + 10 * SECOND);
     }
 }

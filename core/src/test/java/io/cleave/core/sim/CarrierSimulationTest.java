@@ -4,6 +4,30 @@ import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.node.state.Broker;
+import io.cleave.core.protocol.Carried;
+import io.cleave.core.protocol.TopicOrder;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.RecordDeletion;
+import io.cleave.core.topic.TopicAction;
+import io.cleave.core.topic.TopicStateResult;
+import io.cleave.core.topic.settings.TopicSetting;
+import io.cleave.core.topic.settings.TopicSettings;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A carrier's records reach their members through splits, failures and deletions. {@link CarrierClients} checks. */
@@ -44,10 +68,14 @@ class CarrierSimulationTest {
         Scenario.idle(s -> {
             CarrierClients clients = new CarrierClients(s.cluster);
             PartitionRef strict = CarriedRecord.refOf(1);
-            s.order(s.ownerOf(strict.topic()), TopicOrder.of(TopicAction.CREATE, strict).with(new TopicSettings(1, Map.of(TopicSetting.MAX_MESSAGE_BYTES, 1L))));
+            s.order(
+                    s.ownerOf(strict.topic()),
+                    TopicOrder.of(TopicAction.CREATE, strict)
+                            .with(new TopicSettings(1, Map.of(TopicSetting.MAX_MESSAGE_BYTES, 1L))));
 
             assertThat(append(s, 0, -1)).isEqualTo(Appended.without(Outcome.NO_MEMBER));
-            assertThat(s.manage(s.ownerOf("family.0"), TopicAction.CHECK, "family.0")).isEqualTo(Outcome.NO_SUCH_TOPIC);
+            assertThat(s.manage(s.ownerOf("family.0"), TopicAction.CHECK, "family.0"))
+                    .isEqualTo(Outcome.NO_SUCH_TOPIC);
             assertThat(append(s, 0, 1)).isEqualTo(Appended.without(Outcome.TOO_LARGE));
             assertThat(append(s, 0, 2)).isEqualTo(new Appended(Outcome.OK, 0));
             assertThat(clients.read(0)).hasSize(1);
@@ -58,12 +86,15 @@ class CarrierSimulationTest {
     void anHeirDeliversWhatWasStoredThoughItIsTrimmedAndNoProducerComes() {
         Scenario.idle(s -> {
             CarrierClients clients = new CarrierClients(s.cluster);
-            s.wire.drop(packet -> packet.message() instanceof Carried.Errands message && !message.errands().get(0).pieces().isEmpty());
+            s.wire.drop(packet -> packet.message() instanceof Carried.Errands message
+                    && !message.errands().get(0).pieces().isEmpty());
             send(s, result -> {}, 0, 1);
             s.world.runFor(SECOND);
             NodeHost owner = s.ownerOf(CARRIER.topic());
-            List<TopicStateResult> trimmed = s.awaitAnswer(answer -> owner.call(broker -> broker.deleteRecords(Broker.NO_RING, List.of(new RecordDeletion(CARRIER, 2, false, null)), answer)));
-            assertThat(Objects.requireNonNull(trimmed.get(0).view()).deletedBefore()).isEqualTo(2);
+            List<TopicStateResult> trimmed = s.awaitAnswer(answer -> owner.call(broker -> broker.deleteRecords(
+                    Broker.NO_RING, List.of(new RecordDeletion(CARRIER, 2, false, null)), answer)));
+            assertThat(Objects.requireNonNull(trimmed.get(0).view()).deletedBefore())
+                    .isEqualTo(2);
             assertThat(clients.read(0)).isEmpty();
 
             owner.crash();
@@ -99,8 +130,12 @@ class CarrierSimulationTest {
     }
 
     private static void send(Scenario s, Consumer<Appended> answer, int... members) {
-        ByteBuffer batch = CarriedRecord.batchOf(IntStream.of(members).mapToObj(member -> new CarriedRecord(member, 0, 0)).toList());
+        ByteBuffer batch = CarriedRecord.batchOf(IntStream.of(members)
+                .mapToObj(member -> new CarriedRecord(member, 0, 0))
+                .toList());
         Append append = new Append(CARRIER, false, Append.NO_PRODUCER, 0, -1, members.length, 0, batch);
-        s.ownerOf(CARRIER.topic()).call(broker -> broker.append(Broker.NO_RING, List.of(append), results -> answer.accept(results.get(0))));
+        s.ownerOf(CARRIER.topic())
+                .call(broker ->
+                        broker.append(Broker.NO_RING, List.of(append), results -> answer.accept(results.get(0))));
     }
 }

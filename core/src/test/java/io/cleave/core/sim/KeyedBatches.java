@@ -1,6 +1,7 @@
 package io.cleave.core.sim;
 
 import io.cleave.core.topic.BatchFormat;
+import io.cleave.core.topic.KeyedParts;
 import io.cleave.core.topic.StoredBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -72,6 +73,11 @@ final class KeyedBatches implements BatchFormat {
     @Override
     public StoredBatch empty(long offset) {
         return new StoredBatch(offset, 1, encode(offset, List.of()));
+    }
+
+    @Override
+    public KeyedParts divide(ByteBuffer batch, String carrier) {
+        return CarriedRecord.divide(batch);
     }
 
     @Override

@@ -3,13 +3,35 @@ package io.cleave.lab.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.cleave.lab.Needs;
+import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.lab.os.Programs;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.Future;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Unchanged producers write to many topics through one. */
 @Timeout(180)
@@ -61,9 +83,22 @@ class CarrierIT {
     void soDoKcatsThroughAGateway() throws Exception {
         String kcat = Needs.program("kcat", "kcat");
         createCarrier("kcat.");
-        String lines = IntStream.range(0, 3).boxed().flatMap(round -> membersOf("kcat.").stream().map(member -> member + ":" + round + "\n")).collect(Collectors.joining());
+        String lines = IntStream.range(0, 3)
+                .boxed()
+                .flatMap(round -> membersOf("kcat.").stream().map(member -> member + ":" + round + "\n"))
+                .collect(Collectors.joining());
 
-        Programs.run(List.of(kcat, "-b", stock.cluster().startGateway().address().toString(), "-P", "-t", "kcat.", "-K", ":"), lines);
+        Programs.run(
+                List.of(
+                        kcat,
+                        "-b",
+                        stock.cluster().startGateway().address().toString(),
+                        "-P",
+                        "-t",
+                        "kcat.",
+                        "-K",
+                        ":"),
+                lines);
 
         assertEachMemberCountsTo("kcat.", 3);
     }
@@ -74,13 +109,20 @@ class CarrierIT {
         List<Header> headers = List.of(new RecordHeader("trace", new byte[] {1, 2}));
         try (var producer = stock.producer(Map.of())) {
             for (String bad : Arrays.asList(null, "kept.", "other.1", "kept. 1")) {
-                assertThatThrownBy(() -> producer.send(new ProducerRecord<>("kept.", 0, bad, "lost")).get()).hasCauseInstanceOf(InvalidRecordException.class).hasMessageContaining("carrier");
+                assertThatThrownBy(() -> producer.send(new ProducerRecord<>("kept.", 0, bad, "lost"))
+                                .get())
+                        .hasCauseInstanceOf(InvalidRecordException.class)
+                        .hasMessageContaining("carrier");
             }
-            assertThat(producer.send(new ProducerRecord<>("kept.", 0, 1234L, "kept.1", null, headers)).get().offset()).isZero();
+            assertThat(producer.send(new ProducerRecord<>("kept.", 0, 1234L, "kept.1", null, headers))
+                            .get()
+                            .offset())
+                    .isZero();
         }
 
         try (var consumer = stock.consumerOf(List.of("kept.1"))) {
-            ConsumerRecord<String, String> read = consumer.poll(Stock.TIMEOUT).iterator().next();
+            ConsumerRecord<String, String> read =
+                    consumer.poll(Stock.TIMEOUT).iterator().next();
             assertThat(read.key()).isEqualTo("kept.1");
             assertThat(read.value()).isNull();
             assertThat(read.timestamp()).isEqualTo(1234);
@@ -94,14 +136,20 @@ class CarrierIT {
         try (Admin admin = stock.admin()) {
             for (AlterConfigOp.OpType operation : List.of(AlterConfigOp.OpType.SET, AlterConfigOp.OpType.DELETE)) {
                 var edit = new AlterConfigOp(new ConfigEntry("carrier", "false"), operation);
-                assertThatThrownBy(() -> admin.incrementalAlterConfigs(Map.of(Calls.settingsOf("fixed."), List.of(edit))).all().get()).hasCauseInstanceOf(InvalidConfigurationException.class);
+                assertThatThrownBy(
+                                () -> admin.incrementalAlterConfigs(Map.of(Calls.settingsOf("fixed."), List.of(edit)))
+                                        .all()
+                                        .get())
+                        .hasCauseInstanceOf(InvalidConfigurationException.class);
             }
         }
     }
 
     private static void createCarrier(String name) throws Exception {
         try (Admin admin = stock.admin()) {
-            admin.createTopics(List.of(new NewTopic(name, 4, (short) 3).configs(Map.of("carrier", "true")))).all().get();
+            admin.createTopics(List.of(new NewTopic(name, 4, (short) 3).configs(Map.of("carrier", "true"))))
+                    .all()
+                    .get();
         }
     }
 
@@ -110,10 +158,13 @@ class CarrierIT {
     }
 
     private static void assertEachMemberCountsTo(String carrier, int rounds) {
-        List<String> numbers = IntStream.range(0, rounds).mapToObj(Integer::toString).toList();
+        List<String> numbers =
+                IntStream.range(0, rounds).mapToObj(Integer::toString).toList();
         try (var consumer = stock.consumerOf(membersOf(carrier))) {
             assertThat(consumer.endOffsets(consumer.assignment()).values()).containsOnly((long) rounds);
-            assertThat(Stock.read(consumer, count -> count >= MEMBERS * rounds).values()).hasSize(MEMBERS).allMatch(numbers::equals);
+            assertThat(Stock.read(consumer, count -> count >= MEMBERS * rounds).values())
+                    .hasSize(MEMBERS)
+                    .allMatch(numbers::equals);
         }
     }
 }

@@ -8,6 +8,7 @@ import io.cleave.core.node.Node;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.warmup.JitWarmup;
+import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Handover;
@@ -140,7 +141,8 @@ public final class NodeRole implements Monitored, AutoCloseable {
         process.peers().on(Control.Follow.class, role::deliver);
         process.peers().on(Handover.class, role::deliver);
         process.peers().on(Quotas.TopicGrants.class, role::deliver);
-        process.peers().on(Relayed.class, role::deliverRelayed);
+        process.peers().on(Relayed.class, role::deliverAppends);
+        process.peers().on(Carried.class, role::deliverAppends);
         process.peers().on(Directory.ListTopics.class, role::deliver);
         process.peers().on(Directory.AskUptime.class, role::deliver);
         process.peers().on(Directory.Uptime.class, role::deliver);
@@ -242,8 +244,8 @@ public final class NodeRole implements Monitored, AutoCloseable {
         }
     }
 
-    /** Relayed appends are clients' load, so they neither go ahead of a hand-over nor take its room. */
-    private void deliverRelayed(Address from, Relayed message) {
+    /** Relayed and carried appends are clients' load, so they neither go ahead of a hand-over nor take its room. */
+    private void deliverAppends(Address from, Message message) {
         if (relayedRoom.tryAcquire()) {
             thread.postRelayed(message, unused -> {
                 relayedRoom.release();

@@ -8,6 +8,7 @@ import io.cleave.core.load.Delivery;
 import io.cleave.core.log.WriteSchedule;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
+import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
@@ -76,7 +77,7 @@ final class NodeThread implements Broker, GroupBroker, Relaying, AutoCloseable {
     }
 
     /** In turn with clients' requests. */
-    void postRelayed(Relayed message, Consumer<Node> task) {
+    void postRelayed(Message message, Consumer<Node> task) {
         postForClient(task, message instanceof Relayed.Requests && gathering ? WriteSchedule.SHORTEST_GAP_NANOS : 0);
     }
 

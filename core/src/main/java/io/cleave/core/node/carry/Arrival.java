@@ -1,5 +1,12 @@
 package io.cleave.core.node.carry;
 
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.KeyedParts;
+import io.cleave.core.topic.Outcome;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** A producer's batch for a carrier, from its arrival until its answer. */
 final class Arrival {
     final String carrier;
@@ -7,7 +14,8 @@ final class Arrival {
     final long atNanos;
 
     /** Null until the batch has been divided. */
-    @Nullable KeyedParts parts;
+    @Nullable
+    KeyedParts parts;
 
     /** How many members have yet to say whether they would take their parts, or -1 until they are asked. */
     int unanswered = -1;

@@ -1,5 +1,22 @@
 package io.cleave.core.node.carry;
 
+import io.cleave.core.node.serve.RequestHandler;
+import io.cleave.core.node.serve.TopicStore;
+import io.cleave.core.node.state.NodeEnvironment;
+import io.cleave.core.node.state.OwnerState;
+import io.cleave.core.protocol.Carried;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.CarrierCursor;
+import io.cleave.core.topic.KeyedParts;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.Topic;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+
 /**
  * One partition of a carrier that has work in hand. A batch is stored only once every member has promised to take its part,
  * so no member can hold up a stored batch. Its producer is answered once they all have it.
@@ -34,7 +51,13 @@ final class Carrier {
     private long cursorDueNanos;
     private long undurableHeapBytes;
 
-    Carrier(Topic topic, OwnerState state, NodeEnvironment environment, RequestHandler handler, TopicStore store, Courier courier) {
+    Carrier(
+            Topic topic,
+            OwnerState state,
+            NodeEnvironment environment,
+            RequestHandler handler,
+            TopicStore store,
+            Courier courier) {
         this.topic = topic;
         this.state = state;
         this.environment = environment;
@@ -61,7 +84,11 @@ final class Carrier {
     }
 
     boolean isIdle() {
-        return unasked.isEmpty() && asked.isEmpty() && stored.isEmpty() && deliveries.deliveredTo() == topic.end() && !hasCursorToStore();
+        return unasked.isEmpty()
+                && asked.isEmpty()
+                && stored.isEmpty()
+                && deliveries.deliveredTo() == topic.end()
+                && !hasCursorToStore();
     }
 
     /** Returns when to be called again. */
@@ -112,6 +139,7 @@ final class Carrier {
 
     private void storeCursor(CarrierCursor changed) {
         cursor = changed;
+        state.log.raiseFormatLevel(FormatLevel.THIRD);
         topic.moveCursor(changed);
         store.replaceWith(topic);
     }
@@ -178,7 +206,9 @@ final class Carrier {
     }
 
     private void release(Arrival arrival) {
-        undurableHeapBytes -= arrival.unanswered < 0 ? 0 : Objects.requireNonNull(arrival.parts).heapBytes();
+        undurableHeapBytes -= arrival.unanswered < 0
+                ? 0
+                : Objects.requireNonNull(arrival.parts).heapBytes();
     }
 
     /** Whether a member would take its part. */
@@ -190,7 +220,14 @@ final class Carrier {
         Question(Arrival arrival, KeyedParts.Part part, long ticket, long mark) {
             this.arrival = arrival;
             this.part = part;
-            errand = new Carried.Errand(part.member().topic(), part.member().hash(), deliveries.stream, part.batch().length, ticket, mark, List.of());
+            errand = new Carried.Errand(
+                    part.member().topic(),
+                    part.member().hash(),
+                    deliveries.stream,
+                    part.batch().length,
+                    ticket,
+                    mark,
+                    List.of());
         }
 
         @Override

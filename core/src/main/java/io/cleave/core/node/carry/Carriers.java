@@ -1,7 +1,21 @@
 package io.cleave.core.node.carry;
 
+import io.cleave.core.node.serve.RequestHandler;
+import io.cleave.core.node.serve.TopicStore;
+import io.cleave.core.node.state.NodeEnvironment;
+import io.cleave.core.node.state.OwnerState;
+import io.cleave.core.protocol.Carried;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.CarrierCursor;
+import io.cleave.core.topic.Topic;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
 /** An incarnation's work for the partitions of carriers that it serves, or has lately served. */
-public final class Carriers implements RequestHandler.Carrying {
+public final class Carriers {
     /** Beyond it, arriving batches stay as they came, in their requests' share of the memory. */
     private static final long MAX_HEAP_BYTES = 32 << 20;
 
@@ -24,9 +38,9 @@ public final class Carriers implements RequestHandler.Carrying {
         divider = new Divider(environment);
     }
 
-    @Override
     public void carry(Topic carrier, Append append, Consumer<Appended> answer) {
-        Arrival arrival = new Arrival(carrier.name(), append, environment.clock().nanos(), answer);
+        Arrival arrival =
+                new Arrival(carrier.name(), append, environment.clock().nanos(), answer);
         workFor(carrier).add(arrival);
         divider.add(arrival);
     }

@@ -1,5 +1,20 @@
 package io.cleave.core.node.carry;
 
+import io.cleave.core.node.state.NodeEnvironment;
+import io.cleave.core.node.state.OwnerState;
+import io.cleave.core.protocol.Carried;
+import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.Table;
+import io.cleave.core.topic.Outcome;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+
 /** Gathers errands by their members' owners, and repeats each until an owner has dealt with it. */
 final class Courier {
     private static final long TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
@@ -104,7 +119,8 @@ final class Courier {
         }
         links.values().forEach(link -> send(link, nowNanos));
         links.values().removeIf(link -> link.unanswered == 0);
-        long timeoutAtNanos = sent.isEmpty() ? Long.MAX_VALUE : sent.values().iterator().next().untilNanos;
+        long timeoutAtNanos =
+                sent.isEmpty() ? Long.MAX_VALUE : sent.values().iterator().next().untilNanos;
         return Math.min(timeoutAtNanos, paused.isEmpty() ? Long.MAX_VALUE : resumeAtNanos);
     }
 
@@ -145,7 +161,9 @@ final class Courier {
     private void pause(Trip trip) {
         if (paused.isEmpty()) {
             long now = environment.clock().nanos();
-            pauseNanos = now - resumeAtNanos > LONGEST_PAUSE_NANOS ? FIRST_PAUSE_NANOS : Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
+            pauseNanos = now - resumeAtNanos > LONGEST_PAUSE_NANOS
+                    ? FIRST_PAUSE_NANOS
+                    : Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
             resumeAtNanos = now + pauseNanos;
         }
         paused.add(trip);

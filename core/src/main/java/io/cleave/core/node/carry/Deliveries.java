@@ -1,5 +1,19 @@
 package io.cleave.core.node.carry;
 
+import io.cleave.core.Invariant;
+import io.cleave.core.protocol.Carried;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.CarrierCursor;
+import io.cleave.core.topic.KeyedParts;
+import io.cleave.core.topic.Outcome;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+
 /**
  * Takes one carrier partition's durable batches to their members, in order. It needs no ownership, so a source finishes
  * what it has begun while the next owner repeats it.

@@ -1,5 +1,12 @@
 package io.cleave.core.node.carry;
 
+import io.cleave.core.node.state.NodeEnvironment;
+import io.cleave.core.topic.KeyedParts;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+
 /** Divides arriving batches by key, in their order. That is done off the node's thread, since it may mean inflating them. */
 final class Divider {
     private static final long HEAP_BYTES_PER_TASK = 1 << 20;

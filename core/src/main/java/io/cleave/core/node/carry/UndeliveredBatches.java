@@ -1,5 +1,19 @@
 package io.cleave.core.node.carry;
 
+import io.cleave.core.Invariant;
+import io.cleave.core.node.state.NodeEnvironment;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.KeyedParts;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.StoredBatch;
+import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicView;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** Reads back what a carrier partition's earlier owners stored beyond its cursor, for delivery. */
 final class UndeliveredBatches {
     private static final long RETRY_NANOS = Duration.ofMillis(100).toNanos();
@@ -37,7 +51,9 @@ final class UndeliveredBatches {
             view.read(environment.logs(), from, BYTES_PER_READ)
                     .thenApplyAsync(this::divide, environment.background())
                     .exceptionallyCompose(failure -> expiredFrom(from))
-                    .whenCompleteAsync((batches, failure) -> deliver(failure == null ? batches : List.of()), environment.mailbox());
+                    .whenCompleteAsync(
+                            (batches, failure) -> deliver(failure == null ? batches : List.of()),
+                            environment.mailbox());
         }
         return readAtNanos;
     }
@@ -57,14 +73,20 @@ final class UndeliveredBatches {
     /** One stretch without parts, or none if the read failed for another reason. */
     private CompletableFuture<List<Divided>> expiredFrom(long from) {
         return view.start(environment.logs())
-                .thenApply(start -> start > from ? List.of(new Divided(from, start, KeyedParts.refused(Outcome.NO_SUCH_TOPIC))) : List.of());
+                .thenApply(start -> start > from
+                        ? List.of(new Divided(from, start, KeyedParts.refused(Outcome.NO_SUCH_TOPIC)))
+                        : List.of());
     }
 
     private void deliver(List<Divided> batches) {
         readAtNanos = environment.clock().nanos() + (batches.isEmpty() ? RETRY_NANOS : 0);
         for (Divided batch : batches) {
             if (batch.parts.outcome() != Outcome.OK) {
-                environment.events().accept("offsets %d to %d of the carrier %s expired before their delivery was recorded. Those that were acknowledged had been delivered".formatted(batch.offset, batch.end - 1, carrier.label()));
+                environment
+                        .events()
+                        .accept(
+                                "offsets %d to %d of the carrier %s expired before their delivery was recorded. Those that were acknowledged had been delivered"
+                                        .formatted(batch.offset, batch.end - 1, carrier.label()));
             }
             deliveries.add(batch.offset, batch.end, batch.parts);
         }

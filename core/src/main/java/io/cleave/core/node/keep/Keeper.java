@@ -21,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,7 @@ public final class Keeper {
     private final NodeSettings settings;
     private final TopicStore store;
     private final TopicTrimmer trimmer;
+    private final Consumer<Topic> onPatrol;
     private final Keeping keeping;
     private final Rewrites rewrites;
     private final FailedRewrites failures;
@@ -57,7 +59,9 @@ public final class Keeper {
             NodeEnvironment environment,
             NodeSettings settings,
             TopicStore store,
-            TopicTrimmer trimmer) {
+            TopicTrimmer trimmer,
+            Consumer<Topic> onPatrol) {
+        this.onPatrol = onPatrol;
         this.state = state;
         this.environment = environment;
         this.settings = settings;
@@ -141,6 +145,7 @@ public final class Keeper {
         long wallMillis = environment.clock().wallMillis();
         for (Topic topic : found) {
             if (state.serves(topic.hash())) {
+                onPatrol.accept(topic);
                 lookAfter(topic, now, wallMillis);
                 keptBytesSoFar += topic.keptBytes();
             }

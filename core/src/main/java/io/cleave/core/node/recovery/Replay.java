@@ -14,6 +14,7 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.AppendRecord;
+import io.cleave.core.topic.CarrierMarks;
 import io.cleave.core.topic.Topic;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -117,6 +118,12 @@ public final class Replay {
                 Topic topic = topics.get(record.int64());
                 if (topic != null) {
                     topic.applyIndexNode(position);
+                }
+            }
+            case MARK -> {
+                Topic topic = topics.get(record.int64());
+                if (topic != null) {
+                    CarrierMarks.set(topic, record.int64(), record.varint());
                 }
             }
             case TOPICS -> topics.putAll(record, wanted);

@@ -21,6 +21,10 @@ abstract class ClientRequest<T, R> {
     private final Consumer<List<R>> answer;
     private final R refusal;
     private boolean servedAny;
+    private int serving;
+
+    /** The log's confirmation, and each result that is to come later. */
+    private int awaited = 1;
 
     ClientRequest(long ringVersion, long askedAtNanos, List<T> items, R refusal, Consumer<List<R>> answer) {
         this.ringVersion = ringVersion;
@@ -45,6 +49,16 @@ abstract class ClientRequest<T, R> {
     /** Called just before the answer is given. */
     void answering(List<R> results) {}
 
+    /** For {@link #serve}, whose result then only holds the place of the one that is given here. */
+    Consumer<R> answerLater() {
+        int item = serving;
+        awaited++;
+        return result -> {
+            results.set(item, result);
+            answer();
+        };
+    }
+
     /** Settles what can be settled, and returns false if something is left waiting. */
     boolean attempt(OwnerState state, boolean mayWait) {
         boolean ringIsStale = ringVersion > state.table().ringVersion();
@@ -58,6 +72,7 @@ abstract class ClientRequest<T, R> {
                 LocalPartition.Standing standing =
                         local == null ? LocalPartition.Standing.ELSEWHERE : local.standing(ringVersion);
                 if (local != null && standing == LocalPartition.Standing.SERVING) {
+                    serving = i;
                     results.set(i, serve(items.get(i), local));
                     servedAny = true;
                 } else if (standing == LocalPartition.Standing.ARRIVING && mayWait) {
@@ -90,7 +105,9 @@ abstract class ClientRequest<T, R> {
     }
 
     private void answer() {
-        answering(results);
-        answer.accept(results);
+        if (--awaited == 0) {
+            answering(results);
+            answer.accept(results);
+        }
     }
 }

@@ -1,5 +1,25 @@
 package io.cleave.core.node.serve;
 
+import io.cleave.core.lifecycle.Tickets;
+import io.cleave.core.log.RecordKind;
+import io.cleave.core.node.state.Broker;
+import io.cleave.core.node.state.LocalPartition;
+import io.cleave.core.node.state.NodeEnvironment;
+import io.cleave.core.node.state.OwnerState;
+import io.cleave.core.protocol.Carried;
+import io.cleave.core.ring.Address;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.ring.TopicId;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.CarrierMarks;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.Topic;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** Serves carriers' errands for the topics that they write to. */
 public final class MemberHandler {
     private static final Carried.Reply OK = Carried.Reply.of(Outcome.OK);
@@ -11,7 +31,12 @@ public final class MemberHandler {
     private final TopicStore store;
     private final Tickets tickets;
 
-    public MemberHandler(OwnerState state, NodeEnvironment environment, RequestHandler handler, TopicStore store, TopicOrderHandler orders) {
+    public MemberHandler(
+            OwnerState state,
+            NodeEnvironment environment,
+            RequestHandler handler,
+            TopicStore store,
+            TopicOrderHandler orders) {
         this.state = state;
         this.environment = environment;
         this.handler = handler;
@@ -23,39 +48,45 @@ public final class MemberHandler {
         if (handler.isStalled()) {
             return;
         }
-        Consumer<List<Carried.Reply>> answer = replies -> environment.network().send(from, new Carried.Replies(message.id(), state.table().ringVersion(), replies));
-        handler.submit(new ClientRequest<>(Broker.NO_RING, environment.clock().nanos(), message.errands(), ASK_AGAIN, answer) {
-            @Override
-            long hashOf(Carried.Errand errand) {
-                return errand.hash();
-            }
+        Consumer<List<Carried.Reply>> answer = replies -> environment
+                .network()
+                .send(from, new Carried.Replies(message.id(), state.table().ringVersion(), replies));
+        handler.submit(
+                new ClientRequest<>(Broker.NO_RING, environment.clock().nanos(), message.errands(), ASK_AGAIN, answer) {
+                    @Override
+                    long hashOf(Carried.Errand errand) {
+                        return errand.hash();
+                    }
 
-            @Override
-            Carried.Reply serve(Carried.Errand errand, LocalPartition local) {
-                PartitionRef member = new PartitionRef(errand.member(), 0, errand.hash(), TopicId.ANY_LIFE);
-                Topic topic = store.find(member);
-                if (topic != null && topic.partitioning().deleting()) {
-                    return errand.pieces().isEmpty() ? ASK_AGAIN : OK;
-                }
-                return errand.pieces().isEmpty() ? promise(errand, member, topic, local.servingEpoch()) : take(errand, topic, local);
-            }
+                    @Override
+                    Carried.Reply serve(Carried.Errand errand, LocalPartition local) {
+                        PartitionRef member = new PartitionRef(errand.member(), 0, errand.hash(), TopicId.ANY_LIFE);
+                        Topic topic = store.find(member);
+                        if (topic != null && topic.partitioning().deleting()) {
+                            return errand.pieces().isEmpty() ? ASK_AGAIN : OK;
+                        }
+                        return errand.pieces().isEmpty()
+                                ? promise(errand, member, topic, local.servingEpoch())
+                                : take(errand, topic, local);
+                    }
 
-            @Override
-            Carried.Reply deposed() {
-                return ASK_AGAIN;
-            }
-        });
+                    @Override
+                    Carried.Reply deposed() {
+                        return ASK_AGAIN;
+                    }
+                });
     }
 
     private Carried.Reply promise(Carried.Errand errand, PartitionRef member, @Nullable Topic found, long epoch) {
         Outcome obstacle = found == null ? obstacleToCreating(member) : obstacleIn(found, errand);
-        if (obstacle != Outcome.OK || (found != null && Marks.of(found, errand.stream()) != Marks.NONE)) {
+        if (obstacle != Outcome.OK || (found != null && CarrierMarks.of(found, errand.stream()) != CarrierMarks.NONE)) {
             return Carried.Reply.of(obstacle);
         }
         if (state.log.isOutOfSpace()) {
             return Carried.Reply.of(Outcome.DISK_FULL);
         }
-        if (!tickets.canJudge(errand.ticket(), epoch) || tickets.isOlderThanDeletion(errand.ticket(), epoch, member.hash())) {
+        if (!tickets.canJudge(errand.ticket(), epoch)
+                || tickets.isOlderThanDeletion(errand.ticket(), epoch, member.hash())) {
             return new Carried.Reply(Outcome.NEEDS_TICKET, tickets.issue(epoch));
         }
         Outcome admitted = found == null ? store.admit(member, 1) : Outcome.OK;
@@ -63,7 +94,7 @@ public final class MemberHandler {
             Topic topic = found == null ? store.newLife(member) : found;
             // No carrier exists below this level, though this node's table may lag.
             state.log.raiseFormatLevel(FormatLevel.THIRD);
-            Marks.set(topic, errand.stream(), errand.mark());
+            CarrierMarks.set(topic, errand.stream(), errand.mark());
             store.replaceWith(topic);
         }
         return Carried.Reply.of(admitted);
@@ -83,24 +114,40 @@ public final class MemberHandler {
         if (errand.bytes() > topic.settings().maxMessageBytes()) {
             return Outcome.TOO_LARGE;
         }
-        boolean lacksRoom = Marks.of(topic, errand.stream()) == Marks.NONE && (Marks.areFull(topic) || !store.hasRoomForPromisedPartition());
+        boolean lacksRoom = CarrierMarks.of(topic, errand.stream()) == CarrierMarks.NONE
+                && (CarrierMarks.areFull(topic) || !store.hasRoomForPromisedPartition());
         return lacksRoom ? Outcome.TOO_MANY_PRODUCERS : Outcome.OK;
     }
 
     /** Without a mark, the life that gave the promise has been deleted, and the pieces go with it. */
     private Carried.Reply take(Carried.Errand errand, @Nullable Topic topic, LocalPartition local) {
         for (Carried.Piece piece : errand.pieces()) {
-            if (topic == null || piece.offset() < Marks.of(topic, errand.stream())) {
+            if (topic == null || piece.offset() < CarrierMarks.of(topic, errand.stream())) {
                 continue;
             }
             if (state.log.isOutOfSpace()) {
                 return Carried.Reply.of(Outcome.DISK_FULL);
             }
             // No entry ends between the mark and its batch.
-            Marks.set(topic, errand.stream(), piece.offset() + 1);
-            state.log.begin(RecordKind.MARK).int64(topic.hash()).int64(errand.stream()).varint(piece.offset() + 1);
+            CarrierMarks.set(topic, errand.stream(), piece.offset() + 1);
+            state.log
+                    .begin(RecordKind.MARK)
+                    .int64(topic.hash())
+                    .int64(errand.stream())
+                    .varint(piece.offset() + 1);
             state.log.end();
-            handler.add(new Append(topic.ref(), false, Append.NO_PRODUCER, -1, -1, piece.records(), piece.maxTimestamp(), ByteBuffer.wrap(piece.batch())), topic, local);
+            handler.add(
+                    new Append(
+                            topic.ref(),
+                            false,
+                            Append.NO_PRODUCER,
+                            -1,
+                            -1,
+                            piece.records(),
+                            piece.maxTimestamp(),
+                            ByteBuffer.wrap(piece.batch())),
+                    topic,
+                    local);
         }
         return OK;
     }

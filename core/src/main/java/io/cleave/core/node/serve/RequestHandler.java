@@ -12,6 +12,7 @@ import io.cleave.core.topic.TopicMemory;
 import io.cleave.core.topic.TopicStateResult;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,11 @@ public final class RequestHandler {
     /** Peers that ask about topics give up and ask again, so their questions would pile up behind a stalled log. */
     private static final long STALLED_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** Takes over the batches that are sent to carriers. It never answers during the call. */
+    public interface Carrying {
+        void carry(Topic carrier, Append append, Consumer<Appended> answer);
+    }
+
     private final OwnerState state;
     private final NodeEnvironment environment;
     private final TopicMemory memory;
@@ -31,6 +37,7 @@ public final class RequestHandler {
     private final AppendLatencies latencies;
     private final HeldRequests waiting;
     private final CrowdSearches crowdSearches = new CrowdSearches();
+    private final Carrying carrying;
     private long nowNanos;
     private long nowMillis;
 
@@ -40,7 +47,9 @@ public final class RequestHandler {
             TopicMemory memory,
             HeldRequests waiting,
             TopicStore store,
-            AppendLatencies latencies) {
+            AppendLatencies latencies,
+            Carrying carrying) {
+        this.carrying = carrying;
         this.latencies = latencies;
         this.state = state;
         this.environment = environment;
@@ -61,7 +70,12 @@ public final class RequestHandler {
 
             @Override
             Appended serve(Append append, LocalPartition local) {
-                return store(append, local);
+                Topic found = store.find(append.partition());
+                if (found == null || !found.settings().isCarrier()) {
+                    return store(append, found, Outcome.OK, local);
+                }
+                carrying.carry(found, append, answerLater());
+                return deposed();
             }
 
             @Override
@@ -134,8 +148,21 @@ public final class RequestHandler {
         nowMillis = environment.clock().wallMillis();
     }
 
-    private Appended store(Append append, LocalPartition local) {
-        Topic found = store.find(append.partition());
+    /** For a carrier that is served here. The answer may be given only {@link #afterConfirmation}. */
+    public Appended storeInCarrier(Append append, Topic carrier, Outcome obstacle) {
+        readClocks();
+        return store(append, carrier, obstacle, Objects.requireNonNull(state.partitionOf(carrier.hash())));
+    }
+
+    /** Runs the first once all that was done so far is durable, and the log was unfenced after that moment. */
+    public void afterConfirmation(long askedAtNanos, Runnable confirmed, Runnable deposed) {
+        state.log.confirmAfter(askedAtNanos);
+        state.log.requestWaits();
+        state.log.afterDurable(confirmed, deposed);
+    }
+
+    /** @param obstacle unless it is OK, the answer to a batch that would otherwise be stored */
+    private Appended store(Append append, @Nullable Topic found, Outcome obstacle, LocalPartition local) {
         if (found != null && (found.partitioning().deleting() || store.awaitsPartitionZero(found))) {
             return REFUSED_APPEND;
         }
@@ -167,6 +194,9 @@ public final class RequestHandler {
             }
             return instead;
         }
+        if (obstacle != Outcome.OK) {
+            return Appended.without(obstacle);
+        }
         if (found == null) {
             Outcome admitted = store.admit(append.partition(), 1);
             if (admitted != Outcome.OK) {
@@ -174,6 +204,11 @@ public final class RequestHandler {
             }
             store.writeWhole(topic);
         }
+        return add(append, topic, local);
+    }
+
+    /** For a batch that the topic has been found to take. */
+    Appended add(Append append, Topic topic, LocalPartition local) {
         long appendTime = topic.settings().stampsAppends() ? nowMillis : Appended.NO_TIME;
         long offset = topic.store(
                 appendTime == Appended.NO_TIME ? append : append.stamped(appendTime, environment.batches()),
@@ -212,7 +247,7 @@ public final class RequestHandler {
     }
 
     /** A batch that is stored already must be told so, even while no other can be. */
-    private static boolean isRepeat(@Nullable Appended answer) {
+    public static boolean isRepeat(@Nullable Appended answer) {
         return answer != null && (answer.outcome() == Outcome.OK || answer.outcome() == Outcome.OLD_DUPLICATE);
     }
 }

@@ -39,7 +39,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     private final CreationTokens tokens;
     private final LossSweep lossSweep;
     private final TopicOrdering ordering;
-    private final Tickets tickets = new Tickets();
+    final Tickets tickets = new Tickets();
 
     public TopicOrderHandler(
             OwnerState state,

@@ -16,7 +16,9 @@ public record SettingsEdit(Map<TopicSetting, Long> given, Set<TopicSetting> remo
 
     /** Every setting that isn't given goes back to its default. */
     public static SettingsEdit replacingAll(Map<TopicSetting, Long> given, int formatLevel) {
-        return new SettingsEdit(given, TopicSetting.allAt(formatLevel));
+        Set<TopicSetting> editable = TopicSetting.allAt(formatLevel);
+        editable.remove(TopicSetting.CARRIER);
+        return new SettingsEdit(given, editable);
     }
 
     public TopicSettings applyTo(TopicSettings current) {

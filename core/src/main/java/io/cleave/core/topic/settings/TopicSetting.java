@@ -39,7 +39,9 @@ public enum TopicSetting {
     COMPRESSION_GZIP_LEVEL("compression.gzip.level", Type.INT, -1, 9, -1),
     COMPRESSION_LZ4_LEVEL("compression.lz4.level", Type.INT, 1, 17, 9),
     COMPRESSION_ZSTD_LEVEL("compression.zstd.level", Type.INT, -131_072, 22, 3),
-    REMOTE_STORAGE_ENABLE("remote.storage.enable", Type.BOOLEAN, "false");
+    REMOTE_STORAGE_ENABLE("remote.storage.enable", Type.BOOLEAN, "false"),
+    /** Cleave's own. It is given only when the topic is created. */
+    CARRIER("carrier", Type.BOOLEAN, "false", "true");
 
     /** As Kafka names them. A word is stored as its place among the choices, and a double as its bits. */
     public enum Type {

@@ -122,6 +122,10 @@ public record TopicSettings(
         return compacts() || retentionMs(defaultRetentionMs) > reclaimAgeMs;
     }
 
+    public boolean isCarrier() {
+        return valueOf(TopicSetting.CARRIER) != 0;
+    }
+
     public boolean stampsAppends() {
         return valueOf(TopicSetting.MESSAGE_TIMESTAMP_TYPE) != 0;
     }

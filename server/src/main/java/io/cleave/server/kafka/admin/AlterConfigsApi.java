@@ -4,6 +4,7 @@ import io.cleave.core.access.Permission;
 import io.cleave.core.topic.settings.SettingRules;
 import io.cleave.core.topic.settings.SettingRules.InvalidSettingException;
 import io.cleave.core.topic.settings.SettingsEdit;
+import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.server.kafka.common.ConfigMessages;
 import io.cleave.server.kafka.common.Entries;
 import io.cleave.server.kafka.common.Refusal;
@@ -82,6 +83,10 @@ record AlterConfigsApi(SettingsEditor editor, Supplier<SettingRules> rules) {
 
     private SettingsEdit editOf(KafkaRequest request, Struct entry) throws InvalidSettingException {
         SettingsEdit edit = ConfigMessages.editOf(ConfigMessages.entriesOf(entry), rules.get());
+        if (edit.given().containsKey(TopicSetting.CARRIER) || edit.removed().contains(TopicSetting.CARRIER)) {
+            throw new InvalidSettingException(
+                    "carrier can be given only when a topic is created; leave it out, and it stays as it is");
+        }
         return isIncremental(request)
                 ? edit
                 : SettingsEdit.replacingAll(edit.given(), rules.get().formatLevel());

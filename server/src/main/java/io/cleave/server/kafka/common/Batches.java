@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -98,6 +99,13 @@ public final class Batches {
             throw new UncheckedIOException(e);
         }
         return bytes.buffer().flip();
+    }
+
+    /** A header with no timestamps, producer or sequence, and room for so many bytes of records. */
+    static ByteBuffer bare(int recordBytes) {
+        ByteBuffer batch = ByteBuffer.allocate(RECORDS + recordBytes).put(MAGIC, RecordBatch.MAGIC_VALUE_V2);
+        Arrays.fill(batch.array(), BASE_TIMESTAMP, RECORD_COUNT, (byte) -1);
+        return batch;
     }
 
     /** Puts its length and its checksum right, after a change. */

@@ -112,7 +112,8 @@ public final class ConfigMessages {
             case FLUSH_MS -> "log.flush.interval.ms";
             case MAX_MESSAGE_BYTES -> "message.max.bytes";
             case REMOTE_STORAGE_ENABLE -> "remote.log.storage.system.enable";
-            case MIN_INSYNC_REPLICAS,
+            case CARRIER,
+                    MIN_INSYNC_REPLICAS,
                     COMPRESSION_TYPE,
                     UNCLEAN_LEADER_ELECTION,
                     COMPRESSION_GZIP_LEVEL,

@@ -2,9 +2,9 @@ package io.cleave.server.kafka.common;
 
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.topic.BatchFormat;
+import io.cleave.core.topic.KeyedParts;
 import io.cleave.core.topic.StoredBatch;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -56,10 +56,12 @@ public final class KafkaBatchFormat implements BatchFormat {
 
     @Override
     public StoredBatch empty(long offset) {
-        ByteBuffer batch = ByteBuffer.allocate(Batches.RECORDS).put(Batches.MAGIC, RecordBatch.MAGIC_VALUE_V2);
-        // No timestamps, no producer and no sequence.
-        Arrays.fill(batch.array(), Batches.BASE_TIMESTAMP, Batches.RECORD_COUNT, (byte) -1);
-        return new StoredBatch(offset, 1, Batches.sealed(batch).array());
+        return new StoredBatch(offset, 1, Batches.sealed(Batches.bare(0)).array());
+    }
+
+    @Override
+    public KeyedParts divide(ByteBuffer batch, String carrier) {
+        return PartBuilder.divide(batch, carrier);
     }
 
     @Override

@@ -1,5 +1,18 @@
 package io.cleave.server.kafka.common;
 
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.KeyedParts;
+import io.cleave.core.topic.Outcome;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.apache.kafka.common.record.internal.RecordBatch;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.apache.kafka.common.utils.internals.ByteUtils;
+
 /** Gathers the records of a carrier's batch that have one key, as a batch without a producer or compression. */
 final class PartBuilder {
     private final PartitionRef member;
@@ -11,14 +24,17 @@ final class PartBuilder {
     private PartBuilder(String member, RecordCursor first) {
         this.member = PartitionRef.named(member);
         baseTimestamp = first.timestamp();
-        bytes = new ByteBufferOutputStream(Batches.bare(first.bytes().remaining()).position(Batches.RECORDS));
+        bytes = new ByteBufferOutputStream(
+                Batches.bare(first.bytes().remaining()).position(Batches.RECORDS));
     }
 
     static KeyedParts divide(ByteBuffer batch, String carrier) {
         Map<String, PartBuilder> byKey = new LinkedHashMap<>();
         for (RecordCursor cursor = new RecordCursor(0, batch); cursor.next(); ) {
             ByteBuffer key = cursor.keyed().key();
-            String name = key == null ? "" : new String(key.array(), key.arrayOffset(), key.limit(), StandardCharsets.ISO_8859_1);
+            String name = key == null
+                    ? ""
+                    : new String(key.array(), key.arrayOffset(), key.limit(), StandardCharsets.ISO_8859_1);
             PartBuilder part = byKey.get(name);
             if (part == null) {
                 if (!KeyedParts.isMember(name, carrier) || InternalTopics.include(name)) {
@@ -32,7 +48,8 @@ final class PartBuilder {
                 return KeyedParts.refused(Outcome.TOO_LARGE);
             }
         }
-        return new KeyedParts(Outcome.OK, byKey.values().stream().map(PartBuilder::build).toList());
+        return new KeyedParts(
+                Outcome.OK, byKey.values().stream().map(PartBuilder::build).toList());
     }
 
     private void add(RecordCursor record) {
@@ -51,7 +68,11 @@ final class PartBuilder {
 
     private KeyedParts.Part build() {
         byte[] batch = Arrays.copyOf(bytes.buffer().array(), bytes.position());
-        Batches.sealed(ByteBuffer.wrap(batch).putInt(Batches.LAST_OFFSET_DELTA, count - 1).putLong(Batches.BASE_TIMESTAMP, baseTimestamp).putLong(Batches.MAX_TIMESTAMP, maxTimestamp).putInt(Batches.RECORD_COUNT, count));
+        Batches.sealed(ByteBuffer.wrap(batch)
+                .putInt(Batches.LAST_OFFSET_DELTA, count - 1)
+                .putLong(Batches.BASE_TIMESTAMP, baseTimestamp)
+                .putLong(Batches.MAX_TIMESTAMP, maxTimestamp)
+                .putInt(Batches.RECORD_COUNT, count));
         return new KeyedParts.Part(member, count, maxTimestamp, batch);
     }
 }

@@ -18,8 +18,12 @@ final class RecordCursor {
     private int offsetDelta;
 
     RecordCursor(StoredBatch stored) {
-        baseOffset = stored.offset();
-        batch = ByteBuffer.wrap(stored.batch());
+        this(stored.offset(), ByteBuffer.wrap(stored.batch()));
+    }
+
+    RecordCursor(long baseOffset, ByteBuffer batch) {
+        this.baseOffset = baseOffset;
+        this.batch = batch;
         records = Objects.requireNonNull(Batches.records(batch, Batches.MAX_INFLATED_BYTES));
     }
 
@@ -51,6 +55,11 @@ final class RecordCursor {
         ByteBuffer key = keyLength < 0 ? null : records.slice(records.position(), keyLength);
         int valueLength = ByteUtils.readVarint(records.position(records.position() + Math.max(0, keyLength)));
         return new BatchFormat.Keyed(offset(), key, valueLength < 0);
+    }
+
+    /** Its key, value and headers. */
+    ByteBuffer contents() {
+        return records.slice(keyAt, end - keyAt);
     }
 
     /** The whole record, with its length. */

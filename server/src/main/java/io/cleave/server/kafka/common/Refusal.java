@@ -57,6 +57,9 @@ public record Refusal(Errors error, String message) {
 
     private static final Refusal TOO_LARGE =
             new Refusal(Errors.MESSAGE_TOO_LARGE, "the batch is larger than the topic's max.message.bytes");
+    private static final Refusal NO_MEMBER = new Refusal(
+            Errors.INVALID_RECORD,
+            "the topic is a carrier, so each key must be a topic's name that starts with the carrier's and isn't a carrier's");
     private static final Refusal KEY_MISSING =
             new Refusal(Errors.INVALID_RECORD, "the topic is compacted, so every record needs a key");
     private static final Refusal ILLEGAL_NAME = new Refusal(Errors.INVALID_TOPIC_EXCEPTION, TopicNames.RULE);
@@ -80,6 +83,7 @@ public record Refusal(Errors error, String message) {
             case UNKNOWN -> UNKNOWN;
             case DISK_FULL -> DISK_FULL;
             case TOO_LARGE -> TOO_LARGE;
+            case NO_MEMBER -> NO_MEMBER;
             case KEY_MISSING -> KEY_MISSING;
             case NO_SUCH_TOPIC -> NO_SUCH_TOPIC;
             case ALREADY_EXISTS -> ALREADY_EXISTS;
@@ -96,7 +100,7 @@ public record Refusal(Errors error, String message) {
 
     /** Null for success. */
     public static @Nullable Refusal of(Appended result) {
-        return result.outcome() == Outcome.NAME_COLLIDES ? collidingWith(result.twin()) : of(result.outcome());
+        return result.twin().isEmpty() ? of(result.outcome()) : collidingWith(result.twin());
     }
 
     public static Refusal of(SettingRules.InvalidSettingException invalid) {

@@ -1,7 +1,12 @@
 package io.cleave.core.topic;
 
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.ring.TopicNames;
+import java.util.Arrays;
+
 /** For each carrier partition that writes to a topic, the lowest of its offsets that the topic would still take. */
-public final class Marks {
+public final class CarrierMarks {
     /** A stream without a mark may store nothing. */
     public static final long NONE = Long.MAX_VALUE;
 
@@ -11,8 +16,8 @@ public final class Marks {
     /** Each stream, and then its mark. Most topics have one. */
     private long[] pairs = {};
 
-    static Marks read(ByteReader in) {
-        Marks marks = new Marks();
+    static CarrierMarks read(ByteReader in) {
+        CarrierMarks marks = new CarrierMarks();
         marks.pairs = new long[2 * in.count()];
         for (int i = 0; i < marks.pairs.length; i += 2) {
             marks.pairs[i] = in.int64();
@@ -29,7 +34,7 @@ public final class Marks {
     }
 
     public static long of(Topic topic, long stream) {
-        Marks marks = topic.marks;
+        CarrierMarks marks = topic.marks;
         int place = marks == null ? 0 : marks.placeOf(stream);
         return marks == null || place == marks.pairs.length ? NONE : marks.pairs[place + 1];
     }
@@ -40,7 +45,7 @@ public final class Marks {
 
     /** The change must be logged too, and the topic put again. */
     public static void set(Topic topic, long stream, long mark) {
-        Marks marks = topic.marks == null ? new Marks() : topic.marks;
+        CarrierMarks marks = topic.marks == null ? new CarrierMarks() : topic.marks;
         topic.marks = marks;
         int place = marks.placeOf(stream);
         if (place == marks.pairs.length) {
