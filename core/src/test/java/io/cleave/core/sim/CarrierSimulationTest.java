@@ -1,5 +1,6 @@
 package io.cleave.core.sim;
 
+import java.util.ArrayList;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -102,6 +103,48 @@ class CarrierSimulationTest {
             s.world.runFor(5 * SECOND);
 
             assertThat(List.of(clients.read(0), clients.read(1))).allMatch(held -> held.size() == 1);
+        });
+    }
+
+    @Test
+    void lateErrandsBringBackNeitherADeletedMemberNorItsRecords() {
+        Scenario.idle(s -> {
+            CarrierClients clients = new CarrierClients(s.cluster);
+            List<SimulatedNetwork.Packet> seen = new ArrayList<>();
+            s.wire.tap(seen::add);
+            append(s, 0, 0);
+            List<SimulatedNetwork.Packet> late = seen.stream().filter(packet -> packet.message() instanceof Carried.Errands).toList();
+            NodeHost owner = s.ownerOf("family.0");
+            assertThat(s.delete(owner, "family.0")).isEqualTo(Outcome.OK);
+
+            late.forEach(s.wire::send);
+            s.world.runFor(SECOND);
+            assertThat(s.manage(owner, TopicAction.CHECK, "family.0")).isEqualTo(Outcome.NO_SUCH_TOPIC);
+
+            append(s, 0);
+            late.forEach(s.wire::send);
+            s.world.runFor(SECOND);
+            assertThat(clients.read(0)).hasSize(1);
+        });
+    }
+
+    @Test
+    void noMarkCountsOffsetsThatAnHeirWillUseAgain() {
+        Scenario.idle(s -> {
+            CarrierClients clients = new CarrierClients(s.cluster);
+            NodeHost owner = s.ownerOf(CARRIER.topic());
+            int[] elsewhere = IntStream.iterate(0, member -> member + 1).filter(member -> s.ownerOf(CarriedRecord.refOf(member).topic()).id() != owner.id()).limit(2).toArray();
+            append(s, elsewhere[0]);
+            s.wire.cut(owner.address(), SimulatedNetwork.LOGS);
+            for (int member : elsewhere) {
+                send(s, result -> {}, member);
+                s.world.runFor(200 * MS);
+            }
+            owner.crash();
+            s.world.runFor(5 * SECOND);
+
+            assertThat(append(s, elsewhere[1]).outcome()).isEqualTo(Outcome.OK);
+            assertThat(clients.read(elsewhere[1])).hasSize(1);
         });
     }
 
