@@ -1,6 +1,5 @@
 package io.cleave.core.sim;
 
-import java.util.ArrayList;
 import static io.cleave.core.sim.World.MS;
 import static io.cleave.core.sim.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +20,7 @@ import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -113,7 +113,9 @@ class CarrierSimulationTest {
             List<SimulatedNetwork.Packet> seen = new ArrayList<>();
             s.wire.tap(seen::add);
             append(s, 0, 0);
-            List<SimulatedNetwork.Packet> late = seen.stream().filter(packet -> packet.message() instanceof Carried.Errands).toList();
+            List<SimulatedNetwork.Packet> late = seen.stream()
+                    .filter(packet -> packet.message() instanceof Carried.Errands)
+                    .toList();
             NodeHost owner = s.ownerOf("family.0");
             assertThat(s.delete(owner, "family.0")).isEqualTo(Outcome.OK);
 
@@ -133,7 +135,11 @@ class CarrierSimulationTest {
         Scenario.idle(s -> {
             CarrierClients clients = new CarrierClients(s.cluster);
             NodeHost owner = s.ownerOf(CARRIER.topic());
-            int[] elsewhere = IntStream.iterate(0, member -> member + 1).filter(member -> s.ownerOf(CarriedRecord.refOf(member).topic()).id() != owner.id()).limit(2).toArray();
+            int[] elsewhere = IntStream.iterate(0, member -> member + 1)
+                    .filter(member ->
+                            s.ownerOf(CarriedRecord.refOf(member).topic()).id() != owner.id())
+                    .limit(2)
+                    .toArray();
             append(s, elsewhere[0]);
             s.wire.cut(owner.address(), SimulatedNetwork.LOGS);
             for (int member : elsewhere) {

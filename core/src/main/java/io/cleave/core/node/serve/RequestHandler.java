@@ -1,5 +1,6 @@
 package io.cleave.core.node.serve;
 
+import io.cleave.core.log.OwnLog;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
@@ -84,6 +85,11 @@ public final class RequestHandler {
             }
 
             @Override
+            void waitFor(OwnLog log) {
+                log.appendsWait(appends.size());
+            }
+
+            @Override
             void answering(List<Appended> results) {
                 // Whichever of the two let the answer go has just read the clock, which costs more than the rest of
                 // this.
@@ -157,7 +163,7 @@ public final class RequestHandler {
     /** Runs the first once all that was done so far is durable, and the log was unfenced after that moment. */
     public void afterConfirmation(long askedAtNanos, Runnable confirmed, Runnable deposed) {
         state.log.confirmAfter(askedAtNanos);
-        state.log.requestWaits();
+        state.log.hurry();
         state.log.afterDurable(confirmed, deposed);
     }
 

@@ -31,10 +31,12 @@ public record NodeView(
         long topics,
         TopicMemoryView topicMemory,
         double appendsPerSecond,
+        LoadView load,
         boolean refusingAppends,
         DiskUsage disk) {
-    /** An older server names no zone. */
+    /** An older server names neither a zone nor a load. */
     public NodeView {
         zone = Objects.requireNonNullElse(zone, "");
+        load = Objects.requireNonNullElse(load, LoadView.NONE);
     }
 }
