@@ -2,6 +2,8 @@ package io.cleave.core.topic;
 
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.log.OwnLog;
+import io.cleave.core.log.RecordKind;
 import io.cleave.core.ring.TopicNames;
 import java.util.Arrays;
 
@@ -53,6 +55,12 @@ public final class CarrierMarks {
             marks.pairs[place] = stream;
         }
         marks.pairs[place + 1] = mark;
+    }
+
+    public static void raise(Topic topic, long stream, long mark, OwnLog log) {
+        set(topic, stream, mark);
+        log.begin(RecordKind.MARK).int64(topic.hash()).int64(stream).varint(mark);
+        log.end();
     }
 
     int heapBytes() {

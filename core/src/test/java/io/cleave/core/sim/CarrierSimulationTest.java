@@ -87,8 +87,7 @@ class CarrierSimulationTest {
     void anHeirDeliversWhatWasStoredThoughItIsTrimmedAndNoProducerComes() {
         Scenario.idle(s -> {
             CarrierClients clients = new CarrierClients(s.cluster);
-            s.wire.drop(packet -> packet.message() instanceof Carried.Errands message
-                    && !message.errands().get(0).pieces().isEmpty());
+            loseDeliveries(s);
             send(s, result -> {}, 0, 1);
             s.world.runFor(SECOND);
             NodeHost owner = s.ownerOf(CARRIER.topic());
@@ -123,7 +122,10 @@ class CarrierSimulationTest {
             s.world.runFor(SECOND);
             assertThat(s.manage(owner, TopicAction.CHECK, "family.0")).isEqualTo(Outcome.NO_SUCH_TOPIC);
 
-            append(s, 0);
+            loseDeliveries(s);
+            send(s, result -> {}, 0);
+            s.world.runFor(200 * MS);
+            s.loseNothing();
             late.forEach(s.wire::send);
             s.world.runFor(SECOND);
             assertThat(clients.read(0)).hasSize(1);
@@ -142,10 +144,12 @@ class CarrierSimulationTest {
                     .toArray();
             append(s, elsewhere[0]);
             s.wire.cut(owner.address(), SimulatedNetwork.LOGS);
-            for (int member : elsewhere) {
-                send(s, result -> {}, member);
-                s.world.runFor(200 * MS);
+            for (int batch = 0; batch < 10; batch++) {
+                send(s, result -> {}, elsewhere[0]);
+                s.world.runFor(20 * MS);
             }
+            send(s, result -> {}, elsewhere[1]);
+            s.world.runFor(200 * MS);
             owner.crash();
             s.world.runFor(5 * SECOND);
 
@@ -172,6 +176,11 @@ class CarrierSimulationTest {
             assertThat(streams).hasSize(2);
             assertThat(clients.read(0)).hasSize(2);
         });
+    }
+
+    private static void loseDeliveries(Scenario s) {
+        s.wire.drop(packet -> packet.message() instanceof Carried.Errands message
+                && !message.errands().get(0).pieces().isEmpty());
     }
 
     private static Appended append(Scenario s, int... members) {

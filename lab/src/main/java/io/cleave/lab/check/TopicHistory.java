@@ -187,6 +187,10 @@ final class TopicHistory {
             return;
         }
         append.readBackOffset = read.offset();
+        if (append.isAcknowledged() && append.acknowledgedOffset == NOWHERE) {
+            // A carrier doesn't tell the offset, but promises that the record had it by then.
+            append.acknowledgedOffset = read.offset();
+        }
         stored.add(append);
     }
 

@@ -40,7 +40,7 @@ public record Endpoints(
 
     /** For a workload's stock clients. */
     public Map<String, Object> stockSettings(Workload.Client client, Workload.Traffic traffic) {
-        Map<String, Object> settings = stockSettings(client == Workload.Client.GATEWAY ? gateways : nodes);
+        Map<String, Object> settings = stockSettings(client.usesGateway() ? gateways : nodes);
         settings.putAll(traffic.clientSettings());
         return settings;
     }

@@ -1,6 +1,7 @@
 package io.cleave.lab.traffic;
 
 import io.cleave.lab.os.Threads;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -22,13 +23,15 @@ final class StockProducer implements AutoCloseable {
 
     private final KafkaProducer<byte[], byte[]> producer;
     private final ExecutorService thread = Executors.newSingleThreadExecutor(Threads.named("stock-client"));
+    private final Optional<String> carrier;
     private final Semaphore room = new Semaphore(MAX_QUEUED);
 
-    StockProducer(Map<String, Object> settings) {
+    StockProducer(Map<String, Object> settings, Optional<String> carrier) {
+        this.carrier = carrier;
         producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
     }
 
-    /** Empty if too many appends are waiting already. Otherwise the offset, or the producer's exception. */
+    /** Empty if too many appends are waiting already. Otherwise the offset, which is -1 through a carrier. */
     Optional<CompletableFuture<Long>> tryAppend(String topic, byte[] value) {
         if (!room.tryAcquire()) {
             return Optional.empty();
@@ -44,9 +47,12 @@ final class StockProducer implements AutoCloseable {
 
     private void send(String topic, byte[] value, CompletableFuture<Long> offset) {
         try {
-            producer.send(new ProducerRecord<>(topic, value), (stored, failure) -> {
+            ProducerRecord<byte[], byte[]> record = carrier.isPresent()
+                    ? new ProducerRecord<>(carrier.get(), topic.getBytes(StandardCharsets.US_ASCII), value)
+                    : new ProducerRecord<>(topic, value);
+            producer.send(record, (stored, failure) -> {
                 if (failure == null) {
-                    offset.complete(stored.offset());
+                    offset.complete(carrier.isPresent() ? -1 : stored.offset());
                 } else {
                     offset.completeExceptionally(failure);
                 }

@@ -83,7 +83,7 @@ public record Workload(
             int smallGroups,
             double replayedTopicsPerSecond) {
         public boolean needsGateway() {
-            return client == Client.GATEWAY || groupClient == Client.GATEWAY;
+            return client.usesGateway() || groupClient.usesGateway();
         }
 
         /** What the lab must be able to send: the rate in the largest burst, as if that were on all topics. */
@@ -100,7 +100,18 @@ public record Workload(
         /** Kafka's Java clients with their default settings, connected to the nodes. */
         KAFKA,
         /** The same, connected to a gateway on their machine. */
-        GATEWAY
+        GATEWAY,
+        /** As {@link #KAFKA}, but the producers write to a carrier, with each topic's name as the key. */
+        CARRIER,
+        GATEWAY_CARRIER;
+
+        public boolean usesGateway() {
+            return this == GATEWAY || this == GATEWAY_CARRIER;
+        }
+
+        public boolean usesCarrier() {
+            return this == CARRIER || this == GATEWAY_CARRIER;
+        }
     }
 
     public record Size(int bytes, double share) {}

@@ -92,8 +92,12 @@ final class WorkloadParser {
     private static Workload.Traffic traffic(Section in, int hotPartitions) {
         List<Workload.Size> sizes = in.section("sizes", WorkloadParser::sizes);
         String client = in.text("client", "cleave");
-        in.check(List.of("cleave", "kafka", "gateway").contains(client), "client", "cleave, kafka or gateway");
-        String groupClient = in.text("group_client", client.equals("gateway") ? "gateway" : "kafka");
+        in.check(
+                List.of("cleave", "kafka", "gateway", "carrier", "gateway_carrier")
+                        .contains(client),
+                "client",
+                "cleave, kafka, gateway, carrier or gateway_carrier");
+        String groupClient = in.text("group_client", client.startsWith("gateway") ? "gateway" : "kafka");
         in.check(List.of("kafka", "gateway").contains(groupClient), "group_client", "kafka or gateway");
         return new Workload.Traffic(
                 in.number("rate", 10_000),

@@ -1,7 +1,6 @@
 package io.cleave.core.node.serve;
 
 import io.cleave.core.lifecycle.Tickets;
-import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
@@ -129,13 +128,7 @@ public final class MemberHandler {
                 return Carried.Reply.of(Outcome.DISK_FULL);
             }
             // No entry ends between the mark and its batch.
-            CarrierMarks.set(topic, errand.stream(), piece.offset() + 1);
-            state.log
-                    .begin(RecordKind.MARK)
-                    .int64(topic.hash())
-                    .int64(errand.stream())
-                    .varint(piece.offset() + 1);
-            state.log.end();
+            CarrierMarks.raise(topic, errand.stream(), piece.offset() + 1, state.log);
             handler.add(
                     new Append(
                             topic.ref(),

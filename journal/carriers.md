@@ -1,0 +1,29 @@
+# Carriers
+
+**The problem.** Kafka's producers spend CPU on every topic that they know. One record to each of 100,000 topics took them over five minutes, against 12 s for Cleave's client. So the main job worked only with Cleave's client.
+
+**What was built** is in [the manual](../docs/internals/carriers.md). These options lost on paper, and none of them was built.
+
+| option | why not |
+| --- | --- |
+| The gateway scatters each batch. | Members would see gaps in a producer's sequence, and a partial refusal makes clients renumber records that are stored. Each member would also keep state for each producer. |
+| The carrier acknowledges before it delivers. | A quota could then strand an acknowledged record. |
+| The carrier stores first, and a part creates its member. | One member that a quota, its size limit or a hash collision blocks would stop the whole partition, until an operator skipped records. It also needs a third write in a row, a durable cursor before each answer, or a repeat could bring a deleted member's records back. Asking first costs a round trip and no write, and settles both. |
+| The owner remembers which members exist, and asks only about new ones. | A member that was deleted meanwhile would drop an append that began after the deletion. |
+| The table declares the carrier, under a name such as `shipment._in`. | A node with an old table would take it for an ordinary topic, and acknowledge without delivering. A setting that is fixed at creation has no such moment. And a token for `shipment._` could write to all of `shipment.`, while a carrier that is named by its prefix needs no check of its own. |
+| Rounds that read the carrier's log and wait for all members. | The slowest member would set every round's pace, and each record would be read back. The parts are kept in memory instead, and only a new owner reads. |
+
+## Removing safeguards
+
+Each was taken out in turn, and `CarrierSimulationTest` was run.
+
+| without | found by |
+| --- | --- |
+| the comparison with the mark | seed 0 |
+| the mark's replay | seed 0 |
+| the wait for delivery before the answer | seed 0 |
+| the heir's repeating | seed 0 |
+| the wait for the carrier's own write before delivery | seed 47 |
+| the ticket's comparison with deletions | no seed of 150, so a scripted case was added |
+| the carrier's end as a new mark | the same |
+| the proof that this end is durable | the same |

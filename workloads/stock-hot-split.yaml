@@ -1,0 +1,22 @@
+# The load of hot-split, from unchanged Kafka producers through a carrier.
+name: stock-hot-split
+cluster: {nodes: 9, machines: 3, partitions: 96}
+topics:
+  count: 100000
+  history: 5
+  hot: [{topics: 50000, share: 0.9}]
+traffic:
+  rate: 50000
+  warmup: 20s
+  duration: 55s
+  producers: 32
+  client: carrier
+  zipf: 1.0
+  sizes: {100: 0.4, 400: 0.5, 1500: 0.1}
+  new_topics_per_s: 50
+  tailed_topics: 2000
+  replayed_topics_per_s: 10
+events:
+  - {at: 20s, do: split, partition: hot0}
+expect: {worst_second_p99_ms: 30, worst_wait_ms: 150, split_s: 2, splits_aborted: 0, largest_child_share: 0.6}
+expect_at_least: {splits_done: 1}
