@@ -30,6 +30,7 @@ public final class Load implements AutoCloseable {
     private final HistoryRecorder recorder;
     private final Writers writers;
     private final Readers readers;
+    private final Optional<String> carrier;
     private final SocketShortage shortage = new SocketShortage();
     private final List<Lane> lanes;
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
@@ -43,7 +44,8 @@ public final class Load implements AutoCloseable {
         history = new HistoryWriter(folder, expectedAppends(traffic, plan) / share.count());
         plan.own(0, plan.total()).mapToObj(plan::entryOf).forEach(history::add);
         recorder = new HistoryRecorder(history, plan, new Payloads(workload.seed()), shortage);
-        writers = new Writers(traffic, share, endpoints, history, recorder);
+        carrier = CarrierTopic.nameIn(workload);
+        writers = new Writers(traffic, share, endpoints, history, recorder, carrier);
         readers = new Readers(workload, plan, endpoints, history, recorder);
         int here = (int) Math.max(
                 1, Math.min(MAX_LANES, Math.ceil(traffic.peakRate() / share.count() / APPENDS_PER_LANE_SECOND)));
@@ -88,6 +90,9 @@ public final class Load implements AutoCloseable {
 
     /** Writes every topic's history, and returns once that is answered. */
     public void preload() throws InterruptedException {
+        if (carrier.isPresent()) {
+            CarrierTopic.create(carrier.get(), endpoints);
+        }
         if (history.life() == 0) {
             inEachLane(Lane::preload);
             if (!awaitAnswers()) {

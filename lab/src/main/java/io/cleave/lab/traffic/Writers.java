@@ -45,7 +45,8 @@ final class Writers implements AutoCloseable {
             Share share,
             Endpoints endpoints,
             HistoryWriter history,
-            HistoryRecorder recorder) {
+            HistoryRecorder recorder,
+            Optional<String> carrier) {
         this.history = history;
         int fairShare = (traffic.producers() + share.count() - 1 - share.index()) / share.count();
         int count = Math.max(fairShare, Math.min(traffic.writersPerTopic(), traffic.producers()));
@@ -60,7 +61,7 @@ final class Writers implements AutoCloseable {
             if (traffic.client() == Workload.Client.CLEAVE) {
                 clients.add(endpoints.connect(options.withListener(recorder.newListener())));
             } else {
-                stock.add(new StockProducer(endpoints.stockSettings(traffic.client(), traffic)));
+                stock.add(new StockProducer(endpoints.stockSettings(traffic.client(), traffic), carrier));
             }
         }
     }
