@@ -27,3 +27,8 @@ Each was taken out in turn, and `CarrierSimulationTest` was run.
 | the ticket's comparison with deletions | no seed of 150, so a scripted case was added |
 | the carrier's end as a new mark | the same |
 | the proof that this end is durable | the same |
+
+## Runs
+
+The manual's commands ran once on `cleave up`'s four nodes, on a machine with a load average of over 100. With its default settings, kcat wrote one record to each of 100,000 new topics in 1.5 s, and then one to each of a million in 5.3 s.
+A new group read all 1,100,000 from the carrier in 6.4 s, its join included, and none twice.
