@@ -9,12 +9,13 @@ import io.cleave.core.bytes.ByteWriter;
  * @param stream a random name for its offsets in the members' {@link CarrierMarks}
  * @param lossVersion as of the stream's start. A later loss may have offsets used again, so those need another stream.
  */
-public record CarrierCursor(long stream, long lossVersion, long deliveredTo) {
+public record CarrierCursor(long stream, long lossVersion, long deliveredTo) implements FamilyPart {
     static CarrierCursor read(ByteReader in) {
         return new CarrierCursor(in.int64(), in.varint(), in.varint());
     }
 
-    void writeTo(ByteWriter out) {
+    @Override
+    public void writeTo(ByteWriter out) {
         out.int64(stream).varint(lossVersion).varint(deliveredTo);
     }
 }

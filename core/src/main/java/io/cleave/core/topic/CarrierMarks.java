@@ -8,7 +8,7 @@ import io.cleave.core.ring.TopicNames;
 import java.util.Arrays;
 
 /** For each carrier partition that writes to a topic, the lowest of its offsets that the topic would still take. */
-public final class CarrierMarks {
+public final class CarrierMarks implements FamilyPart {
     /** A stream without a mark may store nothing. */
     public static final long NONE = Long.MAX_VALUE;
 
@@ -28,7 +28,8 @@ public final class CarrierMarks {
         return marks;
     }
 
-    void writeTo(ByteWriter out) {
+    @Override
+    public void writeTo(ByteWriter out) {
         out.varint(pairs.length / 2);
         for (int i = 0; i < pairs.length; i += 2) {
             out.int64(pairs[i]).varint(pairs[i + 1]);
@@ -36,19 +37,21 @@ public final class CarrierMarks {
     }
 
     public static long of(Topic topic, long stream) {
-        CarrierMarks marks = topic.marks;
-        int place = marks == null ? 0 : marks.placeOf(stream);
-        return marks == null || place == marks.pairs.length ? NONE : marks.pairs[place + 1];
+        if (!(topic.family instanceof CarrierMarks marks)) {
+            return NONE;
+        }
+        int place = marks.placeOf(stream);
+        return place == marks.pairs.length ? NONE : marks.pairs[place + 1];
     }
 
     public static boolean areFull(Topic topic) {
-        return topic.marks != null && topic.marks.pairs.length >= 2 * MAX_STREAMS;
+        return topic.family instanceof CarrierMarks marks && marks.pairs.length >= 2 * MAX_STREAMS;
     }
 
     /** The change must be logged too, and the topic put again. */
     public static void set(Topic topic, long stream, long mark) {
-        CarrierMarks marks = topic.marks == null ? new CarrierMarks() : topic.marks;
-        topic.marks = marks;
+        CarrierMarks marks = topic.family instanceof CarrierMarks known ? known : new CarrierMarks();
+        topic.family = marks;
         int place = marks.placeOf(stream);
         if (place == marks.pairs.length) {
             marks.pairs = Arrays.copyOf(marks.pairs, place + 2);

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Topic implements RingItem {
 
     /** Its objects' headers and fields and its slot in a page, with the 8-byte references that ZGC uses. */
-    private static final int BASE_HEAP_BYTES = 344;
+    private static final int BASE_HEAP_BYTES = 336;
 
     /** Tombstones are limited by their number, and a deletion must free memory, so this much of their record isn't counted. */
     private static final int TOMBSTONES_FREE_HEAP_BYTES = 640;
@@ -64,13 +64,8 @@ public final class Topic implements RingItem {
     @Nullable
     TopicCounters counters;
 
-    /** Null unless a carrier writes to it. */
     @Nullable
-    CarrierMarks marks;
-
-    /** Null unless it is a carrier. */
-    @Nullable
-    CarrierCursor cursor;
+    FamilyPart family;
 
     /** When the last write of any forgotten producer was, or -1 if there is none. */
     long forgottenThroughSeconds = -1;
@@ -164,7 +159,7 @@ public final class Topic implements RingItem {
         int contents = Math.max(MIN_INDEX_HEAP_BYTES, index.heapBytes())
                 + Math.max(1, producers.length) * (HEAP_BYTES_PER_PRODUCER + (hasDigests ? LastBatches.HEAP_BYTES : 0))
                 + settings.heapBytes()
-                + (marks == null ? 0 : marks.heapBytes())
+                + (family instanceof CarrierMarks marks ? marks.heapBytes() : 0)
                 + (ages == null ? 0 : ages.heapBytes())
                 + (archive == null ? 0 : archive.heapBytes())
                 + (counters == null ? 0 : counters.heapBytes());
@@ -264,12 +259,12 @@ public final class Topic implements RingItem {
     }
 
     public @Nullable CarrierCursor cursor() {
-        return cursor;
+        return family instanceof CarrierCursor cursor ? cursor : null;
     }
 
     /** The topic must then be written whole. */
     public void moveCursor(CarrierCursor moved) {
-        cursor = moved;
+        family = moved;
     }
 
     public TopicSettings settings() {
@@ -303,6 +298,7 @@ public final class Topic implements RingItem {
         long start = offset == RecordDeletion.END ? end : offset;
         deletedBefore = start;
         ages = start == end ? null : ages;
+        keepWith(archive);
         return true;
     }
 
@@ -319,12 +315,18 @@ public final class Topic implements RingItem {
         }
         long maxBytes = settings.retentionBytes();
         if (mayHaveRecords() && maxBytes != TopicSettings.UNLIMITED) {
-            changed |= counters().sizes.count(end, bytesAppended, maxBytes);
+            changed |= countSize();
             long start = counters().sizes.expire(bytesAppended, maxBytes);
             // Less may be left of what was appended after a compacted offset.
             changed |= (archive == null || start >= archive.cleaned().thinnedTo()) && deleteBefore(start);
         }
         return changed;
+    }
+
+    /** For {@code retention.bytes}. Says whether it has noted the size. A note that isn't stored only keeps more. */
+    public boolean countSize() {
+        long maxBytes = settings.retentionBytes();
+        return maxBytes != TopicSettings.UNLIMITED && counters().sizes.count(end, bytesAppended, maxBytes);
     }
 
     /** Expiry applies the cluster's retention to a topic that isn't kept. */

@@ -67,8 +67,11 @@ public final class TopicCodec {
         }
         topic.archive = (flags & HAS_ARCHIVE) != 0 ? Archive.read(in) : null;
         topic.counters = (flags & HAS_COUNTERS) != 0 ? TopicCounters.read(in) : null;
-        topic.marks = (flags & HAS_MARKS) != 0 ? CarrierMarks.read(in) : null;
-        topic.cursor = (flags & HAS_CURSOR) != 0 ? CarrierCursor.read(in) : null;
+        if ((flags & HAS_MARKS) != 0) {
+            topic.family = CarrierMarks.read(in);
+        } else if ((flags & HAS_CURSOR) != 0) {
+            topic.family = CarrierCursor.read(in);
+        }
         topic.end = in.varint();
         topic.bytesAppended = in.varint();
         topic.maxTimestamp = in.signedVarint();
@@ -91,8 +94,8 @@ public final class TopicCodec {
                 | (topic.settings.partitions() > 0 && formatLevel >= FormatLevel.SECOND ? HAS_COUNT : 0)
                 | (topic.archive != null ? HAS_ARCHIVE : 0)
                 | (topic.counters != null && formatLevel >= FormatLevel.THIRD ? HAS_COUNTERS : 0)
-                | (topic.marks != null ? HAS_MARKS : 0)
-                | (topic.cursor != null ? HAS_CURSOR : 0)
+                | (topic.family instanceof CarrierMarks ? HAS_MARKS : 0)
+                | (topic.family instanceof CarrierCursor ? HAS_CURSOR : 0)
                 | (topic.hasForgotten() ? HAS_FORGOTTEN : 0);
     }
 
@@ -127,11 +130,8 @@ public final class TopicCodec {
         if ((flags & HAS_COUNTERS) != 0) {
             topic.counters().writeTo(out);
         }
-        if (topic.marks != null) {
-            topic.marks.writeTo(out);
-        }
-        if (topic.cursor != null) {
-            topic.cursor.writeTo(out);
+        if (topic.family != null) {
+            topic.family.writeTo(out);
         }
         out.varint(topic.end)
                 .varint(topic.bytesAppended)

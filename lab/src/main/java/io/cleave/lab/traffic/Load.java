@@ -27,6 +27,7 @@ public final class Load implements AutoCloseable {
     private final Workload.Traffic traffic;
     private final Endpoints endpoints;
     private final TopicPlan plan;
+    private final int compactedTopics;
     private final HistoryWriter history;
     private final HistoryRecorder recorder;
     private final Writers writers;
@@ -42,11 +43,12 @@ public final class Load implements AutoCloseable {
         this.traffic = workload.traffic();
         this.endpoints = endpoints;
         this.plan = plan;
+        compactedTopics = workload.topics().compacted();
         history = new HistoryWriter(folder, expectedAppends(traffic, plan) / share.count());
         plan.own(0, plan.total()).mapToObj(plan::entryOf).forEach(history::add);
         recorder = new HistoryRecorder(history, plan, new Payloads(workload.seed()), shortage);
         carrier = CarrierTopic.nameIn(workload);
-        writers = new Writers(traffic, share, endpoints, history, recorder, carrier);
+        writers = new Writers(traffic, compactedTopics, share, endpoints, history, recorder, carrier);
         readers = new Readers(workload, plan, endpoints, history, recorder);
         int here = (int) Math.max(
                 1, Math.min(MAX_LANES, Math.ceil(traffic.peakRate() / share.count() / APPENDS_PER_LANE_SECOND)));
@@ -95,6 +97,9 @@ public final class Load implements AutoCloseable {
             CarrierTopic.create(carrier.get(), endpoints);
         }
         if (history.life() == 0) {
+            CompactedTopics.create(
+                    endpoints,
+                    plan.own(0, compactedTopics).mapToObj(plan::nameOf).toList());
             inEachLane(Lane::preload);
             if (!awaitAnswers()) {
                 throw new IllegalStateException(
