@@ -52,7 +52,8 @@ public final class ItemCodec {
         int first = in.int8();
         if (first != LONG_HEADER) {
             ItemKind kind = (first & GROUP) != 0 ? ItemKind.GROUP : ItemKind.TOPIC;
-            return new Stored(kind.readBody(hash, name, first & ~GROUP, in), stamp, FormatLevel.FIRST);
+            return new Stored(
+                    kind.readBody(hash, name, first & ~GROUP, ItemFlags.OF_FIRST_LEVEL, in), stamp, FormatLevel.FIRST);
         }
         int level = in.int8();
         if (level < FormatLevel.SECOND || level > FormatLevel.newest()) {
@@ -60,6 +61,6 @@ public final class ItemCodec {
         }
         ItemKind kind = ItemKind.withCode(in.int8());
         int flags = in.int8() << 8 | in.int8();
-        return new Stored(kind.readBody(hash, name, flags, in), stamp, level);
+        return new Stored(kind.readBody(hash, name, flags, ~0, in), stamp, level);
     }
 }

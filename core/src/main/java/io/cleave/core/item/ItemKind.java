@@ -67,10 +67,11 @@ public enum ItemKind {
     }
 
     /** A part that isn't understood can't be skipped, since its length is unknown. */
-    RingItem readBody(long hash, String name, int flags, ByteReader in) {
-        if ((flags & ~knownFlags) != 0) {
+    RingItem readBody(long hash, String name, int flags, int headersFlags, ByteReader in) {
+        int unknown = flags & ~(knownFlags & headersFlags);
+        if (unknown != 0) {
             throw new MalformedException(
-                    "the item '%s' of kind %s has the unknown flags 0x%04x".formatted(name, this, flags & ~knownFlags));
+                    "the item '%s' of kind %s has the unknown flags 0x%04x".formatted(name, this, unknown));
         }
         return reader.read(hash, name, flags, in);
     }
