@@ -103,7 +103,7 @@ public final class Owner implements Logs.Listener {
         sweeps = new SweepReporter(state, environment, keeper::report);
         names = new NameScanner(state, environment, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
-        replayCache = new ReplayCache(environment, this::rangesToReplay);
+        replayCache = new ReplayCache(environment, this::rangesToReplay, this::roomToInherit);
         follower = new LogFollower(state, environment, replayCache);
         destination = new HandoverDestination(
                 state, environment, checkpointer, replayCache, settings.chunkTopics(), totals.handOvers());
@@ -275,6 +275,13 @@ public final class Owner implements Logs.Listener {
 
     private void carry(Topic carrier, Append append, Consumer<Appended> answer) {
         carriers.carry(carrier, append, answer);
+    }
+
+    /** What this node has held before, it can hold again. */
+    private long roomToInherit(Incarnation writer) {
+        return writer.node() == state.self.node()
+                ? Long.MAX_VALUE
+                : settings.memory().producerLimitBytes() - state.topicHeapBytes();
     }
 
     private List<HashRange> rangesToReplay() {

@@ -1,5 +1,6 @@
 package io.cleave.core.node.handover;
 
+import io.cleave.core.Units;
 import io.cleave.core.item.ItemMap;
 import io.cleave.core.node.handover.LineageCheck.Verdict;
 import io.cleave.core.node.recovery.Checkpointer;
@@ -40,15 +41,11 @@ final class Intake {
     /** A copy can be made again, so an unreadable one isn't waited for long. */
     private static final long RESUME_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
 
-    private static final int REWRITE_BYTES_PER_CHUNK_TOPIC = 512;
-
-    /** Writers are waiting, so an inheritance is streamed into the log, not written one round trip at a time. */
-    private static final int REWRITE_STEPS_IN_FLIGHT = 32;
-
     private final OwnerState state;
     private final NodeEnvironment environment;
     private final Checkpointer checkpointer;
     private final ReplayCache replayCache;
+    private final RewriteWindow window;
     private final int chunkTopics;
     private final long partition;
     private final HashRange range;
@@ -59,10 +56,10 @@ final class Intake {
     /** What is left to write of a stage that came from a closed log. */
     private @Nullable HashRange unwritten;
 
-    private int stepsInFlight;
     private long stepsWritten;
     private List<Tenure> closedLineage = List.of();
     private boolean inherited;
+    private long lackingBytes;
     private long sourceEpoch;
     private @Nullable CopyCursor resumeFrom;
 
@@ -71,6 +68,7 @@ final class Intake {
             NodeEnvironment environment,
             Checkpointer checkpointer,
             ReplayCache replayCache,
+            RewriteWindow window,
             int chunkTopics,
             long partition,
             HashRange range) {
@@ -78,6 +76,7 @@ final class Intake {
         this.environment = environment;
         this.checkpointer = checkpointer;
         this.replayCache = replayCache;
+        this.window = window;
         this.chunkTopics = chunkTopics;
         this.partition = partition;
         this.range = range;
@@ -158,15 +157,23 @@ final class Intake {
             steps += replayCache.bytesReplayed(tenure.holder());
         }
         if (!closedLineage.isEmpty() && (failedReads > 0 || steps > 0)) {
-            return Optional.of(new Control.CopyProgress(partition, 0, steps, false, failedReads));
+            return Optional.of(new Control.CopyProgress(partition, 0, steps, false, failedReads, lackingBytes));
         }
         return copy == null ? Optional.empty() : Optional.of(copy.progress());
     }
 
-    /** Returns false while more of that log is being read. */
+    /** Returns false while more of that log is being read, or there is no memory for the range. */
     private boolean inherit(Tenure tenure) {
         Replay replay = Objects.requireNonNull(replayCache.replayOf(tenure.holder(), range));
-        if (replayCache.rewind(replay, tenure, range, state.table().tableEpoch())) {
+        long lacking = replayCache.lackingBytes(replay, range);
+        if (lacking > 0 && lackingBytes == 0) {
+            environment
+                    .events()
+                    .accept("has no memory for partition " + partition + ", which takes about " + Units.bytes(lacking));
+        }
+        lackingBytes = lacking;
+        if (lacking == 0
+                && replayCache.rewind(replay, tenure, range, state.table().tableEpoch())) {
             restage(replay.takeTopics(range), replay);
             sourceEpoch = tenure.epoch();
             inherited = true;
@@ -214,20 +221,20 @@ final class Intake {
     /** Writes more of a stage that came from a closed log, and returns whether all of it is written. */
     private boolean rewrite() {
         if (unwritten != null && mayRewrite()) {
-            long bytes = (long) chunkTopics * REWRITE_BYTES_PER_CHUNK_TOPIC;
+
             long before = state.log.bytesAdded();
-            long through = stage().writeSome(unwritten.first(), bytes);
+            long through = stage().writeSome(unwritten.first(), window.stepBytes);
             checkpointer.inherited(state.log.bytesAdded() - before);
             unwritten = through == range.last() ? null : new HashRange(through + 1, range.last());
-            stepsInFlight++;
+
             stepsWritten++;
-            state.log.afterDurable(() -> stepsInFlight--);
+            window.added(state.log.bytesAdded() - before);
         }
         return unwritten == null;
     }
 
     private boolean mayRewrite() {
-        return unwritten != null && stepsInFlight < REWRITE_STEPS_IN_FLIGHT;
+        return unwritten != null && window.isOpen();
     }
 
     private long nextRewriteNanos() {
