@@ -86,7 +86,11 @@ public final class RequestHandler {
 
             @Override
             void waitFor(OwnLog log) {
-                log.appendsWait(appends.size());
+                long records = 0;
+                for (Append append : appends) {
+                    records += append.records();
+                }
+                log.appendsWait((int) Math.min(Integer.MAX_VALUE, records));
             }
 
             @Override
@@ -116,6 +120,11 @@ public final class RequestHandler {
                 return topic == null || topic.partitioning().deleting()
                         ? MISSING
                         : new TopicStateResult(Outcome.OK, topic.view());
+            }
+
+            @Override
+            boolean restsOnPendingAppends(OwnerState owner) {
+                return partitions.stream().anyMatch(each -> !owner.log.isDurable(owner.topics.stampOf(each.hash())));
             }
 
             @Override
