@@ -66,7 +66,7 @@ seldom quiet for 5 ms. The gain comes from following the entries' size.
 These figures are from when the log wrote once more in a linger for every 3 KB in its entries. That has since become
 8 KB, so that the two halves of a split partition write less often, and the comparison wasn't repeated.
 
-The shortest gap has since gone [from 1 ms to 2](half-a-million-a-second.md).
+The shortest gap has since gone [from 1 ms to 2](half-a-million-a-second.md). Now [completions clock a busy log](append-path.md).
 
 At 150,000 appends a second the linger still decides the CPU. In two alternated pairs, 5 ms gave 17,300 and 20,000 appends a
 core-second, and 15 ms gave 25,000 and 27,000, for 2.4 ms more at the median. The default stays, since waits matter most.

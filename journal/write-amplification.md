@@ -9,6 +9,8 @@ sync needn't also save the file's length. The goal was under 1.8, with no worse 
 **The goal is met only on disks that lengthen a file nearly as quickly as they overwrite it.** On others we keep the zeros until
 files expire and are reused, because syncs would take twice as long without them. [The last section](#on-slower-disks) has the final figures.
 
+Writes of up to 56 KiB [have since been given zeros on every disk](append-path.md), because a busy log now waits for each sync.
+
 ## What a sync costs
 
 One thread of a C program wrote 28 KiB directly and synced, 600 times a second. The rivals took turns of 64 writes on a
