@@ -96,6 +96,28 @@ class ReportTest {
     }
 
     @Test
+    void judgesEvennessByWhoOwnedTheTrafficInEachSecond() {
+        for (int second = 0; second < 100; second++) {
+            run.append(second, second < 21 ? 1 : 2, 1000L * second + 900, 1000L * second + 902);
+        }
+        run.readBack(LongStream.range(0, 100).toArray());
+        traffic(1, true, 1, second -> 2);
+        run.evict(40_500, Script.THREE);
+        Report report = report("");
+        assertClose(report, Figure.IMBALANCE, 1);
+        assertClose(report, Figure.EVEN_S, 20);
+        assertClose(report, Figure.MB_IN_PER_S, 200e-6);
+    }
+
+    @Test
+    void aDeletedTopicThatHasItsRecordBreaksAPromise() {
+        run.add(new Entry.Deleted("gone", 0)).add(new Entry.Deleted("back", 1));
+        Report report = report("");
+        assertThat(report.figure(Figure.TOPICS_DELETED)).isEqualTo(2);
+        assertThat(report.failures()).singleElement().asString().contains("REVIVED", "back");
+    }
+
+    @Test
     void countsRecoveryUntilFiveCalmSecondsInARow() {
         run.events.add(new Happening("kill", "node-3", true, at(60_500), at(61_000)));
         traffic(1, true, 1, second -> second == 60 || second == 65 ? 500 : 2);
