@@ -78,10 +78,12 @@ public sealed interface Control extends Message {
      *     changes whenever it has replayed or rewritten more of a closed log
      * @param caughtUp whether so little is left that cutover may be committed
      * @param failedReads for an heir, how often it has failed to read the logs that it still needs
+     * @param lackingBytes about what the partition takes, if its heir has found that it has no memory for it
      */
-    record CopyProgress(long partition, long copied, long steps, boolean caughtUp, long failedReads) {
+    record CopyProgress(
+            long partition, long copied, long steps, boolean caughtUp, long failedReads, long lackingBytes) {
         public CopyProgress(long partition, long copied, long steps, boolean caughtUp) {
-            this(partition, copied, steps, caughtUp, 0);
+            this(partition, copied, steps, caughtUp, 0, 0);
         }
     }
 
@@ -122,6 +124,19 @@ public sealed interface Control extends Message {
 
     /** Sent with each heartbeat by a node that joined before the table could hold its zone, once it can. */
     record InZone(Incarnation from, String zone) implements Control {}
+
+    /**
+     * Asks a node to move old copies from its disk to another's. It is repeated for as long as that is wanted, and needs no
+     * fence, since the chains decide each move.
+     *
+     * @param lackingBytes how much the taker is to get from everybody, which sets the pace
+     */
+    record Shed(int taker, long lackingBytes) implements Control {
+        public static final long REPEATED_EVERY_MS = 1000;
+    }
+
+    /** The answer to {@link Shed} of a node that has no file left whose ledgers could all go there. */
+    record NothingToShed(int giver, int taker) implements Control {}
 
     /** Tells a leaving node not to wait, because too few would stay to take its partitions. */
     record NoDestinations(Incarnation leaver) implements Control {}
