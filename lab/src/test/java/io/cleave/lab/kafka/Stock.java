@@ -8,6 +8,7 @@ import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Phase;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.SplitOrder;
 import io.cleave.server.admin.api.SplitView;
 import io.cleave.server.config.Setting;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -101,11 +103,12 @@ public record Stock(LocalCluster cluster) implements AutoCloseable {
 
     /** Starts to split the topic's partition in two, and returns once only the cutover is left. */
     public long splitUpToCutover(String topic) {
-        String partition =
-                Long.toString(cluster.admin().locate(topic).partition().id());
-        long split = cluster.admin()
-                .startSplit(new SplitOrder(partition, 2, "topics", null, null, null, null, 0, true, null, false))
-                .id();
+
+        long split = start(
+                topic,
+                partition -> cluster.admin()
+                        .startSplit(
+                                new SplitOrder(partition, 2, "topics", null, null, null, null, 0, true, null, false)));
         awaitSplit(split, view -> view.progress() >= 1);
         return split;
     }
@@ -116,17 +119,32 @@ public record Stock(LocalCluster cluster) implements AutoCloseable {
     }
 
     public void move(String topic) {
-        String partition =
-                Long.toString(cluster.admin().locate(topic).partition().id());
-        long move = cluster.admin().startMove(SplitOrder.whole(partition, null)).id();
+
+        long move = start(topic, partition -> cluster.admin().startMove(SplitOrder.whole(partition, null)));
         awaitSplit(move, view -> view.phase() == Phase.DONE);
     }
 
     public void moveTo(String topic, int node) {
-        String partition =
-                Long.toString(cluster.admin().locate(topic).partition().id());
-        var order = new SplitOrder(partition, null, null, null, null, null, List.of(node), 0, false, null, false);
-        awaitSplit(cluster.admin().startMove(order).id(), view -> view.phase() == Phase.DONE);
+
+        long move = start(
+                topic,
+                partition -> cluster.admin()
+                        .startMove(new SplitOrder(
+                                partition, null, null, null, null, null, List.of(node), 0, false, null, false)));
+        awaitSplit(move, view -> view.phase() == Phase.DONE);
+    }
+
+    /** Gives the order again if the rebalancer has just given the topic's partition another id. */
+    private long start(String topic, Function<String, SplitView> order) {
+        long partition = cluster.admin().locate(topic).partition().id();
+        try {
+            return order.apply(Long.toString(partition)).id();
+        } catch (AdminException refused) {
+            if (!String.valueOf(refused.getMessage()).contains("is gone: rebalance")) {
+                throw refused;
+            }
+            return start(topic, order);
+        }
     }
 
     @Override

@@ -83,15 +83,21 @@ final class RecordedCluster {
     }
 
     static void split(AdminClient admin, String topic) {
-        String partition = Long.toString(admin.locate(topic).partition().id());
-        SplitOrder order = new SplitOrder(partition, 3, "topics", null, null, null, null, 0, false, null, false);
-        // A partition that is being moved can't be split yet.
+        // A partition that is being moved can't be split yet, and has another id afterwards.
         long id = Awaitility.await()
                 .atMost(FolderCluster.TIMEOUT)
                 .ignoreExceptions()
-                .until(() -> admin.startSplit(order).id(), started -> true);
+                .until(
+                        () -> admin.startSplit(threeWays(
+                                        admin.locate(topic).partition().id()))
+                                .id(),
+                        started -> true);
         Awaitility.await()
                 .atMost(FolderCluster.TIMEOUT)
                 .until(() -> admin.split(id).phase() == Phase.DONE);
+    }
+
+    private static SplitOrder threeWays(long partition) {
+        return new SplitOrder(Long.toString(partition), 3, "topics", null, null, null, null, 0, false, null, false);
     }
 }

@@ -25,6 +25,9 @@ final class OverloadedNodes {
     /** Load that becomes uneven after it has been even for so long is no longer the upheaval's doing. */
     private static final long CALM_MS = 5000;
 
+    /** Longer than the burst in which clients catch up after an outage. */
+    private static final long LASTING_IN_UPHEAVAL_MS = 10_000;
+
     private static final long LASTING_MS = 300_000;
 
     private final TermClock time;
@@ -70,7 +73,7 @@ final class OverloadedNodes {
             if (overloaded) {
                 overloadedSince.put(node, earlier.getOrDefault(node, time.now()));
             }
-            if ((overloaded && (inUpheaval || overloadedForMs(node) >= LASTING_MS))
+            if ((overloaded && overloadedForMs(node) >= (inUpheaval ? LASTING_IN_UPHEAVAL_MS : LASTING_MS))
                     || (begun.contains(node) && evenness.isAboveItsShare(member, Evenness.LEAST_EXCESS))) {
                 due.add(node);
             }
