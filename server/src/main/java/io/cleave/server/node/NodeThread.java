@@ -7,6 +7,7 @@ import io.cleave.core.group.GroupRequest;
 import io.cleave.core.load.Delivery;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
+import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
@@ -93,7 +94,7 @@ final class NodeThread implements Broker, GroupBroker, Relaying, AutoCloseable {
     }
 
     /** In turn with clients' requests. */
-    void postRelayed(Relayed message, Consumer<Node> task) {
+    void postRelayed(Message message, Consumer<Node> task) {
         postForClient(task, message instanceof Relayed.Requests && gathering ? RelaySender.LINGER_NANOS : 0);
     }
 

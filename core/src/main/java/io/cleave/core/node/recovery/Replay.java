@@ -15,6 +15,7 @@ import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.AppendRecord;
+import io.cleave.core.topic.CarrierMarks;
 import io.cleave.core.topic.Topic;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -127,6 +128,12 @@ public final class Replay {
                 Topic topic = topics.get(record.int64());
                 if (topic != null) {
                     topic.applyIndexNode(position);
+                }
+            }
+            case MARK -> {
+                Topic topic = topics.get(record.int64());
+                if (topic != null) {
+                    CarrierMarks.set(topic, record.int64(), record.varint());
                 }
             }
             case TOPICS -> topics.putAll(record, wanted);
