@@ -16,6 +16,8 @@
   <modules>
     <module>kafka</module>
     <module>spring</module>
+    <module>streams</module>
+    <module>connect</module>
   </modules>
 
   <build>
