@@ -5,6 +5,7 @@ import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.node.handover.HandoverDestination;
 import io.cleave.core.node.handover.HandoverSource;
+import io.cleave.core.node.keep.Keeper;
 import io.cleave.core.node.recovery.Checkpointer;
 import io.cleave.core.node.recovery.LogFollower;
 import io.cleave.core.node.recovery.ReplayCache;
@@ -26,7 +27,6 @@ import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
-import io.cleave.core.protocol.Sweep;
 import io.cleave.core.quota.TopicQuotas;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
@@ -55,6 +55,7 @@ public final class Owner implements Logs.Listener {
     private final NodeEnvironment environment;
     private final NodeSettings settings;
     private final Checkpointer checkpointer;
+    private final Keeper keeper;
     private final AppendLatencies latencies;
     private final HandoverSource source;
     private final ReplayCache replayCache;
@@ -84,8 +85,9 @@ public final class Owner implements Logs.Listener {
         TopicOrdering ordering = new TopicOrdering(state, store, uptime, environment.clock());
         topics = new TopicOrderHandler(state, environment, handler, store, ordering);
         groups = new GroupRequestHandler(state, environment, settings.memory(), waiting, checkpointer::cutEntry);
-        sweeps = new SweepReporter(state, environment, this::sweep);
         trimmer = new TopicTrimmer(state, handler, store, ordering, environment.clock());
+        keeper = new Keeper(state, environment, settings, store, trimmer);
+        sweeps = new SweepReporter(state, environment, keeper::report);
         names = new NameScanner(state, environment, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
         replayCache = new ReplayCache(environment, this::rangesToReplay);
@@ -105,6 +107,7 @@ public final class Owner implements Logs.Listener {
         paceCheckpoints();
         destination.tableChanged();
         source.tableChanged();
+        keeper.tableChanged();
         quotas.tableChanged(table);
         handler.reconsiderHeld();
     }
@@ -147,7 +150,7 @@ public final class Owner implements Logs.Listener {
             surveyors.remove();
         }
         names.step();
-        trimmer.step();
+        wakeAt = Math.min(wakeAt, keeper.step(now, handler::isStalled));
         wakeAt = Math.min(wakeAt, Math.min(groups.step(), topics.step()));
         wakeAt = Math.min(wakeAt, follower.step(now));
         wakeAt = Math.min(wakeAt, Math.min(quotas.step(), uptime.step(now)));
@@ -260,15 +263,6 @@ public final class Owner implements Logs.Listener {
                 state.log.isOutOfSpace()
                         ? retention.longestGrain()
                         : Collections.min(List.of(settings.checkpointAge(), retention.grain())));
-    }
-
-    /** No topic outlives the logs, so every settled partition is swept. */
-    private Sweep sweep() {
-        List<HashRange> settled = state.partitions().stream()
-                .filter(local -> local.isServing() && local.partition().isSettled())
-                .map(local -> local.partition().range())
-                .toList();
-        return new Sweep(state.table().rounds().number(), settled, false, "", false, 0, 0);
     }
 
     private int milestones() {
