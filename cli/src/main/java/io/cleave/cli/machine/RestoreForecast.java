@@ -12,22 +12,27 @@ final class RestoreForecast {
     private RestoreForecast() {}
 
     static String of(Snapshot backedUp, Instant taken, Instant now) {
-        String text = "This backup is %s old. What was acknowledged after %s may be lost."
-                .formatted(Units.duration(Duration.between(taken, now).abs()), taken);
-        if (backedUp.rounds().gated()) {
-            return text
-                    + (" Compacted and long-lived topics may lose records OF ANY AGE if the cluster went on for more than %s"
-                                    + " after that, or had a disk that was full or over the size limit, since they may have been rewritten and their old copies deleted.")
-                            .formatted(Units.duration(
-                                    new Table(backedUp).logRetention().grain()))
-                    + (new Table(backedUp).logRetention().ageMs()
-                                    < backedUp.retention().ageMs()
-                            ? " Logs were reclaimed before the retention, so that holds for topics with the default settings too."
-                            : "");
+        return "This backup is %s old. What was acknowledged after %s may be lost.%s"
+                .formatted(
+                        Units.duration(Duration.between(taken, now).abs()), taken, ofOlderRecords(new Table(backedUp)));
+    }
+
+    private static String ofOlderRecords(Table table) {
+        if (table.formatLevel() < FormatLevel.THIRD) {
+            return "";
         }
-        return backedUp.formatLevel() < FormatLevel.THIRD
-                ? text
-                : text
-                        + " A topic that was made compacted or long-lived since may lose that setting, and with it its older records.";
+        if (!table.rounds().gated()) {
+            return " So may older records, if a topic has been made compacted or long-lived since, or --reclaim-after has been set.";
+        }
+        String ofKept =
+                (" Compacted and long-lived topics may lose records OF ANY AGE, because those are rewritten and their old"
+                                + " copies deleted, if the cluster went on for more than %s, or had a disk that was full or over the size limit.")
+                        .formatted(Units.duration(table.logRetention().grain()));
+        if (table.retention().allowsEarlyReclaim()) {
+            return ofKept + " So may other topics, if a later backup has been taken or a disk was full.";
+        }
+        return table.logRetention().ageMs() < table.retention().ageMs()
+                ? ofKept + " So may all other topics, because of --reclaim-after."
+                : ofKept;
     }
 }

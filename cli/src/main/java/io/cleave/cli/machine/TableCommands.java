@@ -78,6 +78,7 @@ public final class TableCommands {
         try (StoreSession store = connect(config)) {
             Backup backup = BackupFile.save(
                     file, LogEngine.chainsInBackups(), () -> take(store, Config.read(config), evenIfBarred));
+            backup.markSaved(store);
             return done("Saved table version %d of cluster %s. %s"
                     .formatted(
                             backup.table().version(),

@@ -166,7 +166,7 @@ public final class Coordinator {
         rebalancer = new Rebalancer(settings, time, failureDetector, loads);
         shutdowns = new GracefulShutdowns(failureDetector, network);
         policyRunner = new PolicyRunner(clock, time, failureDetector, loads, requests, rebalancer);
-        rounds = new RoundRunner(time, failureDetector, loads);
+        rounds = new RoundRunner(time, failureDetector, loads, logs, thread);
         heat = new HeatHistory(clock, time, loads);
         latencies = new LatencyHistory(clock);
         notifier = new CommitNotifier(hotNodes::shortestTimeoutMs, network, table);

@@ -35,4 +35,9 @@ public interface LogEnds {
             Table table, List<NodeInfo> applicants, Set<Integer> awaited) {
         return CompletableFuture.completedFuture(Map.of());
     }
+
+    /** Of the table and the logs' chains. It may be out of date. */
+    default CompletableFuture<BackupMark> newestBackup() {
+        return CompletableFuture.completedFuture(BackupMark.NONE);
+    }
 }

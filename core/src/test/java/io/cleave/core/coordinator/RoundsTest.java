@@ -4,11 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Sweep;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.table.Change;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Partition;
@@ -79,6 +81,27 @@ class RoundsTest {
         assertThat(rounds().cut().of(logOf(0))).as("what may have gone already").isEqualTo(OLD_ENTRIES);
 
         sweep(0, 1, 2);
+        stage.runUntil(() -> droppable() == OLD_ENTRIES);
+    }
+
+    @Test
+    void earlyReclaimingWaitsForABackupFromAfterTheSweepUnlessThereHasBeenNoneForARetention() {
+        stage.commit(new Change.ReclaimEarly(AGE_MS / 2), stage.table.ringVersion());
+        stage.replaceCoordinator();
+        beginRound();
+        stage.backup = new BackupMark(stage.table.version(), stage.wallMillis());
+        sweep(0, 1, 2);
+        stage.run(2 * GRAIN_MS);
+        assertThat(droppable()).isZero();
+
+        stage.backup = new BackupMark(stage.table.version(), stage.wallMillis());
+        stage.run(GRAIN_MS);
+        assertThat(droppable()).isEqualTo(OLD_ENTRIES);
+
+        stage.ask(new OperatorRequest.SetRetention(AGE_MS + 1, null, false, "ada"));
+        sweep(0, 1, 2);
+        stage.run(AGE_MS - 2 * GRAIN_MS);
+        assertThat(droppable()).isZero();
         stage.runUntil(() -> droppable() == OLD_ENTRIES);
     }
 

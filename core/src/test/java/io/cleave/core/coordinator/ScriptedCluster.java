@@ -13,6 +13,7 @@ import io.cleave.core.coordinator.state.Overview;
 import io.cleave.core.load.Heaviest;
 import io.cleave.core.load.Load;
 import io.cleave.core.load.NamedLoad;
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.LogEnds;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Control.Adoption;
@@ -124,6 +125,7 @@ final class ScriptedCluster implements Clock {
     final Map<Integer, String> diskObjections = new HashMap<>();
     Table table = Table.UNSEEDED;
     boolean bookiesAnswer = true;
+    BackupMark backup = BackupMark.NONE;
     Set<Integer> nodesAwaited = Set.of();
     /** What bookies say of how much of a log is durable. 0 is no answer. */
     LongSupplier durableEntries = () -> 0;
@@ -443,6 +445,11 @@ final class ScriptedCluster implements Clock {
             return bookiesAnswer
                     ? CompletableFuture.completedFuture(Map.copyOf(diskObjections))
                     : new CompletableFuture<>();
+        }
+
+        @Override
+        public CompletableFuture<BackupMark> newestBackup() {
+            return CompletableFuture.completedFuture(backup);
         }
 
         @Override

@@ -68,12 +68,6 @@ final class FakeExpiry {
         return releases;
     }
 
-    long entriesKept() {
-        return writtenAt.keySet().stream()
-                .mapToLong(logId -> durable.applyAsLong(logId) - firstKept(logId))
-                .sum();
-    }
-
     void appended(long logId) {
         writtenAt.computeIfAbsent(logId, id -> new ArrayList<>()).add(world.now());
     }

@@ -237,14 +237,17 @@ final class FakeLogs implements LogLayer {
         };
     }
 
-    /** As {@link #instant}, but without what has expired. */
+    /** As {@link #instant}, but without what has expired by now. */
     LogReader unexpired() {
-        return readerFrom(expiry::firstKept);
+        return readerWithout(LogCut.NONE);
     }
 
     /** The same, and without all that has been released by now. */
     LogReader unreleased() {
-        LogCut released = committed.get().rounds().released();
+        return readerWithout(committed.get().rounds().released());
+    }
+
+    private LogReader readerWithout(LogCut released) {
         Map<Long, Long> starts = new HashMap<>();
         logs.keySet().forEach(logId -> starts.put(logId, Math.max(expiry.firstKept(logId), released.of(logId))));
         return readerFrom(logId -> starts.getOrDefault(logId, 0L));

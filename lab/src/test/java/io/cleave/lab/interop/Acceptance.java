@@ -8,15 +8,23 @@ import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.ServerProcess;
 import io.cleave.server.admin.api.SplitOrder;
 import io.cleave.server.config.Setting;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
-/** What interop/accept runs. Its arguments are a folder, the applications, the retention in seconds and the log engine. */
-final class Acceptance {
+/** What interop/accept runs. The build leaves it out. */
+@Timeout(value = 1, unit = TimeUnit.HOURS)
+class Acceptance {
     private static final int PERIODS = 10;
     private static final int STEPS_PER_PERIOD = 10;
     private static final int PERIOD_OF_FULL_RESTART = 6;
@@ -24,38 +32,20 @@ final class Acceptance {
     private final Deque<AutoCloseable> opened = new ArrayDeque<>();
     private final Map<String, Application> applications = new LinkedHashMap<>();
     private final long beganAtNanos = System.nanoTime();
-    private final Path folder;
-    private final Duration retention;
-    private final ClusterSpec spec;
-    private final LocalCluster cluster;
-    private final Site site;
+    private final Path folder = Path.of(System.getProperty("accept.folder"));
+    private final Duration retention = Duration.ofSeconds(Long.getLong("accept.seconds"));
+    private final ClusterSpec spec =
+            ClusterSpec.ofAllRoles().withPartitions(3).with(Setting.RETENTION, retention.toSeconds() + "s");
+    private final LocalCluster cluster = keep(LocalCluster.start(
+            folder.resolve("cluster"), spec.with(Setting.LOG_ENGINE, System.getProperty("accept.engine"))));
+    private final Site site = keep(new Site(cluster.bootstrapServers()));
     private int steps;
 
-    private Acceptance(Path folder, Duration retention, String engine) {
-        this.folder = folder;
-        this.retention = retention;
-        spec = ClusterSpec.ofAllRoles().withPartitions(3).with(Setting.RETENTION, retention.toSeconds() + "s");
-        cluster = keep(LocalCluster.start(folder.resolve("cluster"), spec.with(Setting.LOG_ENGINE, engine)));
-        site = keep(new Site(cluster.bootstrapServers()));
-    }
-
-    public static void main(String[] args) throws Exception {
-        Acceptance run = new Acceptance(Path.of(args[0]), Duration.ofSeconds(Long.parseLong(args[2])), args[3]);
-        int exitCode = 1;
-        try {
-            for (String name : Splitter.on(',').split(args[1])) {
-                run.applications.put(name, run.keep(run.start(name)));
-                run.say(name + " has started");
-            }
-            run.play();
-            exitCode = 0;
-        } catch (Exception | AssertionError failure) {
-            failure.printStackTrace(System.out);
-        }
-        for (AutoCloseable each : run.opened) {
+    @AfterEach
+    void closeAll() throws Exception {
+        for (AutoCloseable each : opened) {
             each.close();
         }
-        System.exit(exitCode);
     }
 
     private Application start(String name) throws Exception {
@@ -82,7 +72,12 @@ final class Acceptance {
         return source;
     }
 
-    private void play() throws Exception {
+    @Test
+    void applicationsRestoreTheirStateAfterTenRetentions() throws Exception {
+        for (String name : Splitter.on(',').split(System.getProperty("accept.applications"))) {
+            applications.put(name, keep(start(name)));
+            say(name + " has started");
+        }
         for (int period = 1; period <= PERIODS; period++) {
             for (int step = 0; step < STEPS_PER_PERIOD; step++) {
                 feed();
@@ -108,7 +103,7 @@ final class Acceptance {
         say("passed");
     }
 
-    private void disturb(int period) {
+    private void disturb(int period) throws IOException {
         Service.await("a split begins").untilAsserted(() -> cluster.admin().startSplit(SplitOrder.of("busiest", 2, 0)));
         String more = "";
         if (period == PERIOD_OF_FULL_RESTART) {
@@ -142,9 +137,12 @@ final class Acceptance {
         return resource;
     }
 
-    private void say(String text) {
-        System.out.printf(
-                "%4d s  %s%n",
-                Duration.ofNanos(System.nanoTime() - beganAtNanos).toSeconds(), text);
+    private void say(String text) throws IOException {
+        long seconds = Duration.ofNanos(System.nanoTime() - beganAtNanos).toSeconds();
+        Files.writeString(
+                folder.resolve("progress.txt"),
+                "%4d s  %s%n".formatted(seconds, text),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.APPEND);
     }
 }

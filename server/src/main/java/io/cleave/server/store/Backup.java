@@ -1,7 +1,9 @@
 package io.cleave.server.store;
 
 import io.cleave.core.format.Format;
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.ring.Address;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Snapshot;
 import io.cleave.core.table.Table;
 import java.util.ArrayList;
@@ -21,6 +23,7 @@ import org.apache.zookeeper.ZooKeeper;
  */
 public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode> others) {
     public static final Format<Backup> FORMAT = StoreFormats.BACKUP;
+    public static final Format<BackupMark> MARK_FORMAT = StoreFormats.BACKUP_MARK;
 
     private static final int ATTEMPTS = 20;
 
@@ -59,6 +62,20 @@ public record Backup(long takenAtMs, boolean running, Snapshot table, List<Znode
             }
         }
         throw new StoreException("the table keeps changing; try again when no split or failover is under way");
+    }
+
+    /** Tells the cluster that this has been saved, so that it reclaims nothing early that a restore would need. */
+    public void markSaved(StoreSession session) {
+        Layout layout = new Layout(session.root());
+        if (table.formatLevel() >= FormatLevel.THIRD) {
+            byte[] mark = MARK_FORMAT.encode(new BackupMark(table.version(), takenAtMs));
+            Fence ours = Fence.whileExists(session, layout.marker(table.clusterId()));
+            if (ours.attempt(List.of(session.creation(layout.newestBackup(), mark)))
+                            .outcome()
+                    != Fence.Outcome.WRITTEN) {
+                ours.write(List.of(Op.setData(layout.newestBackup(), mark, -1)));
+            }
+        }
     }
 
     /** The table may be about to move, and this store may be out of reach when it should be retired. */

@@ -105,6 +105,11 @@ public record Layout(String root) {
         return root + "/bookkeeper-instance";
     }
 
+    /** Holds a {@link io.cleave.core.log.BackupMark}, from format level 3 on. */
+    public String newestBackup() {
+        return root + "/newest-backup";
+    }
+
     /** Whether it is one of the cluster's nodes just below the root that have children. */
     boolean isFolder(String path) {
         return Set.of(table(), witnesses(), terms(), logs(), carriedSettings()).contains(path);
@@ -112,7 +117,8 @@ public record Layout(String root) {
 
     /** Whether it is named like one of those that have none. */
     boolean isLeaf(String path) {
-        return Set.of(fence(), lease(), restoring(), clock(), bookKeeper()).contains(path)
+        return Set.of(fence(), lease(), restoring(), clock(), bookKeeper(), newestBackup())
+                        .contains(path)
                 || isClaim(path)
                 || path.startsWith(marker(""));
     }

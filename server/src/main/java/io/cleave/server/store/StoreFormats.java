@@ -7,6 +7,7 @@ import io.cleave.core.format.Format;
 import io.cleave.core.format.RingMapper;
 import io.cleave.core.format.TableMapper;
 import io.cleave.core.format.UnknownCaseException;
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.proto.StoreProto;
 
 /** The store's own bookkeeping, and backups, to and from {@code store.proto}. */
@@ -22,6 +23,15 @@ public final class StoreFormats {
             StoreFormats::fromProto);
     static final Format<Backup> BACKUP =
             Format.of("the backup", StoreProto.Backup.parser(), StoreFormats::toProto, StoreFormats::fromProto);
+
+    static final Format<BackupMark> BACKUP_MARK = Format.of(
+            "the note of the newest backup",
+            StoreProto.BackupMark.parser(),
+            mark -> StoreProto.BackupMark.newBuilder()
+                    .setTableVersion(mark.tableVersion())
+                    .setTakenAtMs(mark.takenAtMs())
+                    .build(),
+            proto -> new BackupMark(proto.getTableVersion(), proto.getTakenAtMs()));
 
     private StoreFormats() {}
 

@@ -92,7 +92,7 @@ final class RoundPlanner {
         return retention.isExceededBy(2 * perDisk);
     }
 
-    private boolean anyDiskIsFilling() {
+    boolean anyDiskIsFilling() {
         return reports.disks().stream().anyMatch(disk -> disk.level() != DiskUsage.Level.OK);
     }
 

@@ -6,6 +6,7 @@ import io.cleave.core.coordinator.state.CommitDraft;
 import io.cleave.core.coordinator.state.Overview;
 import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.TermClock;
+import io.cleave.core.log.LogEnds;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
@@ -17,6 +18,7 @@ import io.cleave.core.table.Table;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 
 /** Turns the gate on, begins rounds, and releases a round's cut once owners of the whole ring have swept for it. */
 public final class RoundRunner {
@@ -35,7 +37,9 @@ public final class RoundRunner {
     private final OwnerReports reports;
     private final RoundPlanner planner;
     private final EarlyReclaim early;
+    private final BackupWait backups;
     private boolean gateWanted;
+    private boolean awaitsBackup;
     private long lookedAt;
     private long begunAt;
     private long unsweptAt;
@@ -43,10 +47,11 @@ public final class RoundRunner {
     /** When it last wasn't waiting for any owner. */
     private long contentAt;
 
-    public RoundRunner(TermClock time, FailureDetector nodes, PartitionLoads loads) {
+    public RoundRunner(TermClock time, FailureDetector nodes, PartitionLoads loads, LogEnds logs, Executor thread) {
         this.time = time;
         reports = new OwnerReports(nodes);
         planner = new RoundPlanner(reports);
+        backups = new BackupWait(time, logs, thread);
         early = new EarlyReclaim(time, reports, loads, nodes);
     }
 
@@ -66,7 +71,10 @@ public final class RoundRunner {
             lookedAt = time.now();
             reports.forgetTheEvicted(table);
             advance(draft, table);
-            if (draft.isEmpty() && contentAt == time.now() && table.rounds().gated()) {
+            if (draft.isEmpty()
+                    && contentAt == time.now()
+                    && !awaitsBackup
+                    && table.rounds().gated()) {
                 early.adjust(draft, table);
             }
         }
@@ -87,11 +95,16 @@ public final class RoundRunner {
                                     + " of what it allows; raise it, add nodes, or delete some of those")
                             .formatted(Units.bytes(reports.keptBytes())));
         }
+        if (awaitsBackup && time.since(unsweptAt) >= WORRYING_HOLD_MS && planner.anyDiskIsFilling()) {
+            holdUps.add(
+                    "dead bytes aren't reclaimed, because the newest backup needs them; take another with 'cleave table backup'");
+        }
         return new Overview.Expiry(reports.keptBytes(), table.rounds().isOpen() ? waitedMs : 0, holdUps);
     }
 
     private void advance(CommitDraft draft, Table table) {
         Rounds rounds = table.rounds();
+        awaitsBackup = false;
         if (rounds.isOpen() && !swept.of(table).covers(HashRange.ALL)) {
             unsweptAt = time.now();
             planner.shorter(table).ifPresent(round -> begin(round, "a shorter round of expiry begins", draft));
@@ -101,7 +114,10 @@ public final class RoundRunner {
         long grainMs = table.logRetention().grain().toMillis();
         if (rounds.isOpen()) {
             // Until the wait is over, a backup from before the rewriting can still be restored with its records.
-            if (time.since(unsweptAt) >= grainMs || reports.keptBytes() == 0 || planner.isSpaceShort(table)) {
+            boolean waited = time.since(unsweptAt) >= grainMs || reports.keptBytes() == 0;
+            boolean pressing = planner.isSpaceShort(table);
+            awaitsBackup = !pressing && !backups.isOver(draft, table);
+            if (pressing || (waited && !awaitsBackup)) {
                 draft.add(new Change.ReleaseRound(rounds.number()));
                 draft.because("round " + rounds.number() + " of expiry is released");
             }

@@ -1,6 +1,7 @@
 package io.cleave.server.log.builtin;
 
 import com.google.common.collect.Sets;
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.KnownStarts;
@@ -159,6 +160,11 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
             starts.inherit(logId);
             return end;
         });
+    }
+
+    @Override
+    public CompletableFuture<BackupMark> newestBackup() {
+        return chains.newestBackup();
     }
 
     @Override

@@ -1,9 +1,11 @@
 package io.cleave.server.log.chain;
 
 import io.cleave.core.format.Formats;
+import io.cleave.core.log.BackupMark;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Incarnation;
 import io.cleave.server.log.time.Scheduler;
+import io.cleave.server.store.Backup;
 import io.cleave.server.store.Layout;
 import io.cleave.server.store.StoreSession;
 import java.nio.charset.StandardCharsets;
@@ -202,6 +204,12 @@ public final class ChainStore {
                 .thenCompose(chain -> chain.lastLedgerId() >= ledgerId
                         ? CompletableFuture.completedFuture(true)
                         : fetchRemovals().thenApply(known -> known.logs().hasLedger(ledgerId)));
+    }
+
+    /** Possibly out of date. */
+    public CompletableFuture<BackupMark> newestBackup() {
+        return get(layout.newestBackup(), (bytes, unused) -> Backup.MARK_FORMAT.decode(bytes))
+                .thenApply(found -> found.orElse(BackupMark.NONE));
     }
 
     /** The instance id of the BookKeeper cluster that has the ledgers, if one has been recorded. Possibly out of date. */

@@ -1,0 +1,112 @@
+package io.cleave.core.sim;
+
+import static io.cleave.core.sim.World.MS;
+
+import io.cleave.core.log.LogReader;
+import io.cleave.core.node.state.Broker;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.StoredBatch;
+import io.cleave.core.topic.TopicView;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes to a topic without settings, and demands that each record can be read until it has reached the cluster's retention. */
+final class OrdinaryTopic {
+    private static final long PRODUCER = 78;
+
+    private final Cluster cluster;
+    private final World world;
+    private final Client client;
+    private final PartitionRef ref;
+    private final KeptRecords rows;
+
+    /** By offset, when each record was first sent. */
+    private final List<Long> sentAt = new ArrayList<>();
+
+    private final List<Append> sent = new ArrayList<>();
+    private int acknowledged;
+
+    /** The records before this have been as old as the retention, though that may have been lengthened since. */
+    private int mayBeGone;
+
+    private boolean isWriting = true;
+    private long start;
+
+    OrdinaryTopic(Cluster cluster, String name) {
+        this.cluster = cluster;
+        world = cluster.world;
+        client = new Client(cluster);
+        ref = PartitionRef.named(name);
+        rows = new KeptRecords(world, name);
+        cluster.store.observe((before, commit) -> age(before.retention().ageMs()));
+        step();
+    }
+
+    void stopWriting() {
+        isWriting = false;
+    }
+
+    boolean isEmpty() {
+        return start == sent.size();
+    }
+
+    private void step() {
+        client.refreshRing();
+        NodeHost node = client.route(ref.hash());
+        node.call(this::append);
+        node.call(broker -> look(node, broker));
+        world.after(world.random.nextLong(800 * MS), this::step);
+    }
+
+    private void append(Broker broker) {
+        int offset = acknowledged;
+        if (offset == sent.size() && isWriting) {
+            var row = rows.add(offset, false);
+            ByteBuffer batch = ByteBuffer.wrap(KeyedBatches.encode(offset, List.of(row)));
+            sent.add(new Append(ref, true, PRODUCER, 0, offset, 1, row.timestamp(), batch));
+            sentAt.add(world.now());
+        }
+        if (offset < sent.size()) {
+            broker.append(Broker.NO_RING, List.of(sent.get(offset)), answers -> {
+                if (answers.get(0).outcome() == Outcome.OK) {
+                    acknowledged = Math.max(acknowledged, offset + 1);
+                }
+            });
+        }
+    }
+
+    private void look(NodeHost node, Broker broker) {
+        LogReader logs = cluster.fakeLogs().unexpired();
+        broker.readState(Broker.NO_RING, node.nanos(), List.of(ref), results -> {
+            TopicView view = results.get(0).view();
+            if (view != null) {
+                check(view, logs);
+            }
+        });
+    }
+
+    private void check(TopicView view, LogReader logs) {
+        age(cluster.store.table().retention().ageMs());
+        start = view.start(logs).join();
+        world.require(
+                start <= mayBeGone,
+                () -> "lost: %s starts at %d, though %d is still young".formatted(ref, start, mayBeGone));
+        for (long next = start; next < view.end(); ) {
+            List<StoredBatch> batches = view.read(logs, next, 1 << 20).join();
+            world.require(!batches.isEmpty(), () -> "lost: the last records of " + ref);
+            for (StoredBatch batch : batches) {
+                world.require(
+                        batch.offset() == next++, () -> "lost: the record before " + batch.offset() + " of " + ref);
+            }
+        }
+    }
+
+    private void age(long retentionMs) {
+        while (mayBeGone < sentAt.size() && world.now() - sentAt.get(mayBeGone) >= retentionMs * MS) {
+            mayBeGone++;
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.cleave.core.sim;
+
+import static io.cleave.core.sim.World.MS;
+import static io.cleave.core.sim.World.SECOND;
+
+import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.table.Retention;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Topics without settings while the reclaim age and the retention change, so that they are kept at times and plain at others. */
+class ReclaimSimulationTest {
+    private static final long EXPIRY_BOUND = 180 * SECOND;
+
+    @Test
+    void anOrdinaryRecordLivesForTheRetentionWhateverTheReclaimAge() throws IOException {
+        Seeds.runAll(200, "mvn -pl core test -Dtest=ReclaimSimulationTest", ReclaimSimulationTest::run);
+    }
+
+    private static void run(long seed, @Nullable Consumer<String> trace) {
+        World world = new World(seed, trace);
+        Cluster cluster = new Cluster(world, ClusterShape.draw(world));
+        cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
+        cluster.fakeLogs().expiry.start(cluster, Duration.ofMillis(world.between(2000, 12_000)));
+        List<String> names = IntStream.range(0, 4)
+                .mapToObj(i -> "ordinary/" + seed + "/" + i)
+                .toList();
+        List<OrdinaryTopic> topics =
+                names.stream().map(name -> new OrdinaryTopic(cluster, name)).toList();
+
+        Operator operator = new Operator(cluster, names, world.between(300 * MS, 5 * SECOND));
+        cluster.wire.setWeather(BackgroundFaults.draw(world));
+        cluster.nemesis.start(world.between(SECOND, 10 * SECOND));
+        for (int change = 0; change < 8; change++) {
+            changeTheRetention(cluster);
+            world.runFor(world.between(500 * MS, 8 * SECOND));
+        }
+        operator.stop();
+        topics.forEach(OrdinaryTopic::stopWriting);
+        cluster.heal();
+
+        cluster.await("every record has expired", () -> topics.stream().allMatch(OrdinaryTopic::isEmpty), EXPIRY_BOUND);
+    }
+
+    /** The age only grows, which is what {@link OrdinaryTopic} counts on. */
+    private static void changeTheRetention(Cluster cluster) {
+        World world = cluster.world;
+        Long ageMs = world.chance(0.25) ? cluster.store.table().retention().ageMs() + world.between(1000, 6000) : null;
+        long reclaimAfterMs = world.chance(0.4) ? Retention.AUTOMATIC : world.between(1000, 4000);
+        cluster.leader()
+                .request(
+                        new OperatorRequest.SetRetention(ageMs, null, reclaimAfterMs, false, "operator"), answer -> {});
+    }
+}
