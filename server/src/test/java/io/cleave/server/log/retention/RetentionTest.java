@@ -167,6 +167,17 @@ class RetentionTest {
     }
 
     @Test
+    void aPassThatIsPausedWhileTheGateIsTurnedOnExpiresNothing() throws Exception {
+        WrittenLog log = closedLog();
+        ChainStore paused = cluster.chainsPausedWhileCommitting(1, List.of(new Change.GateExpiry()));
+
+        new Expirer(0, paused, SystemClock.INSTANCE, logs::replayFrom, Scheduler.SYSTEM)
+                .expire(() -> Members.withRetention(cluster.members.table(), AT_ONCE));
+
+        assertThat(cluster.chain(log).firstKept()).isZero();
+    }
+
+    @Test
     void aPassThatIsPausedWhileTheRetentionIsLengthenedExpiresNothing() throws Exception {
         WrittenLog log = closedLog();
         ChainStore paused = cluster.chainsPausedWhileCommitting(1, List.of(new Change.PutRetention(Retention.DEFAULT)));
