@@ -1,5 +1,6 @@
 package io.cleave.core.topic;
 
+import io.cleave.core.Futures;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.log.Expired;
@@ -11,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.LongFunction;
 
 /** Finds a topic's batches by walking down from a copy of its index's right edge. */
@@ -119,7 +119,7 @@ record IndexedView(
         if (needed.get(0).level() == 0) {
             return CompletableFuture.completedFuture(placesOf(needed, neededLimit));
         }
-        return all(needed, pointer -> childrenOf(logs, pointer)).thenCompose(nodes -> {
+        return Futures.all(needed, pointer -> childrenOf(logs, pointer)).thenCompose(nodes -> {
             List<Pointer> children = new ArrayList<>(IndexEdge.FANOUT * nodes.size());
             nodes.forEach(children::addAll);
             return descend(logs, children, neededLimit, sought);
@@ -163,12 +163,5 @@ record IndexedView(
         if (!holds) {
             throw new MalformedException("a topic's index points at a record that isn't the one it names");
         }
-    }
-
-    private static <T> CompletableFuture<List<T>> all(
-            List<Pointer> pointers, Function<Pointer, CompletableFuture<T>> read) {
-        List<CompletableFuture<T>> reads = pointers.stream().map(read).toList();
-        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-                .thenApply(done -> reads.stream().map(CompletableFuture::join).toList());
     }
 }
