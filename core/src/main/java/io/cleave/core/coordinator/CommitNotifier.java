@@ -54,7 +54,9 @@ final class CommitNotifier {
                 parties.add(put.member().id());
                 // Everybody's log wants to know of a new bookie, but the next heartbeat is soon enough for that.
                 concerningAll = commit.version();
-            } else if (change instanceof Change.RaiseFormatLevel || change instanceof Change.GateExpiry) {
+            } else if (change instanceof Change.RaiseFormatLevel
+                    || change instanceof Change.GateExpiry
+                    || change instanceof Change.PutRetention) {
                 concerningAll = commit.version();
             } else if (change instanceof Change.PutPartition put) {
                 Partition was = before.partitionOf(put.partition().range().first());

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * topic's whole metadata, so checkpoints, hand-overs and failovers carry it like any other.
  */
 public final class TopicTrimmer {
+    /** An owner that hasn't heard of a longer retention after this time has noticed that it is out of touch. */
+    private static final long NEWS_TAKES_MS = 5000;
+
     private static final int TOPICS_PER_PAGE = 2048;
 
     private final OwnerState state;
@@ -84,7 +87,7 @@ public final class TopicTrimmer {
         long start = topic.start();
         if (mayTrim(topic)
                 && (tableIsCurrent || topic.settings().values().containsKey(TopicSetting.RETENTION_MS))
-                && topic.applyRetention(state.table().retention().ageMs(), nowNanos, wallMillis)
+                && topic.applyRetention(state.table().retention().ageMs() + NEWS_TAKES_MS, nowNanos, wallMillis)
                 && (!state.log.isOutOfSpace() || topic.start() > start)) {
             store.replaceWith(topic);
         }

@@ -10,7 +10,9 @@ import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.rollback.EpochChange;
 import io.cleave.core.rollback.TableMark;
+import io.cleave.core.rollback.Tables;
 import io.cleave.core.table.Change;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
@@ -173,6 +175,20 @@ class RetentionTest {
 
         new Expirer(0, paused, SystemClock.INSTANCE, logs::replayFrom, Scheduler.SYSTEM)
                 .expire(() -> Members.withRetention(cluster.members.table(), AT_ONCE));
+
+        assertThat(cluster.chain(log).firstKept()).isZero();
+    }
+
+    @Test
+    void underTheGateAnyChangeOfTheRetentionStopsAPausedPass() throws Exception {
+        WrittenLog log = closedLog();
+        Table gated = Tables.after(
+                cluster.members.table(), new Change.RaiseFormatLevel(FormatLevel.newest()), new Change.GateExpiry());
+        ChainStore paused = cluster.chainsPausedWhileCommitting(2, List.of(new Change.PutRetention(gated.retention())));
+
+        assertThat(new RetentionFence(gated, paused, Scheduler.SYSTEM)
+                        .drop(log.id, chain -> chain.expire(any -> true, false, Long.MAX_VALUE)))
+                .isEmpty();
 
         assertThat(cluster.chain(log).firstKept()).isZero();
     }
