@@ -39,7 +39,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
     private final CreationTokens tokens;
     private final LossSweep lossSweep;
     private final TopicOrdering ordering;
-    private final Tickets tickets = new Tickets();
+    final Tickets tickets = new Tickets();
 
     public TopicOrderHandler(
             OwnerState state,
@@ -95,6 +95,11 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
                         for (int i = 0; i < results.size(); i++) {
                             results.set(i, ordering.dated(orders.get(i), results.get(i)));
                         }
+                    }
+
+                    @Override
+                    boolean restsOnPendingAppends(OwnerState owner) {
+                        return orders.stream().anyMatch(order -> order.action() != TopicAction.CHECK);
                     }
 
                     @Override

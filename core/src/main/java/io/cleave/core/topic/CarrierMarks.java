@@ -1,0 +1,80 @@
+package io.cleave.core.topic;
+
+import io.cleave.core.bytes.ByteReader;
+import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.log.OwnLog;
+import io.cleave.core.log.RecordKind;
+import io.cleave.core.ring.TopicNames;
+import java.util.Arrays;
+
+/** For each carrier partition that writes to a topic, the lowest of its offsets that the topic would still take. */
+public final class CarrierMarks implements FamilyPart {
+    /** A stream without a mark may store nothing. */
+    public static final long NONE = Long.MAX_VALUE;
+
+    private static final int MAX_STREAMS = 4 * TopicNames.MAX_PARTITIONS;
+    private static final int BASE_HEAP_BYTES = 40;
+
+    /** Each stream, and then its mark. Most topics have one. */
+    private long[] pairs = {};
+
+    static CarrierMarks read(ByteReader in) {
+        CarrierMarks marks = new CarrierMarks();
+        marks.pairs = new long[2 * in.count()];
+        for (int i = 0; i < marks.pairs.length; i += 2) {
+            marks.pairs[i] = in.int64();
+            marks.pairs[i + 1] = in.varint();
+        }
+        return marks;
+    }
+
+    @Override
+    public void writeTo(ByteWriter out) {
+        out.varint(pairs.length / 2);
+        for (int i = 0; i < pairs.length; i += 2) {
+            out.int64(pairs[i]).varint(pairs[i + 1]);
+        }
+    }
+
+    public static long of(Topic topic, long stream) {
+        if (!(topic.family instanceof CarrierMarks marks)) {
+            return NONE;
+        }
+        int place = marks.placeOf(stream);
+        return place == marks.pairs.length ? NONE : marks.pairs[place + 1];
+    }
+
+    public static boolean areFull(Topic topic) {
+        return topic.family instanceof CarrierMarks marks && marks.pairs.length >= 2 * MAX_STREAMS;
+    }
+
+    /** The change must be logged too, and the topic put again. */
+    public static void set(Topic topic, long stream, long mark) {
+        CarrierMarks marks = topic.family instanceof CarrierMarks known ? known : new CarrierMarks();
+        topic.family = marks;
+        int place = marks.placeOf(stream);
+        if (place == marks.pairs.length) {
+            marks.pairs = Arrays.copyOf(marks.pairs, place + 2);
+            marks.pairs[place] = stream;
+        }
+        marks.pairs[place + 1] = mark;
+    }
+
+    public static void raise(Topic topic, long stream, long mark, OwnLog log) {
+        set(topic, stream, mark);
+        log.begin(RecordKind.MARK).int64(topic.hash()).int64(stream).varint(mark);
+        log.end();
+    }
+
+    int heapBytes() {
+        return BASE_HEAP_BYTES + pairs.length * Long.BYTES;
+    }
+
+    private int placeOf(long stream) {
+        int place = 0;
+        while (place < pairs.length && pairs[place] != stream) {
+            place += 2;
+        }
+        return place;
+    }
+}
