@@ -11,7 +11,6 @@ import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.Records;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.Incarnation;
-import io.cleave.core.table.Member;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
@@ -51,7 +50,6 @@ import io.cleave.server.log.chain.ChainStore;
 import io.cleave.server.log.chain.DiskReplacement;
 import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.LogStarts;
-import io.cleave.server.log.chain.Placement;
 import io.cleave.server.log.chain.WatchedChains;
 import io.cleave.server.log.retention.CopyReport;
 import io.cleave.server.log.retention.Expirer;
@@ -68,7 +66,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -396,33 +393,8 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
                                 Math.max(1, (ledger.isOpen() ? durable : ledger.end()) - ledger.first()),
                                 ledger.ageMs(),
                                 ledger.nodes(),
-                                awaitsRefill(ledger)))
+                                Refills.isAwaitedBy(ledger, tables.get())))
                         .toList());
-    }
-
-    /** Whether repair has yet to move a copy off a drained node or a shared machine, or to add or complete one. */
-    private boolean awaitsRefill(Ledger ledger) {
-        Table table = tables.get();
-        long lacking = ledger.copies().stream()
-                .filter(copy -> copy.isReplaced(table) || copy.isDamagedWhileOpen() || copy.whole() < ledger.end())
-                .count();
-        List<Member> holders = ledger.nodes().stream()
-                .map(table::member)
-                .filter(Objects::nonNull)
-                .toList();
-        long machines = holders.stream()
-                .map(member -> member.info().machine())
-                .distinct()
-                .count();
-        return (lacking > 0 && lacking < ledger.copies().size())
-                || holders.stream().anyMatch(Member::draining)
-                || holders.size()
-                        < Math.min(
-                                Ledger.COPIES,
-                                table.members().stream()
-                                        .filter(member -> !member.draining())
-                                        .count())
-                || (machines < Ledger.COPIES && Placement.hasMachineForEachCopy(table));
     }
 
     @Override
