@@ -33,6 +33,8 @@ class AppendCostIT {
     private static LocalCluster cluster;
     private static CleaveClient client;
 
+    private final long beganNanos = System.nanoTime();
+
     @BeforeAll
     static void start() {
         cluster = LocalCluster.start(
@@ -54,8 +56,8 @@ class AppendCostIT {
         appendOneAtATime();
         PathThreads after = PathThreads.of(cluster);
 
-        check("wake-ups", after.sleepsAwayFromTheDisk() - before.sleepsAwayFromTheDisk(), LONE_APPENDS, 7.5);
-        check("bytes", after.allocatedBytes() - before.allocatedBytes(), LONE_APPENDS, 24_000);
+        check("wake-ups", after.sleepsAwayFromTheDisk() - before.sleepsAwayFromTheDisk(), LONE_APPENDS, 6.5, 200);
+        check("bytes", after.allocatedBytes() - before.allocatedBytes(), LONE_APPENDS, 22_000, 500_000);
     }
 
     @Test
@@ -64,7 +66,7 @@ class AppendCostIT {
                 PathThreads.of(cluster).callsDuring(AppendCostIT::appendOneAtATime, folder.resolve("calls"));
 
         assertThat(calls.get("fdatasync")).isGreaterThanOrEqualTo(2 * LONE_APPENDS);
-        check("calls " + calls, calls.values().stream().mapToInt(each -> each).sum(), LONE_APPENDS, 58);
+        check("calls " + calls, calls.values().stream().mapToInt(each -> each).sum(), LONE_APPENDS, 54, 800);
     }
 
     @Test
@@ -73,10 +75,12 @@ class AppendCostIT {
         appendToAllTopics();
         PathThreads after = PathThreads.of(cluster);
 
-        check("bytes", after.allocatedBytes() - before.allocatedBytes(), ROUNDS * TOPICS, 2800);
+        check("bytes", after.allocatedBytes() - before.allocatedBytes(), ROUNDS * TOPICS, 2800, 500_000);
     }
 
-    private static void check(String what, long total, int appends, double most) {
+    /** @param perSecond for heartbeats and other timers, which go on however slowly a busy machine gets through the appends */
+    private void check(String what, long total, int appends, double perAppend, double perSecond) {
+        double most = perAppend + perSecond * (System.nanoTime() - beganNanos) / 1e9 / appends;
         System.out.printf("%.1f %s for each append%n", (double) total / appends, what);
         assertThat((double) total / appends)
                 .as(what + " for each append")
