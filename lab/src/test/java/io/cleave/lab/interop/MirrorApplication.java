@@ -14,7 +14,7 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 
-/** MirrorMaker 2 in dedicated mode. */
+/** MirrorMaker 2 in dedicated mode, set up as docs/operating/migrating.md says. */
 final class MirrorApplication implements Application {
     private static final String GROUP = "billing";
     private static final int FIRST_KEYS = 1000;
