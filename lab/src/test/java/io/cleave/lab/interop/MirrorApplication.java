@@ -8,7 +8,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -95,17 +97,15 @@ final class MirrorApplication implements Application {
             assertThat(repeats()).as("records that were copied twice").isEqualTo(repeatsAtStop);
         }
         for (Map.Entry<String, Map<String, String>> topic : TOPICS.entrySet()) {
-            var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic(topic.getKey()));
-            Config copied = target.admin
-                    .describeConfigs(List.of(resource))
-                    .all()
-                    .get()
-                    .values()
-                    .iterator()
-                    .next();
-            topic.getValue()
-                    .forEach((key, value) ->
-                            assertThat(copied.get(key).value()).as(key).isEqualTo(value));
+            Config original = settings(source, topic.getKey());
+            Service.await(name + " has copied the settings").untilAsserted(() -> {
+                Config copied = settings(target, topic.getKey());
+                for (String key : topic.getValue().keySet()) {
+                    assertThat(copied.get(key).value())
+                            .as(key)
+                            .isEqualTo(original.get(key).value());
+                }
+            });
         }
         // It knows how offsets correspond only at every hundredth record, and rounds down.
         Service.await(name + " has moved the group").untilAsserted(() -> {
@@ -130,8 +130,14 @@ final class MirrorApplication implements Application {
     }
 
     @Override
-    public void stopAndWipe() {
+    public void stopAndWipe() throws Exception {
         service.stop();
+        // It copies changes of settings when it starts, and every ten minutes.
+        var lengthening = new AlterConfigOp(new ConfigEntry("retention.ms", "5184000000"), AlterConfigOp.OpType.SET);
+        source.admin
+                .incrementalAlterConfigs(Map.of(resource("orders"), List.of(lengthening)))
+                .all()
+                .get();
         repeatsAtStop = repeats();
     }
 
@@ -149,6 +155,20 @@ final class MirrorApplication implements Application {
     @Override
     public void close() {
         service.kill();
+    }
+
+    private Config settings(Site site, String topic) throws Exception {
+        return site.admin
+                .describeConfigs(List.of(resource(topic)))
+                .all()
+                .get()
+                .values()
+                .iterator()
+                .next();
+    }
+
+    private ConfigResource resource(String topic) {
+        return new ConfigResource(ConfigResource.Type.TOPIC, topic(topic));
     }
 
     private int repeats() {

@@ -106,6 +106,7 @@ class TopicAdminIT {
 
             edit(admin, topic, MAX_BYTES, "5000", OpType.SET).get();
             edit(admin, topic, "cleanup.policy", "", OpType.DELETE).get();
+            edit(admin, topic, "local.retention.ms", "", OpType.DELETE).get();
             admin.incrementalAlterConfigs(
                             edits(topic, RETENTION, "1", OpType.SET), new AlterConfigsOptions().validateOnly(true))
                     .all()

@@ -47,6 +47,10 @@ public final class ConfigMessages {
         Map<TopicSetting, Long> given = new EnumMap<>(TopicSetting.class);
         Set<TopicSetting> removed = EnumSet.noneOf(TopicSetting.class);
         for (Entry entry : entries) {
+            if (entry.operation() == OpType.DELETE
+                    && TopicSetting.withKey(entry.key()).isEmpty()) {
+                continue; // MirrorMaker deletes every setting of Kafka's that the source topic leaves at its default.
+            }
             TopicSetting setting = rules.settingWith(entry.key());
             if (given.containsKey(setting) || removed.contains(setting)) {
                 throw new InvalidSettingException(entry.key() + " is given more than once");
