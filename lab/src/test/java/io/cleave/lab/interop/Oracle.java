@@ -1,9 +1,12 @@
 package io.cleave.lab.interop;
 
+import static org.awaitility.Awaitility.await;
+
 import io.cleave.lab.Needs;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.kafka.Stock;
+import io.cleave.server.admin.api.NodeView;
 import io.cleave.server.config.Setting;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -98,9 +101,18 @@ final class Oracle {
     private static void splitAndKill(Stock cleave) {
         var source = cleave.cluster().node(cleave.ownerOf("any"));
         cleave.cutOver(cleave.splitUpToCutover("any"));
+        List<String> before = incarnationsOf(cleave);
         source.kill();
         source.start();
+        // The status looks healthy until the lease holder has noticed the kill.
+        await().atMost(Stock.TIMEOUT).until(() -> !incarnationsOf(cleave).equals(before));
         cleave.cluster().awaitServing();
+    }
+
+    private static List<String> incarnationsOf(Stock cleave) {
+        return cleave.cluster().admin().nodes().stream()
+                .map(NodeView::incarnation)
+                .toList();
     }
 
     /** The answers that differ without being meant to, and the differences that are listed in vain. */
