@@ -110,7 +110,7 @@ final class Oracle {
     }
 
     private static List<String> incarnationsOf(Stock cleave) {
-        return cleave.cluster().admin().nodes().stream()
+        return cleave.cluster().admin().cluster().nodes().stream()
                 .map(NodeView::incarnation)
                 .toList();
     }
