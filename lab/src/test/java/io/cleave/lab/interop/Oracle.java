@@ -110,7 +110,7 @@ final class Oracle {
     }
 
     private static List<String> incarnationsOf(Stock cleave) {
-        return cleave.cluster().admin().cluster().nodes().stream()
+        return cleave.cluster().admin().status().nodes().stream()
                 .map(NodeView::incarnation)
                 .toList();
     }
