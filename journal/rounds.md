@@ -47,3 +47,10 @@ sweep. That version also skipped the wait on a disk that was 80% full; now only 
 | a chain drops only what is released | 10 of 73 |
 | a pass from before the gate is fenced | 2 of 1,000 |
 | a pass from before a suspension is fenced | none of 1,000, since that simulation's changes are fenced as longer retentions too. `RetentionTest` has a script for it |
+| a cut goes only after its release | 11 of 15 |
+| a change of the retention suspends the release | 10 of 110 |
+
+## Real programs
+
+`interop/accept` passed at its first whole run, but MirrorMaker's log showed a fault that it didn't check for. To copy a topic's settings, MirrorMaker deletes each one that the source leaves at its default,
+and Cleave refused the whole edit for the first name that it didn't know. So topics got their settings when they were created, and never a later change. Such a deletion now does nothing, and the test changes a retention at the source.
