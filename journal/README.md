@@ -38,6 +38,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A fork that was refused took over the original's ensemble after its next election](bugs/fork-takes-ensemble.md) | fixed |
 | [Late changes are ordered less well during an upgrade from 5ad369d](bugs/late-changes-during-upgrade.md) | partly fixed |
 | [A gateway's held change that nobody repeated acts after a restart of all nodes](bugs/unrepeated-change-outlasts-restart.md) | fixed |
+| [Shortening the cluster's retention can override a topic's longer one](bugs/shortening-overrides-topic-retention.md) | open |
 | [A healthy admin client that sets a value back can have its connection closed](bugs/healthy-edit-refused.md) | partly fixed |
 | [After a topic is created again, kafkajs's first commit for it is refused and not repeated](bugs/kafkajs-commit-dropped.md) | partly fixed |
 | [A topic's own retention stops while the disks are full](bugs/full-disks-stop-topic-retention.md) | settled |

@@ -33,3 +33,26 @@ and MirrorMaker 2 all failed at their first topic. [Archives](../docs/internals/
 - **That an emptied topic has no segments.** The sweep passed over it, its catalogue expired, and every later rewrite failed, which stopped all expiry. Seed 103 of the simulation found it.
 - **That 30 simulated seconds are enough for three rounds.** Five of 300 seeds needed more. A rewrite waited for each block before it made the next, which was fixed. But with blocks of one batch and a few dozen keys in memory,
   a pass is simply long. The bound is now 900 s, and seed 103 still failed it.
+
+## Safeguards removed in turn
+
+`server/planted-bugs` has 19 patches for this code. At first the simulation found 15 within 200 seeds. Three more needed logs that age unevenly, deletions that never become durable, a check that an archive
+can be read from what it says it needs, and a check that nothing goes once compaction is off. `swept-before-durable` then took 370 seeds. `cleared-during-rewrite` survived 5,000, so it has a script, `SlowRewriteTest`.
+
+## What rewriting costs a split
+
+`workloads/extra/compacted-split.yaml` is `hot-split` with its 50,000 hot topics compacted, no key used twice, and a reclaim age of 30 s. So all 100,000 topics are rewritten about twice a minute.
+The two ran alternately on one build, on a machine with 32 cores. The first run of `hot-split` shared its host with other work.
+
+| figure | hot-split | compacted-split |
+| --- | --- | --- |
+| the split's duration, s | 0.85, 0.51, 0.53 | 0.49, 0.48, 0.46 |
+| the worst second's p99, ms (limit 25) | 56, 11, 10 | 53, 34, 41 |
+| the longest wait, ms (limit 150) | 93, 19, 21 | 90, 64, 62 |
+| bystanders' p99 ratio (limit 1.2) | 0.48, 0.93, 1.02 | 1.84, 0.97, 1.51 |
+| the servers' cores | 6.6, 6.7, 6.6 | 11.9, 12.0, 12.7 |
+
+Every record read back, and the split is no slower. **The limit on the p99 was missed in every run,** in bursts of two or three seconds. Rewriting itself took 0.6 cores. Most of the rest went to reading scattered batches:
+1.4 cores of garbage collection, 1.2 for links between nodes and 1.0 in the bookies. Each rewrite reads its own topic, so an entry is visited once for each topic in it.
+
+Not tried: reading many topics' tails in one `BatchPass`, and spreading a round's rewrites over the time that the round has. The highest rate of rewriting scattered batches wasn't measured.
