@@ -36,3 +36,4 @@ No run made a move in the six minutes after that.
 - **A node that had its share of the load, but not of the partitions, stayed on the list.** Minutes later noise let one more partition fit. It is now tried again only if its load falls.
 - **An operator's merge lost its partition.** A node had restarted half a minute earlier, and the rebalancer moved a fresh child of the operator's split, which gave it a new id. Children now stay for five minutes,
   and the quick horizon ends once the nodes have been even for 5 s. Letting an order follow the id through the move was dropped: a late order about the old id wouldn't have been overtaken by one about the new.
+- **A rolling restart sent the hottest partition to the coldest JVM.** A drain moves its heaviest partition first, to the lightest node, which is the one that joined a second ago. Such a node now counts as carrying the partition's load already.

@@ -45,3 +45,15 @@ In that example one child then has 59% of the bytes, and the other 59% of the to
   One request is no rate. It now counts for at most four times the costliest of late, so large records that keep coming are believed after a handful.
 - **A topic with most of the appends may not have most of the load,** because its records share batches. The plan's note about one dominant topic fell silent, and now covers both.
 - **The policy's limit was in appends a second.** Large batches have less load than appends, so an existing limit would have stopped firing. It is compared with the larger of the two.
+
+## On real processes
+
+Each of these workloads in `workloads/relief` ran once, on a crowded machine. `busiest` chose the right partition in all three.
+
+| hot by | the larger child's share of that | the largest share of the appends |
+| --- | ---: | ---: |
+| bytes | 0.501 | 0.88 |
+| readers | 0.503 | 0.88 |
+| appends, of which one topic has about 15% | 0.581 | |
+
+In the case that began this, the larger child now has 50.3% of the bytes.

@@ -17,7 +17,23 @@ Java's consumer may create topics, so its lookups ask for tickets. Those are sha
 **Tests.** `TopicDirectoryTest.manyClientsThatAsk…` failed before the fix. In `WideQuestionsTest`, 100 members ask about 10,000 topics each, in orders of their own, and the owner is asked about
 fewer than 100,000 instead of a million. Two more cases show that no answer is older than its request, and that no ticket is shared.
 
-**What is left.** `large-group.yaml` then ran once at 25c2b439, on a crowded machine. It kept every promise and nobody rebalanced, but readers still waited 17 s after the split and 16 s after the kill. After the kill the load's
-own process was 6 s late too, so some of that may be the hundred consumers' own work. The cause wasn't looked for, and no test in the build shows it.
+**Second cause.** Readers still waited 17 s after that fix. The owners' work was shared, but the node that was asked still parsed, tracked and encoded each member's 40,000 topics by itself.
+With over half of its heap in use it also admitted such requests at intervals, of a third of a second or more.
+
+**Second fix.** Wide requests with the same bytes, version and token now share one parse, one lookup and one encoded answer (`SharedRounds`). Those that come during a round share the next, so no answer is older than its request.
+Only a round's parse is paced, or the requests would never meet. `EqualRequestsIT` and `SharedRoundsTest` check that answers are fresh.
+
+`workloads/extra/MetadataStorm.java` times the nodes' part alone, in three waves of 100 requests. These ran once each, on a badly overloaded machine:
+
+| build | asked | seconds until all were answered | seconds of the nodes' CPU |
+| --- | --- | --- | --- |
+| 5ad369d | three nodes | 9.3, 8.0, 9.8 | 53, 47, 39 |
+| shared rounds | three nodes | 5.2, 3.0, 2.2 | 23, 12, 10 |
+| shared rounds | one node | 2.6, 1.8, 1.7 | 13, 5.6, 5.7 |
+| and paced at the parse | one node | 3.3, 2.2, 1.9 | 11, 5.7, 5.2 |
+| shared rounds | one node with a heap of 700 MB | 6.7, 3.7, 4.9 | 20, 9.3, 13 |
+| and paced at the parse | the same | 3.7, 2.6, 2.6 | 12, 6.1, 5.7 |
+
+**The lab's own part.** All hundred members live in one JVM, and each refresh replaces gigabytes of their metadata. With G1 that JVM was paused for about half of the time, so `./cleave` now gives such a workload ZGC.
 
 Known issue: a directly connected group with around a hundred members and tens of thousands of topics can stall for about 17 s after a split or a failover.
