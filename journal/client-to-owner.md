@@ -26,6 +26,12 @@ cost. We take that to be cold caches, since each request wakes a thread twice.
 | A Produce response is written from two numbers for each batch (`ProduceAnswer`). | In a loop, with 100 batches to a request: 109 to 130 ns and 99 bytes for each, against 169 to 216 ns and 522 bytes. With one batch, 269 to 347 ns against 354 to 424. |
 | An item's page is found in an array instead of a tree (`ItemPages`). | In a loop over 55,000 topics on a busy machine, an append's three look-ups took 546, 352 and 459 ns, against 548, 396 and 564. The tree was 12% of the nodes' threads in a profile. |
 
+## An overloaded owner
+
+In a profile of `overloaded-split.yaml`, on a busy machine, the source's one core went to the node's thread (0.35), the collector (0.21), the compilers (0.14), the Kafka port (0.08) and its bookie (0.07). Requests are full
+there, so the port no longer matters. The survey and the copy were a tenth of the node's thread. The worst wait is the backlog of the two seconds before the split is asked for, and only a cheaper append can shorten it.
+A higher `SoftMaxHeapSize` should give back much of the collector's share. It costs every node that memory, and wasn't tried.
+
 ## Options that weren't built
 
 | option | why not |
