@@ -14,6 +14,7 @@ import io.cleave.core.node.serve.RingFetcher;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
+import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Gossip;
@@ -213,6 +214,10 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
             environment.events().accept("can't join yet: " + deferred.why());
         } else if (message instanceof Control.NoDestinations answer && current != null) {
             toldOfNoDestinations |= answer.leaver().equals(current.state.self);
+        } else if (message instanceof Control.Shed order) {
+            if (!environment.logs().shed(order.taker(), order.lackingBytes())) {
+                environment.network().send(from, new Control.NothingToShed(info.id(), order.taker()));
+            }
         } else if (message instanceof Control.Suspected warning && current != null) {
             current.mayInherit(warning);
         } else if (message instanceof Control.Follow order && current != null) {
@@ -237,6 +242,13 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
 
         } else if (message instanceof Directory.Managed answer && current != null) {
             current.topics.driver.receive(answer);
+        } else if (message instanceof Carried.Errands errands && current != null) {
+            current.members.receive(from, errands);
+        } else if (message instanceof Carried.Replies replies && current != null) {
+            if (replies.ringVersion() > table.ringVersion()) {
+                catchUp.shown(replies.ringVersion());
+            }
+            current.carriers.receive(replies);
         } else if (message instanceof Directory.AskUptime question && current != null) {
             current.uptime.receive(from, question);
         } else if (message instanceof Directory.Uptime answer && current != null) {

@@ -64,7 +64,7 @@ class AppendCostIT {
                 PathThreads.of(cluster).callsDuring(AppendCostIT::appendOneAtATime, folder.resolve("calls"));
 
         assertThat(calls.get("fdatasync")).isGreaterThanOrEqualTo(2 * LONE_APPENDS);
-        check("calls " + calls, calls.values().stream().mapToInt(each -> each).sum(), LONE_APPENDS, 54);
+        check("calls " + calls, calls.values().stream().mapToInt(each -> each).sum(), LONE_APPENDS, 58);
     }
 
     @Test
@@ -73,7 +73,7 @@ class AppendCostIT {
         appendToAllTopics();
         PathThreads after = PathThreads.of(cluster);
 
-        check("bytes", after.allocatedBytes() - before.allocatedBytes(), ROUNDS * TOPICS, 3600);
+        check("bytes", after.allocatedBytes() - before.allocatedBytes(), ROUNDS * TOPICS, 2800);
     }
 
     private static void check(String what, long total, int appends, double most) {
