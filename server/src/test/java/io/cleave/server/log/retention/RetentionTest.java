@@ -11,6 +11,8 @@ import io.cleave.core.log.LogReader;
 import io.cleave.core.rollback.EpochChange;
 import io.cleave.core.rollback.TableMark;
 import io.cleave.core.table.Change;
+import io.cleave.core.table.Commit;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
@@ -162,6 +164,32 @@ class RetentionTest {
         cluster.storeTableVersion(stale.version() + 1);
 
         assertThatThrownBy(() -> expire(stale)).hasMessageContaining("hasn't yet seen version");
+
+        assertThat(cluster.chain(log).firstKept()).isZero();
+    }
+
+    @Test
+    void aPassThatIsPausedWhileTheGateIsTurnedOnExpiresNothing() throws Exception {
+        WrittenLog log = closedLog();
+        ChainStore paused = cluster.chainsPausedWhileCommitting(1, List.of(new Change.GateExpiry()));
+
+        new Expirer(0, paused, SystemClock.INSTANCE, logs::replayFrom, Scheduler.SYSTEM)
+                .expire(() -> Members.withRetention(cluster.members.table(), AT_ONCE));
+
+        assertThat(cluster.chain(log).firstKept()).isZero();
+    }
+
+    @Test
+    void underTheGateAnyChangeOfTheRetentionStopsAPausedPass() throws Exception {
+        WrittenLog log = closedLog();
+        Table table = cluster.members.table();
+        List<Change> gate = List.of(new Change.RaiseFormatLevel(FormatLevel.newest()), new Change.GateExpiry());
+        Table gated = table.apply(new Commit(table.version() + 1, table.ringVersion(), 1, 0, 0, "", "", gate));
+        ChainStore paused = cluster.chainsPausedWhileCommitting(2, List.of(new Change.PutRetention(gated.retention())));
+
+        assertThat(new RetentionFence(gated, paused, Scheduler.SYSTEM)
+                        .drop(log.id, chain -> chain.expire(any -> true, false, Long.MAX_VALUE)))
+                .isEmpty();
 
         assertThat(cluster.chain(log).firstKept()).isZero();
     }
