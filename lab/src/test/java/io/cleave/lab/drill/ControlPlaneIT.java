@@ -87,6 +87,8 @@ class ControlPlaneIT {
         CheckedWriter load = drill.load();
         List<ServerProcess> control =
                 Party.of(cluster.processes()).without(Party.of(cluster.nodes())).processes();
+        // A busy machine can have had a node evicted as the cluster started.
+        int deposed = timesLogged(cluster.nodes(), "was deposed");
 
         cluster.storeMembers().forEach(ServerProcess::pause);
         // Two leases, so that every session has run out. A frozen store can't say when that is.
@@ -99,7 +101,7 @@ class ControlPlaneIT {
 
         control.forEach(ServerProcess::start);
         cluster.awaitServing();
-        assertThat(timesLogged(cluster.nodes(), "was deposed")).isZero();
+        assertThat(timesLogged(cluster.nodes(), "was deposed")).isEqualTo(deposed);
     }
 
     /** etcd-io/etcd#15247. */
