@@ -72,13 +72,14 @@ final class FakeExpiry {
     }
 
     void spare(long logId) {
-lags.put(logId, Long.MAX_VALUE / 2);
-}
+        lags.put(logId, Long.MAX_VALUE / 2);
+    }
 
-private long lagOf(long logId) {
+    private long lagOf(long logId) {
         return isUneven
                 ? lags.computeIfAbsent(
-                        logId, id -> world.chance(0.5) ? world.between(World.SECOND, 20 * World.SECOND) : 0) : lags.getOrDefault(logId, 0L);
+                        logId, id -> world.chance(0.5) ? world.between(World.SECOND, 20 * World.SECOND) : 0)
+                : lags.getOrDefault(logId, 0L);
     }
 
     int releases() {
