@@ -80,3 +80,16 @@ All of `.ci/run` took 18 min 20 s and 18 min 44 s on 32 cores, beside other work
 The cheapest gain in sight is `InterruptedProceduresTest`, which alone takes 114 s of `server`'s time and could be divided.
 
 The release archive has reached its limit of 70 MB: at 9d392df4 it was 8 KB over, and the build failed. Leaving out a jar of annotations that only a compiler reads made a little room. The next growth needs more, and BookKeeper's unused libraries are the place to look.
+Those turned out to be needed by the lab's stock bookies. Leaving out Snappy's and JNA's libraries for other platforms took the archive from 69.9 to 66.2 MB instead.
+
+## Eight at a time
+
+The unit tests now start with their longest classes too, and eight classes run at once on 32 cores. In one run, `server` then took 2 min 40 s instead of 3 min 59 s.
+Beside other builds and clusters, at load averages of 100 to 165, two whole builds took 24 and 20 minutes, and four tests failed:
+
+| test | cause | mend |
+| --- | --- | --- |
+| `KafkaOracleIT` | It took the status for healthy before the lease holder had noticed its kill. | It waits for the node's new incarnation. |
+| `DataFolderIT` | A rebalancing move had given the partition another id. | It looks the id up again. |
+| `ControlPlaneIT` | It counted a starved node's eviction from the cluster's start, before its own fault. | It counts from the fault on. |
+| `BookKeeperIT` | The cutover came late, so two faults that are meant to be apart hit two bookies of one ledger. Closing it then waits, as documented. | None. It can recur on a machine that is starved as badly. |
