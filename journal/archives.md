@@ -56,3 +56,8 @@ Every record read back, and the split is no slower. **The limit on the p99 was m
 1.4 cores of garbage collection, 1.2 for links between nodes and 1.0 in the bookies. Each rewrite reads its own topic, so an entry is visited once for each topic in it.
 
 Not tried: reading many topics' tails in one `BatchPass`, and spreading a round's rewrites over the time that the round has. The highest rate of rewriting scattered batches wasn't measured.
+
+## A million compacted topics
+
+`workloads/extra/million-compacted.yaml` ran once, on a busy machine, with three nodes of 6 GiB of heap. The topics were created and written, a split took 0.3 s, a node was killed, and 19 rounds were released.
+The lab finished reading back, but was stopped while it checked the history. So that run has no verdict.
