@@ -26,6 +26,20 @@ cost. We take that to be cold caches, since each request wakes a thread twice.
 | A Produce response is written from two numbers for each batch (`ProduceAnswer`). | In a loop, with 100 batches to a request: 109 to 130 ns and 99 bytes for each, against 169 to 216 ns and 522 bytes. With one batch, 269 to 347 ns against 354 to 424. |
 | An item's page is found in an array instead of a tree (`ItemPages`). | In a loop over 55,000 topics on a busy machine, an append's three look-ups took 546, 352 and 459 ns, against 548, 396 and 564. The tree was 12% of the nodes' threads in a profile. |
 
+## Whole workloads
+
+These are single runs of `5f6353d2`, cut to between 14 and 24 s, with stock-clients' faults left out. **The host withheld 6.5 to 8.7 of the 32 cores throughout**, and no older commit ran beside them,
+so they show neither a gain nor a loss. All kept every promise.
+
+| workload | figure | target | measured |
+| --- | --- | ---: | ---: |
+| self-relief | worst second's p99, ms | 40 | 606 |
+| stock-clients | the same; it was 61 before the split | 15 | 64 |
+| overloaded-split | worst wait, ms | 500 | 1,663 |
+| slow-gossip | worst wait, ms, with four ring versions or more | 300 | 89 |
+
+Sending sooner makes more requests. Whether that harms an owner with one core is still open, and `workloads/extra/compare` on a quiet machine would settle it.
+
 ## An overloaded owner
 
 In a profile of `overloaded-split.yaml`, on a busy machine, the source's one core went to the node's thread (0.35), the collector (0.21), the compilers (0.14), the Kafka port (0.08) and its bookie (0.07). Requests are full
