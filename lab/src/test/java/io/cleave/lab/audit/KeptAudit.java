@@ -110,6 +110,12 @@ public final class KeptAudit {
                 case "damage" ->
                     injector.playOnceServing(random.nextBoolean() ? corrupter::whileDown : corrupter::whileRunning);
                 case "full" -> injector.playOnceServing(() -> volumes.fillDisks(RETENTION.multipliedBy(2)));
+                case "lengthen" -> {
+                    setRetention(
+                            random.nextBoolean() ? Duration.ofDays(7) : RETENTION.multipliedBy(2), cluster, injector);
+                    Workers.rest(random.nextLong(RETENTION.toMillis()));
+                    setRetention(RETENTION, cluster, injector);
+                }
                 case "move" -> restores.moveTheStore();
                 case "restore" ->
                     writers.whileStill(() -> {
@@ -121,15 +127,19 @@ public final class KeptAudit {
         }
         evidence.tell("no more faults");
         // A restore may have lengthened it.
-        injector.await(
-                "the retention is short",
-                () -> cluster.admin().setRetention(new RetentionOrder(RETENTION.toMillis(), null, true, false))
-                        != null);
+        setRetention(RETENTION, cluster, injector);
         workers.finish();
         writers.whileStill(() -> awaitExpiryOfAllThatIsWritten(direct, injector));
         injector.playOnceServing(injector::restartAll);
         injector.awaitWhole();
         checkCompaction(writers.partitions, readers.readEverything(direct));
+    }
+
+    private static void setRetention(Duration age, LocalCluster cluster, FaultInjector injector) {
+        RetentionOrder order = new RetentionOrder(age.toMillis(), null, true, false);
+        injector.await(
+                "the retention is " + age,
+                () -> cluster.admin().setRetention(order).ageMs() == age.toMillis());
     }
 
     private void awaitExpiryOfAllThatIsWritten(StockClients way, FaultInjector injector) throws Exception {
