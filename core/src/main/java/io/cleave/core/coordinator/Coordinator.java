@@ -5,6 +5,7 @@ import io.cleave.core.Invariant;
 import io.cleave.core.coordinator.admin.FormatUpgrade;
 import io.cleave.core.coordinator.admin.LostRevocations;
 import io.cleave.core.coordinator.admin.PendingRequests;
+import io.cleave.core.coordinator.balance.DiskEvener;
 import io.cleave.core.coordinator.balance.PolicyRunner;
 import io.cleave.core.coordinator.balance.Rebalancer;
 import io.cleave.core.coordinator.expiry.RoundRunner;
@@ -12,6 +13,7 @@ import io.cleave.core.coordinator.failover.Failover;
 import io.cleave.core.coordinator.failover.FollowerPlanner;
 import io.cleave.core.coordinator.failover.HeirPlanner;
 import io.cleave.core.coordinator.failover.LogClosings;
+import io.cleave.core.coordinator.failover.OverfullHeirs;
 import io.cleave.core.coordinator.failover.SizeNotes;
 import io.cleave.core.coordinator.membership.CommitBatching;
 import io.cleave.core.coordinator.membership.DiskAdmission;
@@ -92,12 +94,14 @@ public final class Coordinator {
     private final IsolationDetector isolationDetector;
     private final Membership membership;
     private final UnrecordedZones zones;
+    private final DiskEvener disks;
     private final InitialAssignment initialAssignment;
     private final LogClosings closings;
     private final HeirPlanner heirPlanner;
     private final FollowerPlanner followers;
     private final Failover failover;
     private final SizeNotes sizes;
+    private final OverfullHeirs overfull;
     private final SplitProgress progress;
     private final AdoptionTracker adoptions;
     private final SplitSteps steps;
@@ -151,12 +155,14 @@ public final class Coordinator {
                 new DiskAdmission(time, settings.grace(), failureDetector, logs, thread),
                 network);
         zones = new UnrecordedZones(time);
+        disks = new DiskEvener(time, failureDetector, network);
         initialAssignment = new InitialAssignment(settings, failureDetector);
         closings = new LogClosings(time, logs, thread);
         heirPlanner = new HeirPlanner(time, failureDetector, hotNodes, loads, network, logs);
         followers = new FollowerPlanner(settings, time, failureDetector, loads, network);
         failover = new Failover(settings, time, failureDetector, loads, closings, heirPlanner);
         sizes = new SizeNotes(time, failureDetector, loads);
+        overfull = new OverfullHeirs(time, failureDetector, loads);
         progress = new SplitProgress(time);
         adoptions = new AdoptionTracker(settings, time, failureDetector, progress);
         steps = new SplitSteps(settings, time, failureDetector, loads, progress, adoptions);
@@ -200,11 +206,14 @@ public final class Coordinator {
             latencies.heard(heartbeat.from().node(), heartbeat.latencies());
             progress.heard(heartbeat, index);
             adoptions.heard(heartbeat, index);
+            overfull.heard(heartbeat, index);
             notifier.remind(from, heartbeat.from(), table);
         } else if (message instanceof Control.Leaving leaving) {
             shutdowns.asked(from, leaving, table);
         } else if (message instanceof Control.InZone placed) {
             zones.heard(placed);
+        } else if (message instanceof Control.NothingToShed report) {
+            disks.heard(report);
         } else if (message instanceof Control.Surveyed surveyed) {
             surveys.answered(surveyed);
         } else if (message instanceof Control.Standby standby) {
@@ -255,6 +264,7 @@ public final class Coordinator {
             rebalancer.tick(index);
         }
         closings.tick();
+        disks.tick(index.table());
         formats.tick();
         followers.tick(index);
         policyRunner.tick(index);
@@ -292,6 +302,7 @@ public final class Coordinator {
                 () -> revocations.revoke(draft, index.table()),
                 () -> zones.record(draft, index),
                 () -> requests.weigh(draft, index),
+                () -> overfull.relieve(draft, index),
                 () -> adoptions.unstick(draft, index),
                 () -> progress.record(draft),
                 () -> sizes.record(draft, index),
@@ -352,6 +363,7 @@ public final class Coordinator {
         List<String> waitingFor = new ArrayList<>(membership.waitingFor(index.table()));
         waitingFor.addAll(initialAssignment.waitingFor(index));
         waitingFor.addAll(failover.waitingFor(index));
+        waitingFor.addAll(overfull.waitingFor());
         waitingFor.addAll(rebalancer.waitingFor(index));
         return new Overview(
                 index.table(),

@@ -122,6 +122,7 @@ final class ScriptedCluster implements Clock {
     final Set<Long> closedLogs = new HashSet<>();
     final Set<Incarnation> cutFromSource = new HashSet<>();
     final Map<Integer, String> diskObjections = new HashMap<>();
+    final Map<Integer, Integer> takerByGiver = new HashMap<>();
     Table table = Table.UNSEEDED;
     boolean bookiesAnswer = true;
     Set<Integer> nodesAwaited = Set.of();
@@ -390,7 +391,8 @@ final class ScriptedCluster implements Clock {
                                         0,
                                         node.replays ? nowMs : 0,
                                         false,
-                                        node.failsToRead ? nowMs : 0))
+                                        node.failsToRead ? nowMs : 0,
+                                        0))
                                 .toList()
                         : table.openSplits().stream()
                                 .flatMap(split -> split.moving().stream())
@@ -422,6 +424,8 @@ final class ScriptedCluster implements Clock {
             nodes.get(to.port()).warnings++;
         } else if (message instanceof Control.Follow follow) {
             nodes.get(to.port()).following = follow.writer();
+        } else if (message instanceof Control.Shed order) {
+            takerByGiver.put(to.port(), order.taker());
         } else if (message instanceof Survey survey) {
             HashRange range = survey.range();
             double load = heatOf.applyAsDouble(table.partitionOf(range.first()));

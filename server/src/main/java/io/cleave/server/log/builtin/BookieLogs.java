@@ -30,10 +30,12 @@ import io.cleave.server.log.builtin.read.EntryReader;
 import io.cleave.server.log.builtin.read.ReadWarmup;
 import io.cleave.server.log.builtin.repair.Absences;
 import io.cleave.server.log.builtin.repair.CopyFiller;
+import io.cleave.server.log.builtin.repair.CopyMover;
 import io.cleave.server.log.builtin.repair.DamageReporter;
 import io.cleave.server.log.builtin.repair.Repairer;
 import io.cleave.server.log.builtin.repair.Scrubber;
 import io.cleave.server.log.builtin.space.DiskMonitor;
+import io.cleave.server.log.builtin.space.DiskShedder;
 import io.cleave.server.log.builtin.space.DiskSweeper;
 import io.cleave.server.log.builtin.wire.AddLinks;
 import io.cleave.server.log.builtin.wire.AddSender;
@@ -90,6 +92,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private final CopyCensus census;
     private volatile @Nullable LogWriter newestWriter;
     private volatile @Nullable Repairer repairer;
+    private volatile @Nullable DiskShedder shedder;
     private volatile @Nullable RetentionWorker retentionWorker;
     private volatile @Nullable DiskMonitor diskMonitor;
     private volatile @Nullable Scrubber scrubber;
@@ -167,6 +170,11 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     }
 
     @Override
+    public CompletableFuture<?> rehearseClose(long logId) {
+        return knownDurable(logId).thenCompose(durable -> closer.rehearse(logId));
+    }
+
+    @Override
     public CompletableFuture<Map<Integer, String>> objectionsToDisks(
             Table table, List<NodeInfo> applicants, Set<Integer> awaited) {
         return allLedgers().thenApply(ledgers -> new DiskReplacement(table, ledgers, applicants, awaited).objections());
@@ -234,7 +242,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     /** Gets this process, and the bookies of its log, ready for a failover. That log must have taken a write. */
     public void warmUpReads(long logId) {
-        var unused = new ReadWarmup(chains, reading, reader).play(logId);
+        var unused = new ReadWarmup(chains, reading, reader).play(logId).thenCompose(played -> closer.rehearse(logId));
     }
 
     /** Wakes the idle parts that look at the table only now and then. */
@@ -293,14 +301,41 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     /** Starts this node's share of restoring missing copies, which goes on until {@link #close()}. */
     public void startRepair() {
-        Pacer pacer = new Pacer(repairBytesPerSecond(), writeLatency, scheduler.nanos());
-        CopyFiller filler = new CopyFiller(reading, reader, pacer, scheduler);
+        CopyFiller filler = pacedFiller();
         Deadline deadline = new Deadline(config.duration(Setting.REPAIR_TIME));
         Absences absences = new Absences(config.duration(Setting.REPAIR_DELAY));
         Repairer started =
                 new Repairer(config.number(Setting.NODE_ID), tables, chains, filler, absences, deadline, scheduler);
         started.start();
         repairer = started;
+    }
+
+    /** From now on {@link #shed} has an effect. */
+    public void startShedding(LocalBookie bookie, Losses losses) {
+        int node = config.number(Setting.NODE_ID);
+        CopyMover mover = new CopyMover(
+                node, tables, chains, pacedFiller(), new Deadline(config.duration(Setting.REPAIR_TIME)), scheduler);
+        DiskShedder started = new DiskShedder(node, tables, chains, bookie, losses, mover, scheduler);
+        started.start();
+        shedder = started;
+    }
+
+    @Override
+    public boolean shed(int taker, long lackingBytes) {
+        DiskShedder running = shedder;
+        // Missing copies go first, unless they may be waiting for the very room that this makes.
+        boolean mayGo = repairBacklog() == 0 || diskUsage().level() != DiskUsage.Level.OK;
+        return running != null && mayGo && running.shed(taker, lackingBytes);
+    }
+
+    private CopyFiller pacedFiller() {
+        return new CopyFiller(
+                reading, reader, new Pacer(repairBytesPerSecond(), writeLatency, scheduler.nanos()), scheduler);
+    }
+
+    private long repairBacklog() {
+        Repairer repairing = repairer;
+        return repairing == null ? 0 : repairing.backlogEntries();
     }
 
     /** Starts looking for damage on this node's own disk, which goes on until {@link #close()}. */
@@ -315,7 +350,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     void collect(Samples samples) {
         Repairer repairing = repairer;
         Scrubber scrubbing = scrubber;
-        samples.add(Metric.REPAIR_BACKLOG_ENTRIES, repairing == null ? 0 : repairing.backlogEntries());
+        samples.add(Metric.REPAIR_BACKLOG_ENTRIES, repairBacklog());
         samples.add(Metric.REPAIRED_BYTES_TOTAL, repairing == null ? 0 : repairing.bytesDone());
         samples.add(Metric.SCRUBBED_BYTES_TOTAL, scrubbing == null ? 0 : scrubbing.bytesDone());
     }
@@ -398,6 +433,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         if (reaping != null) {
             reaping.close();
         }
+        Optional.ofNullable(shedder).ifPresent(DiskShedder::close);
         damageReporter.stop();
         Scrubber scrubbing = scrubber;
         if (scrubbing != null) {
