@@ -650,3 +650,59 @@ The checker of the raw requests noticed all 11 spoilt copies of the first record
 - A node that gives no groups on the lister's mere promise. It does so only from 15 minutes after its start, which no run on real processes lasts.
 - The audit has five nodes, which all follow every chain. Only the other runs can have borrowed one. None had the 33 writers from which `RecentLedgers` leaves any out, and none aimed at `Rotation`.
 - Wrong clocks, since libfaketime wasn't installed. Also BookKeeper, format level 1, upgrades, backup and restore, power losses, and the times in the guarantees.
+
+## The check of compaction, zones and the new paths for appends and reads
+
+An independent tester, who wrote none of that code, read the changes and then recorded clients under faults. The machine's load was up to 200, so no promised time was checked.
+
+### The audit of kept topics
+
+`lab/kept-audit.sh` runs five nodes with a retention of 10 s, so kept records are rewritten all the time, while partitions are split, moved and merged. About 150 partitions are compacted, long-lived, trimmed,
+quiet, or made kept just as their records would expire. Each has one writer that never gives up, so the audit knows every offset's record. Kafka's consumer, directly and through a gateway, and Cleave's client keep reading them from the start.
+
+| promise | the audit's name for a breach |
+| --- | --- |
+| A record goes only if it is trimmed, replaced by a later one with its key, or an old tombstone. | kept record lost, tombstone gone early, compacted early |
+| A reader that takes less than `delete.retention.ms` sees no value without its tombstone. | deleted key returned |
+| Records keep their offsets, order, values, headers and timestamps. | replaced, out of order |
+| A confirmed deletion of records stands, and an end covers what was acknowledged. | deletion undone, stale end |
+| A busy changelog shrinks, and ordinary records still expire. | never compacted, or an unfinished run |
+
+`KeptPartitionTest` breaks each rule of the first four rows. A run whose topics had been given no settings reported their records as lost. The audit's backups are under a second old and nothing is written after them, so it doesn't try a restore that is allowed to lose records.
+
+### What was found
+
+| what was wrong | how it was found | now |
+| --- | --- | --- |
+| A list of groups was empty after the lister's short eviction. | Five nodes that had been up for 15 minutes. | [Fixed](bugs/group-list-empty-after-short-eviction.md) by the tester. |
+| A healthy node exited when a session with the store ended. | Pauses under readers. | [Fixed](bugs/session-end-stops-node.md) by the tester. |
+| After the retention was lengthened, a round made from older wishes could delete a topic's young archive. | By reading. Six tries on real processes missed it, and the simulator then showed it. | Fixed in e0ea9f62. |
+| `StockSimulationTest` excused every refusal after a client's first. | By reading. | Strict again in cc35cd45. |
+
+### Runs
+
+| code | run | result |
+| --- | --- | --- |
+| 4723c362 | 54 of the 79 scripted cases from b7274e2 | all clean |
+| 4723c362 | unlisted families; appends of 98 MiB, also into a pause; a full port; librdkafka after moves and a topic made anew | clean |
+| edda3a96 | held edits and deletions with TLS, also across a rolling and a full restart; IPv6, and names with a dead address | clean |
+| 669a013f | nine power losses of all three machines, on disks with volatile caches | nothing lost |
+| 669a013f | a replaced owner that reaches only bookies, which are intact, restarted, old or empty | it confirmed nothing |
+| b95043b3 | `lab/kept-audit.sh 80 2 strike,faults` | passed: 96,306 records, 1,739 readings |
+| 38a5295f | `lab/kept-audit.sh 110 4 lengthen,restore,full` | passed: 80,179 records, 2,648 readings |
+| 9bfb9f01 | `lab/upgrade.sh 5ad369d 2` | passed: 719,453 records read back |
+| 40bc5b13 | a carrier under 12 faults and changes of the ring, with 57 deletions of members | passed: 68,553 records |
+| 40bc5b13 | a reclaim age that goes up and down, with a kill and a pause | nothing lost, and a deleted topic's bytes left every file |
+| 40bc5b13 | slow readers and 3,041 hang-ups, with one rotten disk, pauses and a kill | 1,008,417 records were right |
+| 40bc5b13 | `lab/kept-audit.sh 70 6 full,restore,strike`, which ended before the strike | passed: 56,701 records, 1,614 readings |
+| 40bc5b13 | raw requests and all kinds of client on six nodes in three zones, with relays, gossip delayed by 6 s, six faults of a whole zone and a full restart | passed: 132,872 events, 76 ring versions |
+| 3bbb208d | six more power losses, and the replaced owner again | nothing lost, and nothing confirmed |
+
+Commit 40bc5b13 has the new path for reads. Only the two scripts in `lab/` can be run from this repository.
+
+### What was left unchecked
+
+- The other 25 scripted cases, the 17 from 5ad369d, the operators' mistakes, and `lab/audit.sh`. The upgrade wasn't repeated after 9bfb9f01.
+- librdkafka's lists of groups after 15 minutes, since the installed binding lacked the call that the script used.
+- On real processes: moving copies to a new disk, faults aimed at the rebalancer, a hung disk, wrong clocks, BookKeeper, a carrier's quotas and tenants, and compaction with more keys than fit into memory.
+- Nobody else has checked the tester's two fixes.
