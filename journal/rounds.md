@@ -28,6 +28,9 @@ A controller that halves the age while the disks are mostly dead was rejected: d
 records would be rewritten, and a backup from before that leads to deleted ledgers. Now it needs the gate, so no cluster that uses only the features of 5ad369d changes. And each backup leaves a mark, and such a round waits for a backup from after its
 sweep. That version also skipped the wait on a disk that was 80% full; now only a full one does.
 
+**Another.** It first took all that is stored for live, less what had been appended to compacted topics. But compaction's own copies were half of the disk in `DiskUseTrial`, so the logs never looked
+three quarters dead, and the disk grew to 1.3 GB for 5 MB of live values. It now counts what is appended to the other topics.
+
 ## What the simulations found
 
 - **Rounds delayed expiry.** With wishes only for ledgers that were old enough, one seed in 300 of the log's simulation didn't drain its writers within 90 s on disks that kept filling. Nodes now ask two grains

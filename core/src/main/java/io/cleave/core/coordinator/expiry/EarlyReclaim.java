@@ -27,8 +27,8 @@ final class EarlyReclaim {
     private long changedAt;
     private long fleetingCounted;
 
-    /** Each of these forgets the past gradually. The first is what is still in the logs. */
-    private double fleetingBytes;
+    /** What may be live in topics that aren't fleeting, including all that was there before it looked, or NaN until then. */
+    private double lastingBytes = Double.NaN;
 
     private double recentBytes;
     private double recentMs;
@@ -40,20 +40,35 @@ final class EarlyReclaim {
         this.nodes = nodes;
     }
 
-    void adjust(CommitDraft draft, Table table) {
+    /** Its sums forget the past gradually. Says whether it has taken a sample. */
+    boolean sample(Table table) {
         long passedMs = time.since(sampledAt);
-        if (passedMs < SAMPLE_EVERY_MS) {
-            return;
+        if (passedMs < SAMPLE_EVERY_MS || !loads.coversAll(table)) {
+            return false;
         }
         sampledAt = time.now();
-        Collection<Control.PartitionLoad> measured = loads.all().values();
-        long shortestMs = ReclaimAge.shortestMs(table.retention());
-        long presentMs = table.logRetention().ageMs();
-        sample(measured, passedMs, shortestMs, presentMs);
+        double appended = loads.all().values().stream()
+                        .mapToDouble(each -> each.load().bytesIn())
+                        .sum()
+                * passedMs
+                / 1000;
+        double fleeting = (double) (reports.fleetingBytes() - fleetingCounted);
+        fleetingCounted = reports.fleetingBytes();
+        lastingBytes = Double.isNaN(lastingBytes)
+                ? storedBytes()
+                : faded(lastingBytes, passedMs, table.retention().ageMs()) + appended - fleeting;
+        long recentSpanMs = ReclaimAge.shortestMs(table.retention());
+        recentBytes = faded(recentBytes, passedMs, recentSpanMs) + appended;
+        recentMs = faded(recentMs, passedMs, recentSpanMs) + passedMs;
+        return true;
+    }
+
+    void adjust(CommitDraft draft, Table table) {
         // Owners know what is live only once they have swept at the present age.
-        if (time.since(changedAt) < shortestMs || !loads.coversAll(table)) {
+        if (time.since(changedAt) < ReclaimAge.shortestMs(table.retention())) {
             return;
         }
+        Collection<Control.PartitionLoad> measured = loads.all().values();
         long wantedMs = ReclaimAge.choose(table, usage(table, measured), hasMemoryToKeepAll(measured));
         if (wantedMs != table.rounds().earlyAgeMs()) {
             draft.add(new Change.ReclaimEarly(wantedMs));
@@ -65,24 +80,19 @@ final class EarlyReclaim {
         }
     }
 
-    private void sample(Collection<Control.PartitionLoad> measured, long passedMs, long recentSpanMs, long logSpanMs) {
-        fleetingBytes =
-                fleetingBytes * Math.exp((double) -passedMs / logSpanMs) + (reports.fleetingBytes() - fleetingCounted);
-        fleetingCounted = reports.fleetingBytes();
-        double fading = Math.exp((double) -passedMs / recentSpanMs);
-        double bytesPerSecond =
-                measured.stream().mapToDouble(each -> each.load().bytesIn()).sum();
-        recentBytes = recentBytes * fading + bytesPerSecond * passedMs / 1000;
-        recentMs = recentMs * fading + passedMs;
+    private static double faded(double sum, long passedMs, long spanMs) {
+        return sum * Math.exp((double) -passedMs / spanMs);
+    }
+
+    private double storedBytes() {
+        return reports.disks().stream().mapToDouble(DiskUsage::recordBytes).sum() / OwnerReports.COPIES;
     }
 
     private ReclaimAge.Usage usage(Table table, Collection<Control.PartitionLoad> measured) {
-        double stored =
-                reports.disks().stream().mapToDouble(DiskUsage::recordBytes).sum() / OwnerReports.COPIES;
         boolean allAreKept = table.logRetention().ageMs() < table.retention().ageMs();
         return new ReclaimAge.Usage(
-                stored,
-                reports.keptBytes() + (allAreKept ? 0 : Math.max(0, stored - fleetingBytes)),
+                storedBytes(),
+                reports.keptBytes() + (allAreKept ? 0 : Math.max(0, lastingBytes)),
                 measured.stream().mapToLong(Control.PartitionLoad::topics).sum(),
                 reports.disks().size(),
                 recentBytes / recentMs);
