@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When the lease holder begins a round of expiry, and on whose word it releases one. */
 class RoundsTest {
@@ -29,6 +31,7 @@ class RoundsTest {
 
     private ScriptedCluster stage = gated(3);
     private long keptBytes = 1;
+    private long fleetingBytes;
     private boolean forSize;
     private boolean lacksRoom;
     private String heldBy = "";
@@ -103,6 +106,23 @@ class RoundsTest {
         stage.run(AGE_MS - 2 * GRAIN_MS);
         assertThat(droppable()).isZero();
         stage.runUntil(() -> droppable() == OLD_ENTRIES);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void logsAreReclaimedEarlyOnlyIfWhatFillsThemIsFleeting(boolean fleeting) {
+        stage.ask(new OperatorRequest.SetRetention(600_000L, null, false, "ada"));
+        stage.bytesInEach = 1 << 20;
+        for (long second = 0; second < 60; second++) {
+            // Compaction writes as much again as the clients.
+            DiskUsage disk = new DiskUsage(100 * GIB, 90 * GIB, 2 * 6 * (second << 20), DiskUsage.Level.OK);
+            stage.nodes.forEach(node -> node.storage = new Control.Storage(disk, false, List.of()));
+            fleetingBytes = fleeting ? 2 * (second << 20) : 0;
+            sweep(0, 1, 2);
+            stage.run(1000);
+        }
+
+        assertThat(stage.table.logRetention().ageMs()).isEqualTo(fleeting ? 20_000 : 600_000);
     }
 
     @Test
@@ -205,7 +225,7 @@ class RoundsTest {
         stage.receive(new Control.Swept(
                 stage.member(node).incarnation(),
                 0,
-                new Sweep(round, ranges, false, heldBy, lacksRoom, keptBytes, 0),
+                new Sweep(round, ranges, false, heldBy, lacksRoom, keptBytes, fleetingBytes),
                 forSize ? new ExpiryWish(LogCut.NONE, old, List.of()) : new ExpiryWish(old, LogCut.NONE, List.of())));
     }
 

@@ -126,6 +126,7 @@ final class ScriptedCluster implements Clock {
     final Map<Integer, Integer> takerByGiver = new HashMap<>();
     Table table = Table.UNSEEDED;
     boolean bookiesAnswer = true;
+    double bytesInEach;
     BackupMark backup = BackupMark.NONE;
     Set<Integer> nodesAwaited = Set.of();
     /** What bookies say of how much of a log is durable. 0 is no answer. */
