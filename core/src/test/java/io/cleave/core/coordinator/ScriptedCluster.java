@@ -377,7 +377,8 @@ final class ScriptedCluster implements Clock {
                                 partition.id(),
                                 TOPICS * growth.getOrDefault(partition.id(), 1L),
                                 PARTITION_BYTES * growth.getOrDefault(partition.id(), 1L),
-                                Load.ofAppends(heatOf.applyAsDouble(partition)),
+                                Load.ofAppends(heatOf.applyAsDouble(partition))
+                                        .plus(new Load(0, 0, bytesInEach, 0, 0, 0)),
                                 busiestTopics.getOrDefault(partition.id(), NamedLoad.NONE)))
                         .toList(),
                 Heaviest.NOBODY,
