@@ -71,10 +71,8 @@ public final class RoundRunner {
             lookedAt = time.now();
             reports.forgetTheEvicted(table);
             advance(draft, table);
-            if (draft.isEmpty()
-                    && contentAt == time.now()
-                    && !awaitsBackup
-                    && table.rounds().gated()) {
+            boolean sampled = table.rounds().gated() && early.sample(table);
+            if (sampled && draft.isEmpty() && contentAt == time.now() && !awaitsBackup) {
                 early.adjust(draft, table);
             }
         }
