@@ -29,7 +29,7 @@ records would be rewritten, and a backup from before that leads to deleted ledge
 sweep. That version also skipped the wait on a disk that was 80% full; now only a full one does.
 
 **Another.** It first took all that is stored for live, less what had been appended to compacted topics. But compaction's own copies were half of the disk in `DiskUseTrial`, so the logs never looked
-three quarters dead, and the disk grew to 1.3 GB for 5 MB of live values. It now counts what is appended to the other topics.
+three quarters dead, and the disk grew to 1.3 GB for 5 MB of live values. It now counts what is appended to the other topics. In one run with 5 MB/s and a retention of 10 minutes, the age then fell to 20 s, and the disk peaked at 518 MB and stayed near 240 MB.
 
 ## What the simulations found
 
