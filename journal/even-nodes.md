@@ -37,3 +37,15 @@ No run made a move in the six minutes after that.
 - **An operator's merge lost its partition.** A node had restarted half a minute earlier, and the rebalancer moved a fresh child of the operator's split, which gave it a new id. Children now stay for five minutes,
   and the quick horizon ends once the nodes have been even for 5 s. Letting an order follow the id through the move was dropped: a late order about the old id wouldn't have been overtaken by one about the new.
 - **A rolling restart sent the hottest partition to the coldest JVM.** A drain moves its heaviest partition first, to the lightest node, which is the one that joined a second ago. Such a node now counts as carrying the partition's load already.
+
+## On real processes
+
+The workloads are in `workloads/relief`. No idle machine was to be had, so these say little about time.
+
+| run | result |
+| --- | --- |
+| three nodes restarted in turn after a three-way split | a third of the appends each, after every restart |
+| `growth`, once, while the host withheld about seven cores | 40 moves, and 1.26 times the mean at the end. **It stayed below 1.3 only from 36 s on, against a target of 15.** The lab counts each record as a batch while the nodes count real ones, which may explain that |
+| `rolling-restart`, cut to four nodes and 4,000 appends a second, on a machine overloaded several times over | every promise kept, and no group rebalanced. **The worst wait was 1.3 s, against a target of 100 ms** |
+
+The full `rolling-restart` didn't finish within 230 s on the starved host. `steady` and `reshuffled` have run only in the simulator's form.

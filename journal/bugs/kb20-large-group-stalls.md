@@ -36,4 +36,7 @@ Only a round's parse is paced, or the requests would never meet. `EqualRequestsI
 
 **The lab's own part.** All hundred members live in one JVM, and each refresh replaces gigabytes of their metadata. With G1 that JVM was paused for about half of the time, so `./cleave` now gives such a workload ZGC.
 
+**What is left.** Thirty members on 10,000 topics waited 1.1 s after a split. `large-group.yaml` ran once with the shared rounds but without the later pacing, on a machine whose host withheld about four cores.
+Some readers waited 34 s, and the load's own process was up to 6 s late. It hasn't been run with both changes, so the bug stays open. A fetch's refusal doesn't name the new owner yet (KIP-951), which would let a member read on before its metadata comes.
+
 Known issue: a directly connected group with around a hundred members and tens of thousands of topics can stall for about 17 s after a split or a failover.
