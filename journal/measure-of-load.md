@@ -32,7 +32,7 @@ The figures are microseconds of CPU in three rounds, on a 32-core machine that o
 | a commit | 5 | 138, 177, 204 | 20 |
 
 The guesses for bytes and reads were close. A group's request costs four times the guess, since each is a request of its own while appends share theirs.
-A heartbeat is counted like a commit, and an empty read as a quarter of a read. Neither was measured.
+A heartbeat is counted like a commit, and an empty read as a quarter of a read. Neither was measured. The weights date from before the append and read paths were rebuilt, and should be measured again.
 
 ## The cut
 

@@ -1,4 +1,4 @@
-# A fifth of dense.yaml, with as many topics, appends, bytes and readers on each node. It needs 32 cores and 12 GB of disk.
+# A fifth of dense.yaml, with as many topics, appends, bytes and readers on each node. It is meant for 32 cores, and writes about 12 GB.
 name: dense-one-machine
 cluster: {nodes: 6, machines: 6, store_members: 3, coordinators: 3, partitions: 204, gossip_delay: 1s}
 topics:
