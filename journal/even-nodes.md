@@ -47,6 +47,7 @@ The workloads are in `workloads/relief`. No idle machine was to be had, so these
 | three nodes restarted in turn after a three-way split | a third of the appends each, after every restart |
 | `growth`, once, while the host withheld about seven cores | 40 moves, and 1.26 times the mean at the end. **It stayed below 1.3 only from 36 s on, against a target of 15.** The lab counts each record as a batch while the nodes count real ones, which may explain that |
 | `growth`, once, on an overloaded machine | 39 moves, the last about 15 s after the processes were started. **It ended at 1.33 times the mean, against a target of 1.3** |
+| `even-after-failover`, once, likewise | 1.23 times the mean, which the choice of heirs reached without a move |
 | `rolling-restart`, cut to four nodes and 4,000 appends a second, on a machine overloaded several times over | every promise kept, and no group rebalanced. **The worst wait was 1.3 s, against a target of 100 ms** |
 
 The full `rolling-restart` didn't finish within 230 s on the starved host. `steady` and `reshuffled` have run only in the simulator's form, as have `even-after-new-node` and `even-after-restarts`. Neither of the dense workloads has run yet.

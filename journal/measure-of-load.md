@@ -32,7 +32,10 @@ The figures are microseconds of CPU in three rounds, on a 32-core machine that o
 | a commit | 5 | 138, 177, 204 | 20 |
 
 The guesses for bytes and reads were close. A group's request costs four times the guess, since each is a request of its own while appends share theirs.
-A heartbeat is counted like a commit, and an empty read as a quarter of a read. Neither was measured. The weights date from before the append and read paths were rebuilt, and should be measured again.
+A heartbeat is counted like a commit, and an empty read as a quarter of a read. Neither was measured.
+
+The weights date from before the append and read paths were rebuilt. A run on the new append path gave medians of 0.08, 0.6, 2.7, 0.7 and 34, with a batch at 2.8 microseconds. But the machine was so overloaded
+that some rounds came out negative, so the weights were left alone. Reads and groups are probably underrated now.
 
 ## The cut
 
