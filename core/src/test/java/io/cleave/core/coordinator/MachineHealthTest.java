@@ -95,6 +95,16 @@ class MachineHealthTest {
     }
 
     @Test
+    void norDoesItWaitToSeeWhetherThatProcessWasTheFirstOfMany() {
+        stage.nodes.forEach(node -> node.heartbeatMs = 20);
+        stage.replaceCoordinator();
+        kill(0);
+        stage.run(40);
+
+        assertThat(stage.down()).containsExactly(0);
+    }
+
+    @Test
     void aNewTermThatFindsSeveralMachinesGoneKeepsItsGrace() {
         stage.replaceCoordinator();
         kill(0, 1);

@@ -225,7 +225,9 @@ public final class FailureDetector {
     public void vanished(Address peer) {
         for (Watch watch : byPeer.getOrDefault(peer, List.of())) {
             if (!watch.leaving && watch.vanishedAt == NEVER) {
-                watch.vanishedAt = time.now();
+                // One that went with the last holder has had that wait during the change of holder.
+                boolean wentEarlier = watch.last == null && openingGrace && grace.isOn();
+                watch.vanishedAt = time.now() - (wentEarlier ? timeoutMs / VANISHED_SHARE_OF_TIMEOUT : 0);
                 machineHealth.processVanished(watch.domain);
             }
         }
