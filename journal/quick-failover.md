@@ -86,6 +86,21 @@ load. In `stalled-coordinator.yaml` the five worst seconds all came before the f
 Those runs had 11 false suspicions in 0.87 node-hours, or 13 a node-hour. Each made its heirs read between 0.5 and 26 MB in the
 background, for 0.3 to 1.7 s. The rate on an idle machine wasn't counted. `cleave_false_suspicions` reports it.
 
+## An attempt at 300 ms
+
+Two changes left the detection of a frozen node alone. A coordinator and each node rehearse the closing of a log when they start, on a ledger that nobody can have written. And a new term no longer gives a process that went
+with the last holder the 50 ms that are meant to show whether it is the first of many.
+
+These are three runs at 81036431 on an idle 32-core machine, not alternated with an older commit, which had taken 410 to 469 ms. The append path had changed too, so the shares aren't known. None had a false eviction.
+
+| | fault to eviction, ms | the close, ms | longest wait, ms |
+| --- | --- | --- | --- |
+| freeze | 236; 209; 231 | 62; 56; 66 | 414; 389; 487 |
+| double kill | 344; 175; 194 | 143; 64; 67 | **746**; 358; 365 |
+
+In the first run the virtual cores waited 380 s for their host, and 2 s in the others. **The aim was missed.** The close is no quicker, so loading its code wasn't what it spends its time on. A freeze can't get to 300 ms
+while its timeout is 250, and we had no evidence that a shorter one would evict no more healthy nodes.
+
 ## Options that weren't built
 
 - **Bookies that report silence unasked.** Asking them needed no new message, and happens only during a suspicion.

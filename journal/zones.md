@@ -49,6 +49,17 @@ These had 6 nodes and 4,000 appends a second, with 1 ms between zones, on a mach
 | the lease holder, and the hot owner | 1,814 | 2,359 |
 | the store's leader | 1,485 | 1,597 |
 
+`zone-loss.yaml` then ran three times at 81036431, on a 32-core machine that ran nothing else. Each run kept every promise and completed its split, and none had a false eviction. The host was busy in the first.
+
+| run | evicted after, ms | heirs named after, ms | longest wait, ms |
+| --- | ---: | ---: | ---: |
+| 1 | 1,816 | 1,923 | 2,540 |
+| 2 | 2,014 | 2,147 | 2,998 |
+| 3 | 1,973 | 2,097 | **3,031** |
+
+The third missed the limit. Most of the time goes to the connection's timeout and the 400 ms for a new one. So a candidate now stops waiting after 100 ms if exactly one zone is silent and all its other witnesses
+have answered (`SilentParty`). That should save 300 ms, and has not been timed at this load.
+
 ## Checks
 
 `ZoneTest` scripts the lease holder's decisions. `ZoneSimulationTest` gives zones to a cluster with records, loses one, and brings it back with its disks or without. It also runs all the log's other faults in three zones.

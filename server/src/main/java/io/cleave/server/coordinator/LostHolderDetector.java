@@ -10,11 +10,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -35,6 +36,9 @@ import org.slf4j.LoggerFactory;
 final class LostHolderDetector {
     private static final Logger LOG = LoggerFactory.getLogger(LostHolderDetector.class);
     private static final int WITNESSES_IN_A_ZONE = 3;
+
+    /** If one whole zone is silent by then and everybody else has answered, the connections' timeouts aren't waited for. */
+    private static final long ZONE_PATIENCE_MS = 100;
 
     private record Loss(long fence, List<Address> silentPeers) {}
 
@@ -90,26 +94,30 @@ final class LostHolderDetector {
             }
         }
         List<NodeInfo> witnesses = witnessesAmong(elsewhere);
-        var unused = silentAmong(beside)
-                .thenAcceptBoth(
-                        silentAmong(witnesses.stream().map(NodeInfo::peer).toList()), (silent, silentWitnesses) -> {
-                            if (silent.contains(peer) && silentWitnesses.size() < witnesses.size() && !isEvicted()) {
-                                LOG.info(
-                                        "the machine that held the lease with fence {} doesn't answer", holder.fence());
-                                Set<String> heardZones = witnesses.stream()
-                                        .filter(witness -> !silentWitnesses.contains(witness.peer()))
-                                        .map(NodeInfo::zone)
-                                        .collect(Collectors.toSet());
-                                Stream<Address> inSilentZones = elsewhere.stream()
-                                        .filter(node -> !node.zone().isEmpty() && !heardZones.contains(node.zone()))
-                                        .map(NodeInfo::peer);
-                                last = new Loss(
-                                        holder.fence(),
-                                        Stream.concat(silent.stream(), inSilentZones)
-                                                .toList());
-                                ifLost.accept(holder.fence());
-                            }
-                        });
+        Map<Address, CompletableFuture<Boolean>> answers = new HashMap<>();
+        Stream.concat(beside.stream(), witnesses.stream().map(NodeInfo::peer))
+                .forEach(address -> answers.put(address, peers.machineAnswers(address)));
+        SilentParty party = new SilentParty(
+                beside,
+                witnesses,
+                elsewhere,
+                address -> Objects.requireNonNull(answers.get(address)).getNow(false));
+        CompletableFuture<Void> settled =
+                CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new));
+        CompletableFuture.delayedExecutor(ZONE_PATIENCE_MS, TimeUnit.MILLISECONDS)
+                .execute(() -> {
+                    if (party.isJustOneZone()) {
+                        settled.complete(null);
+                    }
+                });
+        var unused = settled.thenRun(() -> {
+            List<Address> silent = party.peers();
+            if (silent.contains(peer) && party.anyWitnessAnswers() && !isEvicted()) {
+                LOG.info("the machine that held the lease with fence {} doesn't answer", holder.fence());
+                last = new Loss(holder.fence(), silent);
+                ifLost.accept(holder.fence());
+            }
+        });
     }
 
     private static List<NodeInfo> witnessesAmong(List<NodeInfo> nodes) {
@@ -126,15 +134,5 @@ final class LostHolderDetector {
     private boolean isEvicted() {
         return tables.get().members().stream()
                 .anyMatch(member -> !member.live() && member.info().peer().equals(peers.self()));
-    }
-
-    private CompletableFuture<List<Address>> silentAmong(List<Address> addresses) {
-        Map<Address, CompletableFuture<Boolean>> answers = new LinkedHashMap<>();
-        addresses.forEach(address -> answers.put(address, peers.machineAnswers(address)));
-        return CompletableFuture.allOf(answers.values().toArray(CompletableFuture<?>[]::new))
-                .thenApply(all -> answers.entrySet().stream()
-                        .filter(answer -> !answer.getValue().join())
-                        .map(Map.Entry::getKey)
-                        .toList());
     }
 }
