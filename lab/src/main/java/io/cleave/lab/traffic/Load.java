@@ -10,6 +10,7 @@ import io.cleave.lab.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
@@ -31,6 +32,7 @@ public final class Load implements AutoCloseable {
     private final HistoryRecorder recorder;
     private final Writers writers;
     private final Readers readers;
+    private final Optional<String> carrier;
     private final SocketShortage shortage = new SocketShortage();
     private final List<Lane> lanes;
     private final List<Thread> threads = new CopyOnWriteArrayList<>();
@@ -45,7 +47,8 @@ public final class Load implements AutoCloseable {
         history = new HistoryWriter(folder, expectedAppends(traffic, plan) / share.count());
         plan.own(0, plan.total()).mapToObj(plan::entryOf).forEach(history::add);
         recorder = new HistoryRecorder(history, plan, new Payloads(workload.seed()), shortage);
-        writers = new Writers(traffic, compactedTopics, share, endpoints, history, recorder);
+        carrier = CarrierTopic.nameIn(workload);
+        writers = new Writers(traffic, compactedTopics, share, endpoints, history, recorder, carrier);
         readers = new Readers(workload, plan, endpoints, history, recorder);
         int here = (int) Math.max(
                 1, Math.min(MAX_LANES, Math.ceil(traffic.peakRate() / share.count() / APPENDS_PER_LANE_SECOND)));
@@ -90,6 +93,9 @@ public final class Load implements AutoCloseable {
 
     /** Writes every topic's history, and returns once that is answered. */
     public void preload() throws InterruptedException {
+        if (carrier.isPresent()) {
+            CarrierTopic.create(carrier.get(), endpoints);
+        }
         if (history.life() == 0) {
             CompactedTopics.create(
                     endpoints,

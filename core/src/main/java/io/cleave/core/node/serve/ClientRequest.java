@@ -21,6 +21,10 @@ abstract class ClientRequest<T, R> {
     private final Consumer<List<R>> answer;
     private final R refusal;
     private boolean servedAny;
+    private int serving;
+
+    /** The log's confirmation, and each result that is to come later. */
+    private int awaited = 1;
 
     ClientRequest(long ringVersion, long askedAtNanos, List<T> items, R refusal, Consumer<List<R>> answer) {
         this.ringVersion = ringVersion;
@@ -42,6 +46,11 @@ abstract class ClientRequest<T, R> {
     /** What a served item is told if the log is fenced before the answer may be given. */
     abstract R deposed();
 
+    /** False only if the answers would be the same without the appends and the changes to groups that aren't durable yet. */
+    boolean restsOnPendingAppends(OwnerState state) {
+        return true;
+    }
+
     /** Tells the log how urgent its open entry has become. */
     void waitFor(OwnLog log) {
         log.hurry();
@@ -49,6 +58,16 @@ abstract class ClientRequest<T, R> {
 
     /** Called just before the answer is given. */
     void answering(List<R> results) {}
+
+    /** For {@link #serve}, whose result then only holds the place of the one that is given here. */
+    Consumer<R> answerLater() {
+        int item = serving;
+        awaited++;
+        return result -> {
+            results.set(item, result);
+            answer();
+        };
+    }
 
     /** Settles what can be settled, and returns false if something is left waiting. */
     boolean attempt(OwnerState state, boolean mayWait) {
@@ -63,6 +82,7 @@ abstract class ClientRequest<T, R> {
                 LocalPartition.Standing standing =
                         local == null ? LocalPartition.Standing.ELSEWHERE : local.standing(ringVersion);
                 if (local != null && standing == LocalPartition.Standing.SERVING) {
+                    serving = i;
                     results.set(i, serve(items.get(i), local));
                     servedAny = true;
                 } else if (standing == LocalPartition.Standing.ARRIVING && mayWait) {
@@ -73,14 +93,17 @@ abstract class ClientRequest<T, R> {
             }
         }
         if (settled) {
-            answerWhenSafe(state.log);
+            answerWhenSafe(state);
         }
         return settled;
     }
 
     /** Even an answer that stored nothing speaks for the topic's present state, which a deposed owner doesn't know. */
-    private void answerWhenSafe(OwnLog log) {
-        if (servedAny) {
+    private void answerWhenSafe(OwnerState state) {
+        OwnLog log = state.log;
+        if (servedAny && log.hasOnlyRoutinePending() && !restsOnPendingAppends(state)) {
+            log.afterProof(askedAtNanos, this::answer, this::abandon);
+        } else if (servedAny) {
             log.confirmAfter(askedAtNanos);
             waitFor(log);
             log.afterDurable(this::answer, this::abandon);
@@ -95,7 +118,9 @@ abstract class ClientRequest<T, R> {
     }
 
     private void answer() {
-        answering(results);
-        answer.accept(results);
+        if (--awaited == 0) {
+            answering(results);
+            answer.accept(results);
+        }
     }
 }

@@ -47,6 +47,10 @@ public final class ConfigMessages {
         Map<TopicSetting, Long> given = new EnumMap<>(TopicSetting.class);
         Set<TopicSetting> removed = EnumSet.noneOf(TopicSetting.class);
         for (Entry entry : entries) {
+            if (entry.operation() == OpType.DELETE
+                    && TopicSetting.withKey(entry.key()).isEmpty()) {
+                continue; // MirrorMaker deletes every setting of Kafka's that the source topic leaves at its default.
+            }
             TopicSetting setting = rules.settingWith(entry.key());
             if (given.containsKey(setting) || removed.contains(setting)) {
                 throw new InvalidSettingException(entry.key() + " is given more than once");
@@ -112,7 +116,8 @@ public final class ConfigMessages {
             case FLUSH_MS -> "log.flush.interval.ms";
             case MAX_MESSAGE_BYTES -> "message.max.bytes";
             case REMOTE_STORAGE_ENABLE -> "remote.log.storage.system.enable";
-            case MIN_INSYNC_REPLICAS,
+            case CARRIER,
+                    MIN_INSYNC_REPLICAS,
                     COMPRESSION_TYPE,
                     UNCLEAN_LEADER_ELECTION,
                     COMPRESSION_GZIP_LEVEL,
