@@ -88,7 +88,7 @@ background, for 0.3 to 1.7 s. The rate on an idle machine wasn't counted. `cleav
 
 ## An attempt at 300 ms
 
-Two changes left the detection of a frozen node alone. A coordinator and each node rehearse the closing of a log when they start, on a ledger that nobody can have written. And a new term no longer gives a process that went
+Two changes left the detection of a frozen node alone. A coordinator and each node rehearsed the closing of a log when they started, on a ledger that nobody can have written. And a new term no longer gives a process that went
 with the last holder the 50 ms that are meant to show whether it is the first of many.
 
 These are three runs at 81036431 on an idle 32-core machine, not alternated with an older commit, which had taken 410 to 469 ms. The append path had changed too, so the shares aren't known. None had a false eviction.
@@ -98,7 +98,7 @@ These are three runs at 81036431 on an idle 32-core machine, not alternated with
 | freeze | 236; 209; 231 | 62; 56; 66 | 414; 389; 487 |
 | double kill | 344; 175; 194 | 143; 64; 67 | **746**; 358; 365 |
 
-In the first run the virtual cores waited 380 s for their host, and 2 s in the others. **The aim was missed.** The close is no quicker, so loading its code wasn't what it spends its time on. A freeze can't get to 300 ms
+In the first run the virtual cores waited 380 s for their host, and 2 s in the others. **The aim was missed.** The close is no quicker, so the rehearsal (d5352759) was taken out again. A freeze can't get to 300 ms
 while its timeout is 250, and we had no evidence that a shorter one would evict no more healthy nodes.
 
 ## Options that weren't built

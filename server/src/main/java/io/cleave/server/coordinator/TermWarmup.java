@@ -45,7 +45,7 @@ final class TermWarmup {
                 Formats.COMMIT.encode(commit);
             }
             new TableReader(process.store()).load();
-            logs.rehearseClose(table.partitions().get(0).owner().logId())
+            logs.knownDurable(table.partitions().get(0).owner().logId())
                     .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
         } catch (RuntimeException e) {

@@ -25,11 +25,6 @@ public interface CoordinatorLogs extends LogEnds, AutoCloseable {
         return CompletableFuture.completedFuture(List.of());
     }
 
-    /** Runs as much of closing this log as changes nothing, so that a failover finds the code loaded. */
-    default CompletableFuture<?> rehearseClose(long logId) {
-        return knownDurable(logId);
-    }
-
     @Override
     void close();
 }

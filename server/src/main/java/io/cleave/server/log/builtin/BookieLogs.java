@@ -173,11 +173,6 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     }
 
     @Override
-    public CompletableFuture<?> rehearseClose(long logId) {
-        return knownDurable(logId).thenCompose(durable -> closer.rehearse(logId));
-    }
-
-    @Override
     public CompletableFuture<Map<Integer, String>> objectionsToDisks(
             Table table, List<NodeInfo> applicants, Set<Integer> awaited) {
         return allLedgers().thenApply(ledgers -> new DiskReplacement(table, ledgers, applicants, awaited).objections());
@@ -245,7 +240,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     /** Gets this process, and the bookies of its log, ready for a failover. That log must have taken a write. */
     public void warmUpReads(long logId) {
-        var unused = new ReadWarmup(chains, reading, reader).play(logId).thenCompose(played -> closer.rehearse(logId));
+        var unused = new ReadWarmup(chains, reading, reader).play(logId);
     }
 
     /** Wakes the idle parts that look at the table only now and then. */

@@ -22,9 +22,6 @@ public final class LogCloser {
         CompletableFuture<Ledger> recover(Ledger open);
     }
 
-    /** No node is live at table version 0. */
-    private static final long DECOY = Ledger.id(0, 0, 1);
-
     private final ChainStore chains;
     private final Supplier<Table> tables;
     private final Recovery recovery;
@@ -48,20 +45,6 @@ public final class LogCloser {
         }
         CompletableFuture<Long> end = underway.computeIfAbsent(logId, this::begin);
         return end.whenComplete((entries, failure) -> underway.remove(logId, end));
-    }
-
-    /** Recovers a ledger that nobody can have written, on this log's bookies, and stores nothing. */
-    public CompletableFuture<?> rehearse(long logId) {
-        return chains.update(logId, same -> same).thenCompose(chain -> {
-            List<Ledger> decoys = chain.openLedgers().stream()
-                    .map(open -> Ledger.on(DECOY, open.nodes())
-                            .onDisksOf(tables.get())
-                            .startingAt(0))
-                    .toList();
-            return recover(decoys)
-                    .thenCombine(chains.lastWriteOf(logId), LogCloser::dated)
-                    .thenApply(recovered -> chain.closing().closed(recovered));
-        });
     }
 
     private CompletableFuture<Long> begin(long logId) {
