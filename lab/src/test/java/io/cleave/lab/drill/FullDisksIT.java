@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cleave.client.CleaveClient;
 import io.cleave.client.ClientOptions;
+import io.cleave.core.log.DiskUsage;
 import io.cleave.lab.Needs;
 import io.cleave.lab.client.CheckedWriter;
 import io.cleave.lab.cluster.ClusterSpec;
@@ -136,6 +137,39 @@ class FullDisksIT {
         onCall.awaitAllClear();
         cluster.node(0).kill();
         load.finishAndCheck();
+    }
+
+    @Test
+    void oneNewNodeMakesRoomOnFullDisks(Drill drill) throws Exception {
+        LocalCluster cluster = drill.start(THREE.withMachines(4).with(Setting.REPAIR_RATE, "400"));
+        moveToSmallDisks(cluster, cluster.nodes());
+        try (CleaveClient impatient = CleaveClient.connect(
+                cluster.kafkaAddresses(), ClientOptions.DEFAULTS.withTimeout(Duration.ofSeconds(5)))) {
+            // This limit deletes nothing. It makes files and ledgers as small beside these disks as they are beside
+            // real ones.
+            cluster.admin().setRetention(new RetentionOrder(null, (long) DISK_MIB << 20, true, false));
+            assertThatThrownBy(() -> {
+                        while (true) {
+                            appendToEach(impatient);
+                            Thread.sleep(100);
+                        }
+                    })
+                    .hasMessageContaining("disks are full");
+        }
+
+        ServerProcess added = cluster.addNode();
+        awaitLogged(added, "joined as");
+        // With only ten files on each disk, the third may find none whose ledgers the new node still lacks.
+        await(
+                "two old disks have room",
+                () -> cluster.admin().status().nodes().stream()
+                                .filter(node -> node.disk().level() == DiskUsage.Level.FULL)
+                                .count()
+                        <= 1);
+
+        appendToEach(drill.client());
+        cluster.node(0).kill();
+        checkReadable(drill.client());
     }
 
     /** Waits for every answer, so that it knows each topic's end. */
