@@ -34,6 +34,9 @@ The figures are microseconds of CPU in three rounds, on a 32-core machine that o
 The guesses for bytes and reads were close. A group's request costs four times the guess, since each is a request of its own while appends share theirs.
 A heartbeat is counted like a commit, and an empty read as a quarter of a read. Neither was measured.
 
+The weights date from before the append and read paths were rebuilt. A run on the new append path gave medians of 0.08, 0.6, 2.7, 0.7 and 34, with a batch at 2.8 microseconds. But the machine was so overloaded
+that some rounds came out negative, so the weights were left alone. Reads and groups are probably underrated now.
+
 ## The cut
 
 Halving the total doesn't halve what is scarce. If bytes are 70% of the load and lie apart from the appends, an even cut gives one child 71% of the bytes. So each part counts by the square of its share.
@@ -45,3 +48,15 @@ In that example one child then has 59% of the bytes, and the other 59% of the to
   One request is no rate. It now counts for at most four times the costliest of late, so large records that keep coming are believed after a handful.
 - **A topic with most of the appends may not have most of the load,** because its records share batches. The plan's note about one dominant topic fell silent, and now covers both.
 - **The policy's limit was in appends a second.** Large batches have less load than appends, so an existing limit would have stopped firing. It is compared with the larger of the two.
+
+## On real processes
+
+Each of these workloads in `workloads/relief` ran once, on a crowded machine. `busiest` chose the right partition in all three.
+
+| hot by | the larger child's share of that | the largest share of the appends |
+| --- | ---: | ---: |
+| bytes | 0.501 | 0.88 |
+| readers | 0.503 | 0.88 |
+| appends, of which one topic has about 15% | 0.581 | |
+
+In the case that began this, the larger child now has 50.3% of the bytes.
