@@ -36,6 +36,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [A retry is stored twice once its topic has forgotten the producer](bugs/forgotten-producer-stores-twice.md) | settled |
 | [An idempotent Sarama or kafkajs producer could never write again to a topic that had forgotten it](bugs/forgotten-sarama-and-kafkajs-fail.md) | fixed |
 | [A fork that was refused took over the original's ensemble after its next election](bugs/fork-takes-ensemble.md) | fixed |
+| [An owner that hears late of a longer retention trims by the old one](bugs/longer-retention-heard-late.md) | partly fixed |
 | [Late changes are ordered less well during an upgrade from 5ad369d](bugs/late-changes-during-upgrade.md) | partly fixed |
 | [A gateway's held change that nobody repeated acts after a restart of all nodes](bugs/unrepeated-change-outlasts-restart.md) | fixed |
 | [Shortening the cluster's retention can override a topic's longer one](bugs/shortening-overrides-topic-retention.md) | open |
