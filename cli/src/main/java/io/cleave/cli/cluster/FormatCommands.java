@@ -21,7 +21,7 @@ public final class FormatCommands {
             name = "raise",
             description = "Lets the cluster write a newer version's formats. Older versions can then no longer run.",
             footer = "%nIt is refused until every node and coordinator can read the level, and it can't be undone."
-                    + "%n%nExample:%n  cleave format raise 3")
+                    + "%n%nExample:%n  cleave format raise 4")
     void raise(@Parameters(paramLabel = "LEVEL") int level, @Mixin Terminal terminal) {
         terminal.show(terminal.connect().raiseFormatLevel(level), FormatCommands::describe);
     }

@@ -17,10 +17,13 @@ public final class FormatLevel {
     /** Records that outlive the cluster's retention, and the other features that {@code formats.md} marks with 3. */
     public static final int THIRD = 3;
 
+    /** The features that {@code formats.md} marks with 4. */
+    public static final int FOURTH = 4;
+
     private FormatLevel() {}
 
     /** The highest level that this version can read. */
     public static int newest() {
-        return THIRD;
+        return FOURTH;
     }
 }
