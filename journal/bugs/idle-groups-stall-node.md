@@ -10,7 +10,7 @@ With 220,000 tried, the node was evicted for a second of silence while they were
 **Cause.** Every 200 ms, in one step of the node's thread, `GroupRequestHandler` copied the hashes of all groups and counted all their memory anew. It then gave each a tick,
 although a group without members needs one in 10 minutes.
 
-**Fix.** Only groups that have members, or have issued ids, get a tick every 200 ms. `GroupSweep` goes over all groups and counts their memory on the way, for a hundredth of them or at least 1,024 in that time.
+**Fix.** Only groups that have members, or have issued ids, get a tick every 200 ms. `ItemSweep` goes over all groups and counts their memory on the way, for a hundredth of them or at least 1,024 in that time.
 It goes over all at once when the node's ranges or the tokens have changed. Either way a step takes at most 256 groups of each kind. What a request or a tick changes is counted at once, which now includes a deletion.
 
 **Cost.** On a node with over 1,024 groups, an idle group's age can be stored up to about 20 s late in each 10 minutes, so its offsets can last about 3% longer than 7 days. They never expire earlier.

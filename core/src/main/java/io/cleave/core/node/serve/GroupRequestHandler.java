@@ -35,7 +35,7 @@ public final class GroupRequestHandler {
     private final ItemRuntime<Group, GroupCoordinator> runtime;
 
     /** It also ticks the idle coordinators. */
-    private final GroupSweep sweep;
+    private final ItemSweep sweep;
 
     public GroupRequestHandler(
             OwnerState state,
@@ -47,7 +47,7 @@ public final class GroupRequestHandler {
         this.environment = environment;
         this.memory = memory;
         runtime = new ItemRuntime<>(Group.class, new Rules(), state, environment.clock(), waiting, cutEntry);
-        sweep = new GroupSweep(state, memory, runtime.machines());
+        sweep = new ItemSweep(state, memory, runtime.machines());
     }
 
     public <R> void coordinate(long ringVersion, GroupRequest<R> request, IntConsumer written, Consumer<R> answer) {

@@ -92,7 +92,7 @@ class IdleGroupsTest implements Clock {
 
     @Test
     void inheritedGroupsAreCountedInTheFirstRoundAndChangesDuringASweepOnce() {
-        GroupSweep sweep = new GroupSweep(state, AMPLE, new TreeMap<>());
+        ItemSweep sweep = new ItemSweep(state, AMPLE, new TreeMap<>());
         inherit(GROUPS);
         List<Group> groups = state.topics.groups(HashRange.ALL);
         Group first = groups.get(0);
@@ -113,12 +113,12 @@ class IdleGroupsTest implements Clock {
         }
     }
 
-    private static void sweepRound(GroupSweep sweep) {
+    private static void sweepRound(ItemSweep sweep) {
         sweep.beginRound();
         sweep.step(Integer.MAX_VALUE, hash -> {});
     }
 
-    private static void assertRoom(GroupSweep sweep, long bytes) {
+    private static void assertRoom(ItemSweep sweep, long bytes) {
         sweep.memory().add("probe", bytes - 1, 0);
         assertThat(sweep.memory().admitsNew("new")).isTrue();
         sweep.memory().add("probe", 1, 0);

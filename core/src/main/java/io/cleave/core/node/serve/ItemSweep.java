@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * Goes over all of a node's groups and coordinators again and again, a few at a time, and counts their memory anew on the
  * way. It is slow unless groups may have come or gone with a partition, or their tenants have changed.
  */
-final class GroupSweep {
+final class ItemSweep {
     private static final int MIN_GROUPS_PER_ROUND = 1024;
 
     /** An idle group's age may be stored this many rounds late, which only delays its expiry. */
@@ -39,7 +39,7 @@ final class GroupSweep {
     private int leftInRound;
     private int hurriedSweeps;
 
-    GroupSweep(OwnerState state, TopicMemory limits, NavigableMap<Long, GroupCoordinator> coordinators) {
+    ItemSweep(OwnerState state, TopicMemory limits, NavigableMap<Long, GroupCoordinator> coordinators) {
         this.state = state;
         this.limits = limits;
         this.coordinators = coordinators;
