@@ -1,5 +1,6 @@
 package io.cleave.core.node.carry;
 
+import io.cleave.core.node.courier.Courier;
 import io.cleave.core.node.serve.RequestHandler;
 import io.cleave.core.node.serve.TopicStore;
 import io.cleave.core.node.state.NodeEnvironment;

@@ -1,5 +1,6 @@
 package io.cleave.core.node.carry;
 
+import io.cleave.core.node.courier.Courier;
 import io.cleave.core.Invariant;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.ring.PartitionRef;

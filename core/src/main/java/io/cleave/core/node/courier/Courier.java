@@ -1,4 +1,4 @@
-package io.cleave.core.node.carry;
+package io.cleave.core.node.courier;
 
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.Queue;
 
 /** Gathers errands by their members' owners, and repeats each until an owner has dealt with it. */
-final class Courier {
+public final class Courier {
     private static final long TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
     private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(1).toNanos();
     private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(50).toNanos();
@@ -28,7 +28,7 @@ final class Courier {
     private static final int ERRAND_BYTES = 256;
 
     /** An errand, and whoever waits for it. */
-    interface Trip {
+    public interface Trip {
         Carried.Errand errand();
 
         default boolean isWanted() {
@@ -64,7 +64,7 @@ final class Courier {
     private long ringVersion;
     private long lastId;
 
-    Courier(OwnerState state, NodeEnvironment environment) {
+    public Courier(OwnerState state, NodeEnvironment environment) {
         this.state = state;
         this.environment = environment;
         // An answer to an earlier incarnation mustn't pass for one to this.
@@ -72,12 +72,12 @@ final class Courier {
         resumeAtNanos = environment.clock().nanos();
     }
 
-    void add(Trip trip) {
+    public void add(Trip trip) {
         Incarnation owner = state.table().partitionOf(trip.errand().hash()).owner();
         links.computeIfAbsent(owner, Link::new).waiting.add(trip);
     }
 
-    void tableChanged() {
+    public void tableChanged() {
         Table table = state.table();
         if (table.ringVersion() == ringVersion) {
             return;
@@ -92,7 +92,7 @@ final class Courier {
         resume();
     }
 
-    void receive(Carried.Replies answer) {
+    public void receive(Carried.Replies answer) {
         Sent message = sent.get(answer.id());
         if (message == null || message.trips.size() != answer.replies().size()) {
             return;
@@ -109,7 +109,7 @@ final class Courier {
     }
 
     /** Returns when to be called again. */
-    long step(long nowNanos) {
+    public long step(long nowNanos) {
         if (links.isEmpty() && paused.isEmpty()) {
             return Long.MAX_VALUE;
         }
