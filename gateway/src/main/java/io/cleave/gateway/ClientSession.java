@@ -16,6 +16,7 @@ import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.forward.RetryPolicy;
 import io.cleave.gateway.forward.VerbatimCall;
 import io.cleave.gateway.group.GroupRouter;
+import io.cleave.gateway.group.TransactionRouter;
 import io.cleave.gateway.produce.ImpatientProducers;
 import io.cleave.gateway.produce.PendingProduce;
 import io.cleave.server.kafka.admin.AdminApis;
@@ -144,7 +145,7 @@ final class ClientSession implements ConnectionHandler {
                 routeOf(upstream, request, request.api().ordering().takesClaim() ? pausedFromNow() : () -> false);
         if (request.api() == Api.PRODUCE
                 || request.api() == Api.API_VERSIONS
-                || request.api() == Api.INIT_PRODUCER_ID) {
+                || (request.api() == Api.INIT_PRODUCER_ID && !CoordinatorApis.needsCoordinator(request))) {
             route.run();
             return;
         }
@@ -217,7 +218,16 @@ final class ClientSession implements ConnectionHandler {
             case CREATE_TOPICS, CREATE_PARTITIONS, ALTER_CONFIGS, INCREMENTAL_ALTER_CONFIGS ->
                 () -> passOn(forwarder(upstream), request, wasPaused);
             case API_VERSIONS -> () -> greet(upstream, request);
-            case INIT_PRODUCER_ID -> () -> CoordinatorApis.initProducerId(request);
+            case INIT_PRODUCER_ID ->
+                CoordinatorApis.needsCoordinator(request)
+                        ? () -> transactions(upstream).initProducerId(request)
+                        : () -> CoordinatorApis.initProducerId(request);
+            case ADD_PARTITIONS_TO_TXN -> () -> transactions(upstream).addPartitions(request);
+            case ADD_OFFSETS_TO_TXN -> () -> transactions(upstream).addOffsets(request);
+            case END_TXN -> () -> transactions(upstream).end(request);
+            case TXN_OFFSET_COMMIT -> () -> transactions(upstream).commitOffsets(request);
+            case LIST_TRANSACTIONS -> () -> transactions(upstream).list(request);
+            case DESCRIBE_TRANSACTIONS -> () -> transactions(upstream).describe(request);
             case PRODUCE -> () -> produce(upstream, request);
             case FETCH -> () -> fetches(upstream).handle(request);
             case LIST_OFFSETS -> () -> forward(upstream, request, new ListOffsetsCall(request));
@@ -381,6 +391,10 @@ final class ClientSession implements ConnectionHandler {
             groups = new GroupRouter(forwarder(upstream), upstream.waitingGroupBytes(), broker.address());
         }
         return groups;
+    }
+
+    private TransactionRouter transactions(Upstream upstream) {
+        return new TransactionRouter(forwarder(upstream));
     }
 
     private FetchRouter fetches(Upstream upstream) {

@@ -115,9 +115,7 @@ public final class TopCommand implements Callable<Integer> {
 
     private static long partitionOf(String name, List<PartitionView> partitions) {
         String hash = HashRange.format(
-                name.startsWith(NamedLoad.GROUP_PREFIX)
-                        ? GroupIds.hash(name.substring(NamedLoad.GROUP_PREFIX.length()))
-                        : PartitionRef.labelled(name).hash());
+                NamedLoad.hashOf(name));
         return partitions.stream()
                 .filter(partition -> partition.last().compareTo(hash) >= 0)
                 .findFirst()

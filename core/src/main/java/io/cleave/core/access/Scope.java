@@ -33,8 +33,8 @@ public record Scope(
             case READ -> matches(read, name);
             case WRITE -> matches(write, name);
             case MANAGE -> matches(manage, name);
-            case DESCRIBE_GROUP -> matches(groups, name) || matches(describeGroups, name);
-            case USE_GROUP -> matches(groups, name);
+            case DESCRIBE_GROUP, DESCRIBE_TRANSACTIONAL_ID -> matches(groups, name) || matches(describeGroups, name);
+            case USE_GROUP, USE_TRANSACTIONAL_ID -> matches(groups, name);
         };
     }
 

@@ -7,11 +7,13 @@ import io.cleave.core.ring.RingItem;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicCodec;
+import io.cleave.core.transaction.Transactor;
 
 /** The kinds of {@link RingItem}. A row here is all that checkpoints, hand-overs and replays need to carry a new one. */
 public enum ItemKind {
     TOPIC('T', FormatLevel.FIRST, Topic.class, TopicCodec.KNOWN_FLAGS, Index.NONE, TopicCodec::read),
-    GROUP('G', FormatLevel.FIRST, Group.class, Group.KNOWN_FLAGS, Index.KEPT, Group::read);
+    GROUP('G', FormatLevel.FIRST, Group.class, Group.KNOWN_FLAGS, Index.KEPT, Group::read),
+    TRANSACTOR('X', FormatLevel.FOURTH, Transactor.class, Transactor.KNOWN_FLAGS, Index.KEPT, Transactor::read);
 
     /** Whether an {@link ItemMap} lists the kind's items a second time, so that timers needn't search among the topics. */
     enum Index {

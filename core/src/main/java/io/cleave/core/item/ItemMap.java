@@ -59,9 +59,12 @@ public final class ItemMap {
 
     /** Without tombstones. */
     public List<Group> groups(HashRange range) {
-        return within(indexOf(ItemKind.GROUP), range).values().stream()
-                .map(Group.class::cast)
-                .toList();
+        return items(ItemKind.GROUP, range).stream().map(Group.class::cast).toList();
+    }
+
+    /** Without tombstones. The kind must have an index. */
+    public Collection<RingItem> items(ItemKind kind, HashRange range) {
+        return Collections.unmodifiableCollection(within(indexOf(kind), range).values());
     }
 
     /** The lowest hash that is at least this one and holds that kind, which must have an index. */

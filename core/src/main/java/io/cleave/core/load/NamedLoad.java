@@ -11,8 +11,10 @@ import java.util.stream.Stream;
 public record NamedLoad(String name, Load load) {
     public static final NamedLoad NONE = new NamedLoad("", Load.NONE);
 
-    /** No topic's label begins like this. */
+    /** No topic's label begins like either of these. */
     public static final String GROUP_PREFIX = "consumer group ";
+
+public static final String TRANSACTOR_PREFIX = "transactional id ";
 
     /** Adds up those of one name, and gives the heaviest first. */
     public static List<NamedLoad> heaviest(Stream<NamedLoad> all, int count) {
@@ -29,11 +31,17 @@ public record NamedLoad(String name, Load load) {
         return load.total();
     }
 
-    public boolean isGroup() {
-        return name.startsWith(GROUP_PREFIX);
+    /** A transactional id counts as one. */
+public boolean isGroup() {
+        return name.startsWith(GROUP_PREFIX) || name.startsWith(TRANSACTOR_PREFIX);
     }
 
-    /** Of a topic or a group, such as "topic orders" or "consumer group billing". */
+    /** Its place on the ring, unless it is a tenant. */
+public static long hashOf(String name) {
+if (name.startsWith(TRANSACTOR_PREFIX)) { return TransactionalIds.hash(name.substring(TRANSACTOR_PREFIX.length())); }
+return name.startsWith(GROUP_PREFIX) ? GroupIds.hash(name.substring(GROUP_PREFIX.length())) : PartitionRef.labelled(name).hash(); }
+
+/** Of a topic or a group, such as "topic orders" or "consumer group billing". */
     public String subject() {
         return isGroup() ? name : "topic " + name;
     }

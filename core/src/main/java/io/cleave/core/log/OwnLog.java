@@ -88,7 +88,10 @@ public final class OwnLog {
     /** Starts a record. The caller writes its body and then calls {@link #end}. */
     public ByteWriter begin(RecordKind kind) {
         Invariant.check(kind.level <= formatLevel, "a record needs a higher format level");
-        if (kind != RecordKind.APPEND && kind != RecordKind.INDEX && kind != RecordKind.GROUP) {
+        if (kind != RecordKind.APPEND
+                && kind != RecordKind.INDEX
+                && kind != RecordKind.GROUP
+                && kind != RecordKind.TRANSACTOR) {
             routineFrom = entriesCut + 1;
         }
         recordStart = open.size();

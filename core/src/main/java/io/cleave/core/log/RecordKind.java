@@ -36,6 +36,8 @@ public enum RecordKind {
     BLOCK(16, FormatLevel.THIRD),
     /** A segment's directory of blocks, or a part of an archive's catalogue of segments. */
     EXTENTS(17, FormatLevel.THIRD),
+    /** Changes to a transactional id, which is written whole among {@link #TOPICS}. */
+    TRANSACTOR(20, FormatLevel.FOURTH),
     /** A topic's new mark for one of a carrier's streams. The batch that raised it follows. */
     MARK(24, FormatLevel.THIRD);
 

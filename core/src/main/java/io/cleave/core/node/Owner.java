@@ -22,6 +22,7 @@ import io.cleave.core.node.serve.TopicOrderHandler;
 import io.cleave.core.node.serve.TopicOrdering;
 import io.cleave.core.node.serve.TopicStore;
 import io.cleave.core.node.serve.TopicTrimmer;
+import io.cleave.core.node.serve.TransactorHandler;
 import io.cleave.core.node.state.ClusterUptime;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
@@ -53,6 +54,7 @@ public final class Owner implements Logs.Listener {
     public final RequestHandler handler;
     final TopicOrderHandler topics;
     final GroupRequestHandler groups;
+    final TransactorHandler transactors;
     final TopicTrimmer trimmer;
     final NameScanner names;
     final LogFollower follower;
@@ -98,6 +100,8 @@ public final class Owner implements Logs.Listener {
         topics = new TopicOrderHandler(state, environment, handler, store, ordering);
         members = new MemberHandler(state, environment, handler, store, topics);
         groups = new GroupRequestHandler(state, environment, settings.memory(), waiting, checkpointer::cutEntry);
+        transactors =
+                new TransactorHandler(state, environment, settings, waiting, couriers.ends, checkpointer::cutEntry);
         trimmer = new TopicTrimmer(state, handler, store, ordering, environment.clock());
         keeper = new Keeper(state, environment, settings, store, trimmer, carriers::lookAfter);
         sweeps = new SweepReporter(state, environment, keeper::report);
@@ -159,11 +163,12 @@ public final class Owner implements Logs.Listener {
     public long step() {
         long now = environment.clock().nanos();
         state.sample.tick(now);
-        long wakeAt = Math.min(destination.step(handler::reconsiderHeld), handler.serveHeld());
+        long wakeAt = Math.min(destination.step(this::adopted), handler.serveHeld());
         wakeAt = Math.min(wakeAt, stepSurvey());
         names.step();
         wakeAt = Math.min(wakeAt, keeper.step(now, handler::isStalled));
         wakeAt = Math.min(wakeAt, Math.min(groups.step(), topics.step()));
+        wakeAt = Math.min(wakeAt, transactors.step());
         wakeAt = Math.min(wakeAt, Math.min(follower.step(now), carriers.step(now)));
         wakeAt = Math.min(wakeAt, Math.min(quotas.step(), uptime.step(now)));
         if (checkpointer.dueAtNanos() <= now) {
@@ -177,6 +182,11 @@ public final class Owner implements Logs.Listener {
             wakeAt = Math.min(wakeAt, checkpointer.dueAtNanos());
         }
         return names.hasWork() ? now : Math.min(wakeAt, state.log.dueAtNanos());
+    }
+
+    private void adopted() {
+        handler.reconsiderHeld();
+        transactors.lookForArrivals();
     }
 
     /** Only a hot owner is surveyed, so its appends get the thread for three times as long as each step has taken. */
@@ -240,6 +250,7 @@ public final class Owner implements Logs.Listener {
             handler.abandonHeld();
             carriers.abandon();
             groups.abandon();
+            transactors.abandon();
             environment.watcher().left(HashRange.ALL);
             environment.watcher().deposed();
         }

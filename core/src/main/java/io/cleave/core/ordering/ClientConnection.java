@@ -20,7 +20,7 @@ public record ClientConnection(long client, long server, long beganAt, Route rou
         RING
     }
 
-    static final ClientConnection NOBODY = new ClientConnection(0, 0, 0, Route.DIRECT);
+    public static final ClientConnection NOBODY = new ClientConnection(0, 0, 0, Route.DIRECT);
 
     private static final int TOKEN_BITS = 20;
     private static final int CLIENT_BITS_OF_A_FAMILY = 8;
@@ -40,7 +40,7 @@ public record ClientConnection(long client, long server, long beganAt, Route rou
         return new Change(Change.Kind.FORGOTTEN, Subjects.of(LongStream.of(client & 0xf)), 1L << (client >>> 4));
     }
 
-    boolean isSameAs(ClientConnection other) {
+    public boolean isSameAs(ClientConnection other) {
         return server == other.server && beganAt == other.beganAt;
     }
 

@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
@@ -77,8 +78,16 @@ public final class GroupRouter {
     }
 
     public void findCoordinator(KafkaRequest request) {
-        FindCoordinatorApi.handle(
-                request, group -> Optional.of(new FindCoordinatorApi.Location(SingleBroker.ID, gateway)));
+        var self = new FindCoordinatorApi.Location(SingleBroker.ID, gateway);
+        if (FindCoordinatorApi.isForTransactions(request)) {
+            forwarder.forward(
+                    request,
+                    VerbatimCall.toAnyNode(request, RetryPolicy.READ)
+                            .onAnswer(raw -> FindCoordinatorApi.redirect(
+                                    request, raw.parse(new FindCoordinatorResponseData()), self)));
+        } else {
+            FindCoordinatorApi.handle(request, group -> Optional.of(self));
+        }
     }
 
     public void join(KafkaRequest request) {

@@ -21,12 +21,14 @@ import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupRe
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
 
 /**
- * A request that names several groups, each of which goes to its own owner.
+ * A request that names several groups or transactional ids, each of which goes to its own owner.
  *
  * @param <R> the part of a response that is about one group
  */
@@ -87,6 +89,21 @@ final class ManyGroupsCall<R> implements Call<String> {
                         }));
     }
 
+    static Call<String> describeTransactions(KafkaRequest request) {
+        return new ManyGroupsCall<>(
+                request,
+                request.parse(new DescribeTransactionsRequestData()).transactionalIds(),
+                GroupRouter.PROMPT,
+                new Shape<DescribeTransactionsResponseData.TransactionState>(
+                        ids -> new DescribeTransactionsRequestData().setTransactionalIds(ids),
+                        raw -> raw.parse(new DescribeTransactionsResponseData()).transactionStates(),
+                        DescribeTransactionsResponseData.TransactionState::errorCode,
+                        id -> new DescribeTransactionsResponseData.TransactionState()
+                                .setTransactionalId(id)
+                                .setErrorCode(NOT_AVAILABLE),
+                        states -> new DescribeTransactionsResponseData().setTransactionStates(states)));
+    }
+
     private static List<DeletableGroupResult> deletionsIn(RawMessage raw) {
         return SchemaReader.structs(DeleteGroupsResponseData.SCHEMAS[raw.version()].read(raw.body()), "results")
                 .stream()
@@ -103,7 +120,8 @@ final class ManyGroupsCall<R> implements Call<String> {
 
     @Override
     public OptionalLong hashOf(String id) {
-        return OptionalLong.of(GroupIds.hash(id));
+        return OptionalLong.of(
+                request.api().target() == Api.Target.GROUP_OWNER ? GroupIds.hash(id) : TransactionalIds.hash(id));
     }
 
     @Override
@@ -123,7 +141,7 @@ final class ManyGroupsCall<R> implements Call<String> {
 
     @Override
     public List<String> answered(List<String> ids, ApiMessage response) {
-        if (request.api() == Api.DESCRIBE_GROUPS) {
+        if (request.api() != Api.DELETE_GROUPS) {
             request.memory().keepPartOfResponse(((RawMessage) response).body().remaining());
         }
         Iterator<R> answers = shape.results().apply((RawMessage) response).iterator();

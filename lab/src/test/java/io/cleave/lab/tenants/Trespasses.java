@@ -7,6 +7,9 @@ import java.util.stream.Stream;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData;
 import org.apache.kafka.common.message.CreatePartitionsRequestData.CreatePartitionsTopic;
@@ -21,11 +24,14 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.HeartbeatRequestData;
 import org.apache.kafka.common.message.IncrementalAlterConfigsRequestData;
+import org.apache.kafka.common.message.InitProducerIdRequestData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
@@ -43,6 +49,9 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
@@ -142,8 +151,29 @@ record Trespasses(String topic, Uuid id, String group, String ownGroup) {
             case OFFSET_DELETE -> List.of(deleteOffset(group, ownGroup), deleteOffset(ownGroup, topic));
             case DESCRIBE_GROUPS -> List.of(new DescribeGroupsRequestData().setGroups(List.of(group)));
             case DELETE_GROUPS -> List.of(new DeleteGroupsRequestData().setGroupsNames(List.of(group)));
-            // It names nothing, and its answer is filtered.
-            case LIST_GROUPS -> List.of();
+            case INIT_PRODUCER_ID ->
+                List.of(new InitProducerIdRequestData()
+                        .setTransactionalId(group)
+                        .setTransactionTimeoutMs(1000));
+            case ADD_PARTITIONS_TO_TXN -> List.of(addPartition(group, ownGroup), addPartition(ownGroup, topic));
+            case ADD_OFFSETS_TO_TXN ->
+                List.of(
+                        new AddOffsetsToTxnRequestData()
+                                .setTransactionalId(group)
+                                .setGroupId(ownGroup),
+                        new AddOffsetsToTxnRequestData()
+                                .setTransactionalId(ownGroup)
+                                .setGroupId(group));
+            case END_TXN -> List.of(new EndTxnRequestData().setTransactionalId(group));
+            case TXN_OFFSET_COMMIT ->
+                List.of(
+                        commitIn(group, ownGroup, ownGroup),
+                        commitIn(ownGroup, group, ownGroup),
+                        commitIn(ownGroup, ownGroup, topic));
+            case DESCRIBE_TRANSACTIONS ->
+                List.of(new DescribeTransactionsRequestData().setTransactionalIds(List.of(group)));
+            // They name nothing, and their answers are filtered.
+            case LIST_GROUPS, LIST_TRANSACTIONS -> List.of();
             default -> throw new AssertionError(api + " is open to limited tokens, so add a case for it here");
         };
     }
@@ -176,6 +206,22 @@ record Trespasses(String topic, Uuid id, String group, String ownGroup) {
                 .setTopics(List.of(new OffsetCommitRequestTopic()
                         .setName(topic)
                         .setPartitions(List.of(new OffsetCommitRequestPartition()))));
+    }
+
+    private static ApiMessage addPartition(String transactionalId, String topic) {
+        var request = new AddPartitionsToTxnRequestData().setV3AndBelowTransactionalId(transactionalId);
+        request.v3AndBelowTopics()
+                .add(new AddPartitionsToTxnTopic().setName(topic).setPartitions(List.of(0)));
+        return request;
+    }
+
+    private static ApiMessage commitIn(String transactionalId, String group, String topic) {
+        return new TxnOffsetCommitRequestData()
+                .setTransactionalId(transactionalId)
+                .setGroupId(group)
+                .setTopics(List.of(new TxnOffsetCommitRequestTopic()
+                        .setName(topic)
+                        .setPartitions(List.of(new TxnOffsetCommitRequestPartition()))));
     }
 
     private static ApiMessage committed(String group, String topic) {

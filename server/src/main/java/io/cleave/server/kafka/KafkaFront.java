@@ -14,10 +14,10 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.TopicStateResult;
+import io.cleave.core.transaction.TransactionBroker;
 import io.cleave.server.config.Setting;
 import io.cleave.server.context.ProcessContext;
 import io.cleave.server.kafka.admin.AdminApis;
-import io.cleave.server.kafka.api.CoordinatorApis;
 import io.cleave.server.kafka.api.ListOffsetsApi;
 import io.cleave.server.kafka.api.MetadataApi;
 import io.cleave.server.kafka.api.OwnerlessTopics;
@@ -48,6 +48,8 @@ import io.cleave.server.kafka.topic.CreatePartitionsApi;
 import io.cleave.server.kafka.topic.TopicAdminApi;
 import io.cleave.server.kafka.topic.TopicAuthorizer;
 import io.cleave.server.kafka.topic.TopicCreator;
+import io.cleave.server.kafka.transaction.TransactionAdminApi;
+import io.cleave.server.kafka.transaction.TransactionApis;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ApiVersionsApi;
 import io.cleave.server.kafka.wire.ConnectionHandler;
@@ -108,12 +110,20 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final TopicAdminApi topicAdmin;
     private final AdminApis admin;
     private final CreatePartitionsApi createPartitions;
+    private final TransactionApis transactions;
+    private final TransactionAdminApi transactionAdmin;
     private final Function<Executor, GroupApis> groupApis;
     private final Optional<NodeAuthenticator> authenticator;
     private final KafkaPort port;
 
     public KafkaFront(
-            ProcessContext context, Broker broker, GroupBroker groups, Relaying relaying, AppendGate gate, Logs logs) {
+            ProcessContext context,
+            Broker broker,
+            GroupBroker groups,
+            TransactionBroker transactors,
+            Relaying relaying,
+            AppendGate gate,
+            Logs logs) {
         self = context.config().nodeInfo();
         clusterId = context.identity()::clusterId;
         listenOn = context.config().address(Setting.KAFKA_PORT);
@@ -154,6 +164,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         topicAdmin = new TopicAdminApi(creator, controller, authorizer, tables);
         admin = new AdminApis(self, context.config().text(Setting.DATA_DIR), broker, directory, logs, tables);
         createPartitions = new CreatePartitionsApi(creator);
+        transactions = new TransactionApis(transactors, directory);
+        transactionAdmin = new TransactionAdminApi(transactors);
         GroupShares shares =
                 new GroupShares(self.id(), groups::listGroups, detours, SystemClock.INSTANCE, tables, listingThread);
         context.tables().onChange(table -> shares.tableChanged());
@@ -268,7 +280,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
             }
             justFetched = request.api() == Api.FETCH;
             Runnable work = handlerOf(request);
-            if (request.api() == Api.PRODUCE || request.api() == Api.API_VERSIONS) {
+            if (request.api() == Api.PRODUCE || request.api() == Api.END_TXN || request.api() == Api.API_VERSIONS) {
                 work.run();
             } else if (request.api().changesTopics()) {
                 request.after(turns.turnOf(request), thread, work);
@@ -293,7 +305,13 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 case DESCRIBE_CONFIGS -> () -> admin.describeConfigs(request, thread);
                 case DESCRIBE_CLUSTER -> () -> admin.describeCluster(request);
                 case DESCRIBE_LOG_DIRS -> () -> admin.describeLogDirs(request, thread);
-                case INIT_PRODUCER_ID -> () -> CoordinatorApis.initProducerId(request);
+                case INIT_PRODUCER_ID -> () -> transactions.initProducerId(request);
+                case ADD_PARTITIONS_TO_TXN -> () -> transactions.addPartitions(request);
+                case ADD_OFFSETS_TO_TXN -> () -> transactions.addOffsets(request);
+                case END_TXN -> () -> transactions.end(request);
+                case TXN_OFFSET_COMMIT -> () -> request.hangUp("offsets can't be committed in a transaction");
+                case LIST_TRANSACTIONS -> () -> transactionAdmin.list(request, thread);
+                case DESCRIBE_TRANSACTIONS -> () -> transactionAdmin.describe(request, thread);
                 case FIND_COORDINATOR -> () -> groups.findCoordinator(request);
                 case JOIN_GROUP -> () -> groups.join(request);
                 case SYNC_GROUP -> () -> groups.sync(request);

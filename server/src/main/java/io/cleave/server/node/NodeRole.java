@@ -95,7 +95,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
         background.allowCoreThreadTimeOut(true);
         logs = process.logEngine().forNode(process.store(), process.tables()::current, thread.loop());
         witness = new WriterWitness(config.dataDir(), process.store(), process.tables()::current);
-        front = new KafkaFront(process, thread, thread, thread, gate, logs.logs());
+        front = new KafkaFront(process, thread, thread, thread, thread, gate, logs.logs());
         NodeEnvironment environment = new NodeEnvironment(
                 process.peers(),
                 logs.logs(),

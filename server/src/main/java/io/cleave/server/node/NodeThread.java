@@ -7,6 +7,7 @@ import io.cleave.core.group.GroupRequest;
 import io.cleave.core.load.Delivery;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
+import io.cleave.core.ordering.Attempt;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.protocol.TopicOrder;
@@ -19,6 +20,9 @@ import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.PartitionPage;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicStateResult;
+import io.cleave.core.transaction.TransactionBroker;
+import io.cleave.core.transaction.TransactionRequest;
+import io.cleave.core.transaction.TransactorView;
 import io.cleave.server.kafka.memory.AppendGate;
 import io.cleave.server.kafka.memory.BulkAppends;
 import io.cleave.server.net.Sockets;
@@ -44,7 +48,7 @@ import java.util.function.IntConsumer;
  * <p>It has two queues. Table changes, peers' messages and the log's confirmations go ahead of clients' requests, so a
  * hand-over never waits behind the load that it is meant to relieve.
  */
-final class NodeThread implements Broker, GroupBroker, Relaying, AutoCloseable {
+final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relaying, AutoCloseable {
     /** For each queue, so that heartbeats and log writes go out on time however much is queued. */
     private static final long MAX_NANOS_PER_TICK = Duration.ofMillis(1).toNanos();
     /** Beyond the linger, for which requests may be left in the queue on purpose. */
@@ -226,6 +230,26 @@ final class NodeThread implements Broker, GroupBroker, Relaying, AutoCloseable {
     @Override
     public void listGroups(Consumer<Optional<GroupList>> answer) {
         postForClient(node -> node.listGroups(answer), 0);
+    }
+
+    @Override
+    public void transact(
+            long ringVersion,
+            TransactionRequest request,
+            Attempt attempt,
+            IntConsumer written,
+            Consumer<TransactionRequest.Answer> answer) {
+        postForClient(node -> node.transact(ringVersion, request, attempt, written, answer), 0);
+    }
+
+    @Override
+    public void describeTransactions(List<String> ids, Consumer<List<TransactorView>> answer) {
+        postForClient(node -> node.describeTransactions(ids, answer), 0);
+    }
+
+    @Override
+    public void listTransactions(Consumer<Optional<TransactionBroker.Listing>> answer) {
+        postForClient(node -> node.listTransactions(answer), 0);
     }
 
     @Override

@@ -47,7 +47,12 @@ final class Frames {
             ApiKeys.OFFSET_DELETE,
             ApiKeys.DELETE_GROUPS,
             ApiKeys.JOIN_GROUP,
-            ApiKeys.LEAVE_GROUP);
+            ApiKeys.LEAVE_GROUP,
+            ApiKeys.INIT_PRODUCER_ID,
+            ApiKeys.ADD_PARTITIONS_TO_TXN,
+            ApiKeys.ADD_OFFSETS_TO_TXN,
+            ApiKeys.END_TXN,
+            ApiKeys.TXN_OFFSET_COMMIT);
 
     private Frames() {}
 

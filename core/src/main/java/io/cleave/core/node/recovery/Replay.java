@@ -17,6 +17,8 @@ import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.AppendRecord;
 import io.cleave.core.topic.CarrierMarks;
 import io.cleave.core.topic.Topic;
+import io.cleave.core.transaction.Transactor;
+import io.cleave.core.transaction.TransactorChange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -145,6 +147,14 @@ public final class Replay {
                         GroupChange.read(record).applyTo(group);
                     }
                     topics.put(group, header.stamp());
+                }
+            }
+            case TRANSACTOR -> {
+                if (topics.item(record.int64()) instanceof Transactor transactor && !transactor.isDeleted()) {
+                    while (record.remaining() > 0) {
+                        TransactorChange.read(record).applyTo(transactor);
+                    }
+                    topics.put(transactor, header.stamp());
                 }
             }
             case STAGE_RESET -> removeStage(record.varint());

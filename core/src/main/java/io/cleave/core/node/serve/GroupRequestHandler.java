@@ -10,15 +10,13 @@ import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.GroupList;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse.Summary;
+import io.cleave.core.item.ItemKind;
 import io.cleave.core.log.RecordKind;
-import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ordering.Tenure;
-import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.TopicMemory;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -35,7 +33,7 @@ public final class GroupRequestHandler {
     private final ItemRuntime<Group, GroupCoordinator> runtime;
 
     /** It also ticks the idle coordinators. */
-    private final ItemSweep sweep;
+    private final ItemSweep<GroupCoordinator> sweep;
 
     public GroupRequestHandler(
             OwnerState state,
@@ -47,7 +45,12 @@ public final class GroupRequestHandler {
         this.environment = environment;
         this.memory = memory;
         runtime = new ItemRuntime<>(Group.class, new Rules(), state, environment.clock(), waiting, cutEntry);
-        sweep = new ItemSweep(state, memory, runtime.machines());
+        sweep = new ItemSweep<>(
+                ItemKind.GROUP,
+                state,
+                memory,
+                runtime.machines(),
+                (coordinator, counted) -> counted.add(coordinator.group().name(), 0, coordinator.subscriptionBytes()));
     }
 
     public <R> void coordinate(long ringVersion, GroupRequest<R> request, IntConsumer written, Consumer<R> answer) {
@@ -82,38 +85,18 @@ public final class GroupRequestHandler {
     }
 
     public void list(Consumer<Optional<GroupList>> answer) {
-        if (earlierLifeStillOwnsPartitions()) {
-            answer.accept(Optional.empty());
-            return;
-        }
-        List<Summary> groups = new ArrayList<>();
-        List<HashRange> served = new ArrayList<>();
-        for (LocalPartition local : state.partitions()) {
-            if (local.needsAdopting()) {
-                answer.accept(Optional.empty());
-                return;
-            }
-            if (local.isServing()) {
-                served.add(local.partition().range());
-            }
-            // A source lists what it has sealed too, so that a move hides no group from a client that asks every node.
-            for (Group group : state.topics.groups(local.partition().range())) {
-                groups.add(new Summary(
-                        group.name(),
-                        group.state(),
-                        group.protocolType(),
-                        group.members().size()));
-            }
-        }
-        GroupList list = new GroupList(groups, served);
-        runtime.answerWhenSafe(environment.clock().nanos(), Optional.of(list), Optional.empty(), answer);
-    }
-
-    /** Until those have heirs, no node would list their groups, and a client would take the joined lists for whole. */
-    private boolean earlierLifeStillOwnsPartitions() {
-        return state.table().partitions().stream()
-                .map(partition -> partition.owner())
-                .anyMatch(owner -> owner.node() == state.self.node() && !owner.equals(state.self));
+        runtime.list(
+                ItemKind.GROUP,
+                (groups, served) -> new GroupList(
+                        groups.stream()
+                                .map(group -> new Summary(
+                                        group.name(),
+                                        group.state(),
+                                        group.protocolType(),
+                                        group.members().size()))
+                                .toList(),
+                        served),
+                answer);
     }
 
     /** Runs the groups' timers, a share at a time, and returns when to be called again. */
@@ -198,11 +181,11 @@ public final class GroupRequestHandler {
     }
 
     private GroupCoordinator.Room roomFor(String groupId, boolean isNew) {
-        GroupMemory groupMemory = sweep.memory();
-        boolean hasMemory = isNew
-                ? state.topicHeapBytes() < memory.limitBytes() && groupMemory.admitsNew(groupId)
-                : state.topicHeapBytes() < memory.producerLimitBytes() && groupMemory.admitsGrowth(groupId);
-        return new GroupCoordinator.Room(!state.log.isOutOfSpace(), hasMemory, groupMemory.subscriptionRoom(groupId));
+
+        return new GroupCoordinator.Room(
+                !state.log.isOutOfSpace(),
+                sweep.hasMemoryFor(groupId, isNew, memory),
+                sweep.memory().subscriptionRoom(groupId));
     }
 
     private final class Rules implements ItemRuntime.Rules<Group, GroupCoordinator> {

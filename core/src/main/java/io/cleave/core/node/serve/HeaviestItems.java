@@ -26,8 +26,9 @@ final class HeaviestItems {
     }
 
     static NamedLoad named(RingItem item, Load load) {
-        return new NamedLoad(
-                item instanceof Topic topic ? topic.ref().label() : NamedLoad.GROUP_PREFIX + item.name(), load);
+        String prefix = item instanceof Transactor ? NamedLoad.TRANSACTOR_PREFIX : NamedLoad.GROUP_PREFIX;
+return new NamedLoad(
+                item instanceof Topic topic ? topic.ref().label() : prefix + item.name(), load);
     }
 
     void offer(Share share) {

@@ -3,9 +3,11 @@ package io.cleave.core.node.serve;
 import io.cleave.core.Clock;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.item.ItemCodec;
+import io.cleave.core.item.ItemKind;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.OwnerState;
+import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.RingItem;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -13,9 +15,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -126,6 +130,27 @@ final class ItemRuntime<I extends RingItem, M> {
         }
         state.log.confirmAfter(askedAtNanos);
         state.log.afterDurable(() -> answer.accept(result), () -> answer.accept(ifDeposed));
+    }
+
+    /** Answers with what is made of the node's items and of the ranges that it serves, or with nothing while some are on their way to it. */
+    <L> void list(ItemKind kind, BiFunction<List<I>, List<HashRange>, L> listOf, Consumer<Optional<L>> answer) {
+        if (earlierLifeStillOwnsPartitions() || state.partitions().stream().anyMatch(LocalPartition::needsAdopting)) {
+            answer.accept(Optional.empty());
+            return;
+        }
+        // A source lists what it has sealed too, so that a move hides nothing from a client that asks every node.
+        List<I> items = state.partitions().stream()
+                .flatMap(local -> state.topics.items(kind, local.partition().range()).stream())
+                .map(type::cast)
+                .toList();
+        answerWhenSafe(clock.nanos(), Optional.of(listOf.apply(items, state.servedRanges())), Optional.empty(), answer);
+    }
+
+    /** Until those have heirs, no node would list their items, and a client would take the joined lists for whole. */
+    private boolean earlierLifeStillOwnsPartitions() {
+        return state.table().partitions().stream()
+                .map(partition -> partition.owner())
+                .anyMatch(owner -> owner.node() == state.self.node() && !owner.equals(state.self));
     }
 
     /** Whether the hash is taken by an item of another name or kind. */

@@ -1,32 +1,34 @@
 package io.cleave.core.node.serve;
 
 import io.cleave.core.access.Token;
-import io.cleave.core.group.Group;
-import io.cleave.core.group.GroupCoordinator;
 import io.cleave.core.item.ItemKind;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.RingItem;
 import io.cleave.core.topic.TopicMemory;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Goes over all of a node's groups and coordinators again and again, a few at a time, and counts their memory anew on the
- * way. It is slow unless groups may have come or gone with a partition, or their tenants have changed.
+ * Goes over all of a node's groups or transactional ids, and their coordinators, again and again, a few at a time, and counts their memory anew on the
+ * way. It is slow unless items may have come or gone with a partition, or their tenants have changed.
  */
-final class ItemSweep {
-    private static final int MIN_GROUPS_PER_ROUND = 1024;
+final class ItemSweep<M> {
+    private static final int MIN_ITEMS_PER_ROUND = 1024;
 
-    /** An idle group's age may be stored this many rounds late, which only delays its expiry. */
+    /** An idle item's age may be stored this many rounds late, which only delays its expiry. */
     private static final int MAX_ROUNDS = 100;
 
     private record Layout(List<HashRange> held, List<HashRange> served, List<Token> tokens) {}
 
+    private final ItemKind kind;
     private final OwnerState state;
     private final TopicMemory limits;
-    private final NavigableMap<Long, GroupCoordinator> coordinators;
+    private final NavigableMap<Long, M> coordinators;
+    private final BiConsumer<M, GroupMemory> countCoordinator;
     private Layout layout = new Layout(List.of(), List.of(), List.of());
 
     /** As the latest whole sweep found it, with what has changed here since. */
@@ -39,7 +41,15 @@ final class ItemSweep {
     private int leftInRound;
     private int hurriedSweeps;
 
-    ItemSweep(OwnerState state, TopicMemory limits, NavigableMap<Long, GroupCoordinator> coordinators) {
+    /** @param countCoordinator adds what a coordinator keeps beyond its item */
+    ItemSweep(
+            ItemKind kind,
+            OwnerState state,
+            TopicMemory limits,
+            NavigableMap<Long, M> coordinators,
+            BiConsumer<M, GroupMemory> countCoordinator) {
+        this.kind = kind;
+        this.countCoordinator = countCoordinator;
         this.state = state;
         this.limits = limits;
         this.coordinators = coordinators;
@@ -50,15 +60,21 @@ final class ItemSweep {
         return memory;
     }
 
-    void changed(Group group, long heapBytes, long subscriptionBytes) {
-        memory.add(group.name(), heapBytes, subscriptionBytes);
-        if (recount != null && group.hash() <= reached) {
-            recount.add(group.name(), heapBytes, subscriptionBytes);
+    boolean hasMemoryFor(String name, boolean isNew, TopicMemory ofNode) {
+        return isNew
+                ? state.topicHeapBytes() < ofNode.limitBytes() && memory.admitsNew(name)
+                : state.topicHeapBytes() < ofNode.producerLimitBytes() && memory.admitsGrowth(name);
+    }
+
+    void changed(RingItem item, long heapBytes, long subscriptionBytes) {
+        memory.add(item.name(), heapBytes, subscriptionBytes);
+        if (recount != null && item.hash() <= reached) {
+            recount.add(item.name(), heapBytes, subscriptionBytes);
         }
     }
 
     void beginRound() {
-        leftInRound = Math.max(MIN_GROUPS_PER_ROUND, coordinators.size() / MAX_ROUNDS);
+        leftInRound = Math.max(MIN_ITEMS_PER_ROUND, coordinators.size() / MAX_ROUNDS);
         List<HashRange> held = state.partitions().stream()
                 .map(local -> local.partition().range())
                 .toList();
@@ -74,9 +90,9 @@ final class ItemSweep {
         return leftInRound > 0 || hurriedSweeps > 0;
     }
 
-    /** The visitor is given each hash after that has been counted, and may change its group. */
-    void step(int maxGroups, LongConsumer visitor) {
-        for (int i = 0; i < maxGroups && hasWork(); i++) {
+    /** The visitor is given each hash after that has been counted, and may change its item. */
+    void step(int maxItems, LongConsumer visitor) {
+        for (int i = 0; i < maxItems && hasWork(); i++) {
             Long hash = recount == null ? firstFrom(Long.MIN_VALUE) : firstAfter(reached);
             GroupMemory counted = recount != null ? recount : new GroupMemory(limits, layout.tokens());
             if (hash == null) {
@@ -95,13 +111,13 @@ final class ItemSweep {
     }
 
     private void count(long hash, GroupMemory counted) {
-        Group group = state.topics.group(hash);
-        if (group != null) {
-            counted.add(group.name(), group.heapBytes(), 0);
+        RingItem item = state.topics.item(hash);
+        if (item != null && !item.isDeleted() && ItemKind.of(item) == kind) {
+            counted.add(item.name(), item.heapBytes(), 0);
         }
-        GroupCoordinator coordinator = coordinators.get(hash);
+        M coordinator = coordinators.get(hash);
         if (coordinator != null) {
-            counted.add(coordinator.group().name(), 0, coordinator.subscriptionBytes());
+            countCoordinator.accept(coordinator, counted);
         }
     }
 
@@ -110,7 +126,7 @@ final class ItemSweep {
     }
 
     private @Nullable Long firstFrom(long hash) {
-        Long stored = state.topics.firstFrom(ItemKind.GROUP, hash);
+        Long stored = state.topics.firstFrom(kind, hash);
         Long coordinated = coordinators.ceilingKey(hash);
         return stored == null || (coordinated != null && coordinated < stored) ? coordinated : stored;
     }

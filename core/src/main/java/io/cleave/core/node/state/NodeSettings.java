@@ -2,6 +2,7 @@ package io.cleave.core.node.state;
 
 import io.cleave.core.rewrite.RewriteLimits;
 import io.cleave.core.topic.TopicMemory;
+import io.cleave.core.transaction.ProducerEpoch;
 import java.time.Duration;
 
 /**
@@ -12,6 +13,7 @@ import java.time.Duration;
  * @param checkpointAge how old the last checkpoint may get, however little the log grows. A short retention lowers it
  * @param chunkTopics the most topics copied or surveyed at a stretch, which bounds how long appends wait behind it
  * @param relayAbove the appends a second, in small requests, above which writers are sent to relays; 0 is never
+ * @param lastEpoch after which a transactional producer gets a new id. Only tests lower it
  */
 public record NodeSettings(
         Duration linger,
@@ -20,11 +22,20 @@ public record NodeSettings(
         int chunkTopics,
         TopicMemory memory,
         int relayAbove,
-        RewriteLimits rewrites) {
+        RewriteLimits rewrites,
+        int lastEpoch) {
     private static final TopicMemory USUAL_MEMORY = TopicMemory.ofHeap(4L << 30);
 
     public NodeSettings(Duration linger, int checkpointBytes, Duration checkpointAge, int chunkTopics) {
-        this(linger, checkpointBytes, checkpointAge, chunkTopics, USUAL_MEMORY, 0, RewriteLimits.of(USUAL_MEMORY));
+        this(
+                linger,
+                checkpointBytes,
+                checkpointAge,
+                chunkTopics,
+                USUAL_MEMORY,
+                0,
+                RewriteLimits.of(USUAL_MEMORY),
+                ProducerEpoch.LAST_EPOCH);
     }
 
     public static NodeSettings of(Duration linger, Duration checkpointAge) {
@@ -33,15 +44,28 @@ public record NodeSettings(
 
     public NodeSettings withMemory(TopicMemory other) {
         return new NodeSettings(
-                linger, checkpointBytes, checkpointAge, chunkTopics, other, relayAbove, RewriteLimits.of(other));
+                linger,
+                checkpointBytes,
+                checkpointAge,
+                chunkTopics,
+                other,
+                relayAbove,
+                RewriteLimits.of(other),
+                lastEpoch);
     }
 
     public NodeSettings withRelayAbove(int requestsPerSecond) {
         return new NodeSettings(
-                linger, checkpointBytes, checkpointAge, chunkTopics, memory, requestsPerSecond, rewrites);
+                linger, checkpointBytes, checkpointAge, chunkTopics, memory, requestsPerSecond, rewrites, lastEpoch);
     }
 
     public NodeSettings withRewrites(RewriteLimits other) {
-        return new NodeSettings(linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, other);
+        return new NodeSettings(
+                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, other, lastEpoch);
+    }
+
+    public NodeSettings withLastEpoch(int epoch) {
+        return new NodeSettings(
+                linger, checkpointBytes, checkpointAge, chunkTopics, memory, relayAbove, rewrites, epoch);
     }
 }

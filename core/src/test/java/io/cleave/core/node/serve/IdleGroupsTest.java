@@ -10,6 +10,7 @@ import io.cleave.core.group.GroupMember;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupState;
 import io.cleave.core.group.Subscriptions;
+import io.cleave.core.item.ItemKind;
 import io.cleave.core.log.ListWriter;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
@@ -92,7 +93,7 @@ class IdleGroupsTest implements Clock {
 
     @Test
     void inheritedGroupsAreCountedInTheFirstRoundAndChangesDuringASweepOnce() {
-        ItemSweep sweep = new ItemSweep(state, AMPLE, new TreeMap<>());
+        ItemSweep<?> sweep = new ItemSweep<>(ItemKind.GROUP, state, AMPLE, new TreeMap<>(), (none, memory) -> {});
         inherit(GROUPS);
         List<Group> groups = state.topics.groups(HashRange.ALL);
         Group first = groups.get(0);
@@ -113,12 +114,12 @@ class IdleGroupsTest implements Clock {
         }
     }
 
-    private static void sweepRound(ItemSweep sweep) {
+    private static void sweepRound(ItemSweep<?> sweep) {
         sweep.beginRound();
         sweep.step(Integer.MAX_VALUE, hash -> {});
     }
 
-    private static void assertRoom(ItemSweep sweep, long bytes) {
+    private static void assertRoom(ItemSweep<?> sweep, long bytes) {
         sweep.memory().add("probe", bytes - 1, 0);
         assertThat(sweep.memory().admitsNew("new")).isTrue();
         sweep.memory().add("probe", 1, 0);

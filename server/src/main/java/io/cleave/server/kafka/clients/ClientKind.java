@@ -13,6 +13,10 @@ public final class ClientKind {
     private static final Set<ApiKeys> NOT_FOR_ADMINS = EnumSet.of(
             ApiKeys.PRODUCE,
             ApiKeys.INIT_PRODUCER_ID,
+            ApiKeys.ADD_PARTITIONS_TO_TXN,
+            ApiKeys.ADD_OFFSETS_TO_TXN,
+            ApiKeys.END_TXN,
+            ApiKeys.TXN_OFFSET_COMMIT,
             ApiKeys.FETCH,
             ApiKeys.JOIN_GROUP,
             ApiKeys.HEARTBEAT,

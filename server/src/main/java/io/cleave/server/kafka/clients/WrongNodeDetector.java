@@ -2,10 +2,15 @@ package io.cleave.server.kafka.clients;
 
 import java.time.Duration;
 import java.util.stream.Stream;
+import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData;
+import org.apache.kafka.common.message.EndTxnResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
@@ -92,6 +97,18 @@ public final class WrongNodeDetector {
             return Stream.of(data.errorCode());
         } else if (response instanceof OffsetDeleteResponseData data) {
             return Stream.of(data.errorCode());
+        } else if (response instanceof InitProducerIdResponseData data) {
+            return Stream.of(data.errorCode());
+        } else if (response instanceof AddOffsetsToTxnResponseData data) {
+            return Stream.of(data.errorCode());
+        } else if (response instanceof EndTxnResponseData data) {
+            return Stream.of(data.errorCode());
+        } else if (response instanceof AddPartitionsToTxnResponseData data) {
+            return data.resultsByTopicV3AndBelow().stream()
+                    .flatMap(topic -> topic.resultsByPartition().stream())
+                    .map(each -> each.partitionErrorCode());
+        } else if (response instanceof DescribeTransactionsResponseData data) {
+            return data.transactionStates().stream().map(each -> each.errorCode());
         }
         return null;
     }

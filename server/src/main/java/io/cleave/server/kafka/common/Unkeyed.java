@@ -1,11 +1,14 @@
 package io.cleave.server.kafka.common;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData.AddPartitionsToTxnPartitionResult;
+import org.apache.kafka.common.message.AddPartitionsToTxnResponseData.AddPartitionsToTxnTopicResult;
 import org.apache.kafka.common.message.CreateTopicsResponseData.CreatableTopicResult;
 import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResult;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
@@ -103,6 +106,33 @@ public final class Unkeyed {
 
     public static OffsetDeleteResponsePartition deletedOffset(int place) {
         return new OffsetDeleteResponsePartition() {
+            @Override
+            public int hashCode() {
+                return scatter(place);
+            }
+        };
+    }
+
+    public static AddPartitionsToTxnTopicResult addedTopic(int place) {
+        return new AddPartitionsToTxnTopicResult() {
+            @Override
+            public int hashCode() {
+                return scatter(place);
+            }
+        };
+    }
+
+    public static AddPartitionsToTxnPartitionResult addedPartition(int place) {
+        return new AddPartitionsToTxnPartitionResult() {
+            @Override
+            public int hashCode() {
+                return scatter(place);
+            }
+        };
+    }
+
+    public static DescribeTransactionsResponseData.TopicData transactionsTopic(int place) {
+        return new DescribeTransactionsResponseData.TopicData() {
             @Override
             public int hashCode() {
                 return scatter(place);

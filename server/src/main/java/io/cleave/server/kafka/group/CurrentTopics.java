@@ -27,11 +27,11 @@ import java.util.stream.Collectors;
  * @param endedBy for those whose names have lately been deleted, when that was at the latest
  * @param isComplete whether every owner answered. If not, nothing is known.
  */
-record CurrentTopics(Map<String, TopicInfo> existing, Map<String, Long> endedBy, boolean isComplete) {
+public record CurrentTopics(Map<String, TopicInfo> existing, Map<String, Long> endedBy, boolean isComplete) {
     /** Rides out a failover. It holds up the answers to heartbeats, so it is well under the shortest session. */
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-    static CompletableFuture<CurrentTopics> lookUp(
+    public static CompletableFuture<CurrentTopics> lookUp(
             TopicDirectory directory, Collection<OffsetKey> keys, KafkaRequest request) {
         List<TopicOrder> checks = keys.stream()
                 .map(OffsetKey::topic)
@@ -60,7 +60,7 @@ record CurrentTopics(Map<String, TopicInfo> existing, Map<String, Long> endedBy,
     }
 
     /** {@link TopicId#NO_LIFE} if there is no such partition. */
-    long lifeOf(OffsetKey key) {
+    public long lifeOf(OffsetKey key) {
         TopicInfo topic = existing.get(key.topic());
         return topic != null && key.partition() < topic.partitions() ? topic.life() : TopicId.NO_LIFE;
     }

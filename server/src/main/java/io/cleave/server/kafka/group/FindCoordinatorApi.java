@@ -1,18 +1,25 @@
 package io.cleave.server.kafka.group;
 
+import io.cleave.core.access.Permission;
 import io.cleave.core.group.GroupIds;
 import io.cleave.core.ring.Address;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
+import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData.Coordinator;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
-/** Tells clients which broker coordinates a group, and that none coordinates transactions. */
+/** Tells clients which broker coordinates a group or a transactional id. */
 public final class FindCoordinatorApi {
     private static final short FIRST_BATCHED = 4;
     private static final byte GROUP = 0;
@@ -24,40 +31,92 @@ public final class FindCoordinatorApi {
 
     /** The owner of the group's hash, unless that has been evicted. */
     public static Optional<Location> ownerIn(Table table, String group) {
-        return Optional.ofNullable(
-                        table.member(table.routeOf(GroupIds.hash(group)).node()))
+        return ownerOf(table, GroupIds.hash(group));
+    }
+
+    /** Only a node knows whether such a request is to be refused. */
+    public static boolean isForTransactions(KafkaRequest request) {
+        return Api.HAS_TRANSACTIONS
+                && request.parse(new FindCoordinatorRequestData()).keyType() == TRANSACTION;
+    }
+
+    public static void handleTransactional(KafkaRequest request, Table table) {
+        answer(request, (keyType, id) -> {
+            if (!request.access().may(Permission.DESCRIBE_TRANSACTIONAL_ID, id)) {
+                return refusal(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED, null);
+            }
+            return table.formatLevel() < FormatLevel.FOURTH
+                            && table.version() > 0
+                    ? refusal(
+                            Errors.CLUSTER_AUTHORIZATION_FAILED,
+                            "transactions need format level 4: finish the cluster's upgrade")
+                    : found(ownerOf(table, TransactionalIds.hash(id)));
+        });
+    }
+
+    public static void handle(KafkaRequest request, Function<String, Optional<Location>> locate) {
+        // For a transaction, librdkafka retries in silence after any error but a refused authorization.
+        answer(
+                request,
+                (keyType, key) -> keyType == GROUP
+                        ? found(locate.apply(key))
+                        : refusal(
+                                keyType == TRANSACTION
+                                        ? Errors.CLUSTER_AUTHORIZATION_FAILED
+                                        : Errors.UNSUPPORTED_VERSION,
+                                "Cleave has no transactions or share groups: leave transactional.id unset"));
+    }
+
+    /** Names one broker for every key, but for those that a node's response has refused for good. */
+    public static void redirect(KafkaRequest request, FindCoordinatorResponseData ofNode, Location broker) {
+        Map<String, Coordinator> byKey = new HashMap<>();
+        ofNode.coordinators().forEach(each -> byKey.put(each.key(), each));
+        Coordinator only = refusal(Errors.forCode(ofNode.errorCode()), ofNode.errorMessage());
+        answer(request, (keyType, key) -> {
+            Coordinator told = byKey.getOrDefault(key, only);
+            boolean isRefused = told.errorCode() != Errors.NONE.code()
+                    && told.errorCode() != Errors.COORDINATOR_NOT_AVAILABLE.code();
+            return isRefused ? told : found(Optional.of(broker));
+        });
+    }
+
+    private static Optional<Location> ownerOf(Table table, long hash) {
+        return Optional.ofNullable(table.member(table.routeOf(hash).node()))
                 .filter(Member::live)
                 .map(owner -> new Location(owner.id(), owner.info().kafka()));
     }
 
-    public static void handle(KafkaRequest request, Function<String, Optional<Location>> locate) {
+    private static void answer(KafkaRequest request, BiFunction<Byte, String, Coordinator> find) {
         FindCoordinatorRequestData asked = request.parse(new FindCoordinatorRequestData());
         FindCoordinatorResponseData response = new FindCoordinatorResponseData();
         if (request.version() < FIRST_BATCHED) {
-            Coordinator only = find(asked.keyType(), asked.key(), locate);
+            Coordinator only = find.apply(asked.keyType(), asked.key());
             response.setErrorCode(only.errorCode())
                     .setErrorMessage(only.errorMessage())
                     .setNodeId(only.nodeId())
                     .setHost(only.host())
                     .setPort(only.port());
         }
-        asked.coordinatorKeys().forEach(key -> response.coordinators().add(find(asked.keyType(), key, locate)));
+        asked.coordinatorKeys()
+                .forEach(key -> response.coordinators()
+                        .add(find.apply(asked.keyType(), key).setKey(key)));
         request.answer(response);
     }
 
-    private static Coordinator find(byte keyType, String key, Function<String, Optional<Location>> locate) {
-        Coordinator found =
-                new Coordinator().setKey(key).setNodeId(-1).setPort(-1).setErrorMessage(null);
-        if (keyType != GROUP) {
-            // For a transaction, librdkafka retries in silence after any error but a refused authorization.
-            Errors error = keyType == TRANSACTION ? Errors.CLUSTER_AUTHORIZATION_FAILED : Errors.UNSUPPORTED_VERSION;
-            return found.setErrorCode(error.code())
-                    .setErrorMessage("Cleave has no transactions or share groups: leave transactional.id unset");
-        }
-        return locate.apply(key)
-                .map(at -> found.setNodeId(at.node())
+    private static Coordinator found(Optional<Location> location) {
+        return location.map(at -> new Coordinator()
+                        .setErrorMessage(null)
+                        .setNodeId(at.node())
                         .setHost(at.address().host())
                         .setPort(at.address().port()))
-                .orElseGet(() -> found.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code()));
+                .orElseGet(() -> refusal(Errors.COORDINATOR_NOT_AVAILABLE, null));
+    }
+
+    private static Coordinator refusal(Errors error, @Nullable String message) {
+        return new Coordinator()
+                .setNodeId(-1)
+                .setPort(-1)
+                .setErrorCode(error.code())
+                .setErrorMessage(message);
     }
 }

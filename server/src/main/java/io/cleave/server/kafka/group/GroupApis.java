@@ -40,6 +40,10 @@ public final class GroupApis {
     }
 
     public void findCoordinator(KafkaRequest request) {
+        if (FindCoordinatorApi.isForTransactions(request)) {
+            FindCoordinatorApi.handleTransactional(request, tables.get());
+            return;
+        }
         inOrder(
                 request,
                 () -> FindCoordinatorApi.handle(request, group -> FindCoordinatorApi.ownerIn(tables.get(), group)));

@@ -11,6 +11,7 @@ import static io.cleave.server.kafka.wire.Api.Target.EVERY_NODE;
 import static io.cleave.server.kafka.wire.Api.Target.GROUP_OWNER;
 import static io.cleave.server.kafka.wire.Api.Target.RECEIVER;
 import static io.cleave.server.kafka.wire.Api.Target.TOPIC_OWNER;
+import static io.cleave.server.kafka.wire.Api.Target.TRANSACTION_OWNER;
 import static io.cleave.server.kafka.wire.Ordering.CHANGES_NOTHING;
 import static io.cleave.server.kafka.wire.Ordering.CLAIM_AND_LIFE;
 import static io.cleave.server.kafka.wire.Ordering.CLAIM_AND_RING;
@@ -26,8 +27,11 @@ import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.kafka.memory.WideRequests;
 import io.cleave.server.security.Throttles;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.ApiVersionsResponseData.FinalizedFeatureKey;
+import org.apache.kafka.common.message.ApiVersionsResponseData.SupportedFeatureKey;
 import org.apache.kafka.common.protocol.ApiKeys;
 
 /**
@@ -63,7 +67,33 @@ public enum Api {
             ApiKeys.INCREMENTAL_ALTER_CONFIGS, 0, 1, ANY_NODE, CLAIM_AND_TICKET, OTHER, BY_SIZE, BY_NAME),
     DESCRIBE_CLUSTER(ApiKeys.DESCRIBE_CLUSTER, 0, 2, ANY_NODE, CHANGES_NOTHING, OTHER, BY_SIZE, ANY_TOKEN),
     DESCRIBE_LOG_DIRS(ApiKeys.DESCRIBE_LOG_DIRS, 1, 4, EVERY_NODE, CHANGES_NOTHING, OTHER, BY_SIZE, UNLIMITED_TOKEN),
-    INIT_PRODUCER_ID(ApiKeys.INIT_PRODUCER_ID, 0, 4, RECEIVER, CHANGES_NOTHING, OTHER, BY_SIZE, ANY_TOKEN);
+    /** Without a transactional id, any process answers it, for any token. */
+    INIT_PRODUCER_ID(ApiKeys.INIT_PRODUCER_ID, 0, 4, TRANSACTION_OWNER, CLAIM_AND_RING, OTHER, BY_SIZE, BY_NAME),
+    /** Later versions are for Kafka's brokers. */
+    ADD_PARTITIONS_TO_TXN(
+            ApiKeys.ADD_PARTITIONS_TO_TXN,
+            0,
+            3,
+            TRANSACTION_OWNER,
+            CLAIM_AND_RING,
+            GROUP_CHANGE,
+            BY_PARTITIONS,
+            BY_NAME),
+    ADD_OFFSETS_TO_TXN(
+            ApiKeys.ADD_OFFSETS_TO_TXN, 0, 4, TRANSACTION_OWNER, CLAIM_AND_RING, GROUP_CHANGE, BY_SIZE, BY_NAME),
+    END_TXN(ApiKeys.END_TXN, 0, 5, TRANSACTION_OWNER, CLAIM_AND_RING, GROUP_CHANGE, BY_SIZE, BY_NAME),
+    TXN_OFFSET_COMMIT(
+            ApiKeys.TXN_OFFSET_COMMIT, 0, 5, GROUP_OWNER, CLAIM_AND_RING, GROUP_CHANGE, BY_PARTITIONS, BY_NAME),
+    /** The next version filters by a pattern. */
+    LIST_TRANSACTIONS(ApiKeys.LIST_TRANSACTIONS, 0, 1, EVERY_NODE, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME),
+    DESCRIBE_TRANSACTIONS(
+            ApiKeys.DESCRIBE_TRANSACTIONS, 0, 0, TRANSACTION_OWNER, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME);
+
+    /**
+     * Lets Kafka's clients use transactions. It is off until they have passed the acceptance that journal/transactions.md lists. To
+     * try them before then, give every node and gateway -Dcleave.transactions=true.
+     */
+    public static final boolean HAS_TRANSACTIONS = Boolean.getBoolean("cleave.transactions");
 
     /** Who serves a request. */
     public enum Target {
@@ -74,6 +104,7 @@ public enum Api {
         CONTROLLER,
         TOPIC_OWNER,
         GROUP_OWNER,
+        TRANSACTION_OWNER,
         /** Each node answers for what it owns. */
         EVERY_NODE
     }
@@ -94,7 +125,14 @@ public enum Api {
         UNLIMITED_TOKEN
     }
 
-    private static final List<Api> ALL = List.of(values());
+    private static final List<Api> ALL = Stream.of(values())
+            .filter(api -> HAS_TRANSACTIONS || api.compareTo(ADD_PARTITIONS_TO_TXN) < 0)
+            .toList();
+
+    /** Without it, Java's producer uses the old protocol. */
+    private static final String TRANSACTION_FEATURE = "transaction.version";
+
+    private static final short KIP_890 = 2;
 
     private final ApiKeys key;
     private final short oldest;
@@ -142,6 +180,19 @@ public enum Api {
                             .setMinVersion(api.oldest)
                             .setMaxVersion(api.newest));
         }
+        if (HAS_TRANSACTIONS) {
+            response.supportedFeatures()
+                    .add(new SupportedFeatureKey()
+                            .setName(TRANSACTION_FEATURE)
+                            .setMinVersion(KIP_890)
+                            .setMaxVersion(KIP_890));
+            response.setFinalizedFeaturesEpoch(0)
+                    .finalizedFeatures()
+                    .add(new FinalizedFeatureKey()
+                            .setName(TRANSACTION_FEATURE)
+                            .setMinVersionLevel(KIP_890)
+                            .setMaxVersionLevel(KIP_890));
+        }
         return response;
     }
 
@@ -175,7 +226,7 @@ public enum Api {
 
     /** Whether its purpose is to create, edit, trim or delete topics. Metadata creates them only in passing. */
     public boolean changesTopics() {
-        return ordering.takesClaim() && target != GROUP_OWNER && this != METADATA;
+        return ordering.takesClaim() && target != GROUP_OWNER && target != TRANSACTION_OWNER && this != METADATA;
     }
 
     /**

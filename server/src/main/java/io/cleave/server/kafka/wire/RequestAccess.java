@@ -38,10 +38,15 @@ public final class RequestAccess {
         if (!principal.isLimited() || (name != null && principal.scope().permits(permission, name))) {
             return true;
         }
-        auditRefusal(
-                String.valueOf(name),
-                permission.isForGroups() ? Errors.GROUP_AUTHORIZATION_FAILED : Errors.TOPIC_AUTHORIZATION_FAILED);
+        auditRefusal(String.valueOf(name), refusalOf(permission));
         return false;
+    }
+
+    private static Errors refusalOf(Permission permission) {
+        if (permission.isForTransactions()) {
+            return Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+        }
+        return permission.isForGroups() ? Errors.GROUP_AUTHORIZATION_FAILED : Errors.TOPIC_AUTHORIZATION_FAILED;
     }
 
     /** Records a deletion, or a change of settings, that has or may have taken effect. */

@@ -17,8 +17,8 @@ class OrderingTest {
     @EnumSource
     void onlyRequestsThatAskSomethingAreUnordered(Api api) {
         if (api.ordering() == Ordering.CHANGES_NOTHING) {
-            // A producer's id is drawn at random, and stored nowhere.
-            assertThat(api.name()).matches("(DESCRIBE|LIST|FIND)_.*|(OFFSET_)?FETCH|API_VERSIONS|INIT_PRODUCER_ID");
+
+            assertThat(api.name()).matches("(DESCRIBE|LIST|FIND)_.*|(OFFSET_)?FETCH|API_VERSIONS");
         }
     }
 
