@@ -14,6 +14,7 @@ import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.Records;
 import io.cleave.core.protocol.Relayed;
+import io.cleave.core.protocol.Transacted;
 import java.util.List;
 
 /** The envelope of every peer message, and the smaller families of messages, to and from {@code message.proto}. */
@@ -37,6 +38,8 @@ final class MessageMapper {
             proto.setRelayed(RelayMapper.toProto(relayed));
         } else if (message instanceof Carried carried) {
             proto.setCarried(CarriedMapper.toProto(carried));
+        } else if (message instanceof Transacted transacted) {
+            proto.setTransacted(TransactedMapper.toProto(transacted));
         } else if (message instanceof Quotas quotas) {
             proto.setQuotas(QuotaMapper.toProto(quotas));
         } else {
@@ -54,6 +57,7 @@ final class MessageMapper {
             case RECORDS -> fromProto(proto.getRecords());
             case RELAYED -> RelayMapper.fromProto(proto.getRelayed());
             case CARRIED -> CarriedMapper.fromProto(proto.getCarried());
+            case TRANSACTED -> TransactedMapper.fromProto(proto.getTransacted());
             case QUOTAS -> QuotaMapper.fromProto(proto.getQuotas());
             case KIND_NOT_SET -> throw new UnknownCaseException("message");
         };

@@ -1,9 +1,6 @@
 package io.cleave.core.group;
 
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import io.cleave.core.ring.ItemKeys;
 
 /** Which ids a consumer group may have, and where each lies on the ring. */
 public final class GroupIds {
@@ -20,16 +17,6 @@ public final class GroupIds {
 
     /** The owner of this hash is the group's coordinator. */
     public static long hash(String id) {
-        return ByteBuffer.wrap(sha256().digest((PREFIX + id).getBytes(StandardCharsets.UTF_8)))
-                        .getLong()
-                + Long.MIN_VALUE;
-    }
-
-    static MessageDigest sha256() {
-        try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("every Java platform has SHA-256", e);
-        }
+        return ItemKeys.hash(PREFIX + id);
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.core.group;
 
+import io.cleave.core.ring.ItemKeys;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -10,7 +11,7 @@ import java.util.Map;
 public record Subscriptions(Map<String, Bytes> byProtocol, long digest) {
     /** It reads every byte, so call it off the node's thread. */
     public static Subscriptions of(Map<String, Bytes> byProtocol) {
-        MessageDigest sha256 = GroupIds.sha256();
+        MessageDigest sha256 = ItemKeys.sha256();
         byProtocol.forEach((protocol, bytes) -> {
             sha256.update((protocol + " " + bytes.size() + " ").getBytes(StandardCharsets.UTF_8));
             sha256.update(bytes.array());

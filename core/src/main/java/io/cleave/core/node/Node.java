@@ -24,6 +24,7 @@ import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
+import io.cleave.core.protocol.Transacted;
 import io.cleave.core.relay.RelayAdvisor;
 import io.cleave.core.relay.RelayReceiver;
 import io.cleave.core.relay.RelaySender;
@@ -245,10 +246,11 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         } else if (message instanceof Carried.Errands errands && current != null) {
             current.members.receive(from, errands);
         } else if (message instanceof Carried.Replies replies && current != null) {
-            if (replies.ringVersion() > table.ringVersion()) {
-                catchUp.shown(replies.ringVersion());
-            }
+            heardOfRing(replies.ringVersion());
             current.carriers.receive(replies);
+        } else if (message instanceof Transacted transacted && current != null) {
+            heardOfRing(transacted instanceof Transacted.Replies replies ? replies.ringVersion() : NO_RING);
+            current.receive(from, transacted);
         } else if (message instanceof Directory.AskUptime question && current != null) {
             current.uptime.receive(from, question);
         } else if (message instanceof Directory.Uptime answer && current != null) {
@@ -400,10 +402,14 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     }
 
     private @Nullable Owner ownerFor(long ringVersion) {
+        heardOfRing(ringVersion);
+        return owner();
+    }
+
+    private void heardOfRing(long ringVersion) {
         if (ringVersion > table.ringVersion()) {
             catchUp.shown(ringVersion);
         }
-        return owner();
     }
 
     /** By log id, how many entries this node has taken for durable, in its present log and in the one before. */

@@ -4,6 +4,7 @@ import io.cleave.core.log.Logs;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.node.carry.Carriers;
+import io.cleave.core.node.courier.TransactionCouriers;
 import io.cleave.core.node.handover.HandoverDestination;
 import io.cleave.core.node.handover.HandoverSource;
 import io.cleave.core.node.keep.Keeper;
@@ -29,6 +30,7 @@ import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
+import io.cleave.core.protocol.Transacted;
 import io.cleave.core.quota.TopicQuotas;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
@@ -62,6 +64,7 @@ public final class Owner implements Logs.Listener {
     final ClusterUptime uptime;
     final Carriers carriers;
     final MemberHandler members;
+    final TransactionCouriers couriers;
     private final NodeEnvironment environment;
     private final NodeSettings settings;
     private final Checkpointer checkpointer;
@@ -88,6 +91,7 @@ public final class Owner implements Logs.Listener {
                         totals.logWrites()));
         checkpointer = new Checkpointer(state, environment.clock(), settings);
         HeldRequests waiting = new HeldRequests(state, 4 * settings.chunkTopics());
+        couriers = new TransactionCouriers(state, environment);
         latencies = new AppendLatencies(state, totals.appends());
         quotas = new TopicQuotas(self, state.topics, state::servedRanges, environment.network(), environment.clock());
         TopicStore store = new TopicStore(state, environment, settings.memory(), quotas, checkpointer::cutEntry);
@@ -122,6 +126,7 @@ public final class Owner implements Logs.Listener {
         source.tableChanged();
         keeper.tableChanged();
         carriers.tableChanged();
+        couriers.tableChanged();
         quotas.tableChanged(table);
         handler.reconsiderHeld();
     }
@@ -131,6 +136,12 @@ public final class Owner implements Logs.Listener {
             source.receive(from, pull);
         } else {
             destination.receive((Handover.Chunk) message);
+        }
+    }
+
+    void receive(Address from, Transacted message) {
+        if (message instanceof Transacted.Replies replies) {
+            couriers.receive(replies);
         }
     }
 
@@ -166,6 +177,7 @@ public final class Owner implements Logs.Listener {
         wakeAt = Math.min(wakeAt, Math.min(groups.step(), topics.step()));
         wakeAt = Math.min(wakeAt, Math.min(follower.step(now), carriers.step(now)));
         wakeAt = Math.min(wakeAt, Math.min(quotas.step(), uptime.step(now)));
+        wakeAt = Math.min(wakeAt, couriers.step(now));
         if (checkpointer.dueAtNanos() <= now) {
             state.log.writeAfter(now);
         }

@@ -15,6 +15,7 @@ import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.Relayed;
+import io.cleave.core.protocol.Transacted;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.NodeInfo;
@@ -144,6 +145,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
         process.peers().on(Quotas.TopicGrants.class, role::deliver);
         process.peers().on(Relayed.class, role::deliverAppends);
         process.peers().on(Carried.class, role::deliverAppends);
+        process.peers().on(Transacted.class, role::deliverAppends);
         process.peers().on(Directory.ListTopics.class, role::deliver);
         process.peers().on(Directory.AskUptime.class, role::deliver);
         process.peers().on(Directory.Uptime.class, role::deliver);

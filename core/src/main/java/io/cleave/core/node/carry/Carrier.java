@@ -38,7 +38,7 @@ final class Carrier {
     private final NodeEnvironment environment;
     private final RequestHandler handler;
     private final TopicStore store;
-    private final Courier courier;
+    private final Courier<Carried.Errand, Carried.Reply> courier;
     private final UndeliveredBatches inherited;
 
     /** In the order of their arrival, in which they pass through the three. */
@@ -58,7 +58,7 @@ final class Carrier {
             NodeEnvironment environment,
             RequestHandler handler,
             TopicStore store,
-            Courier courier) {
+            Courier<Carried.Errand, Carried.Reply> courier) {
         this.topic = topic;
         this.state = state;
         this.environment = environment;
@@ -213,7 +213,7 @@ final class Carrier {
     }
 
     /** Whether a member would take its part. */
-    private final class Question implements Courier.Trip {
+    private final class Question implements Courier.Trip<Carried.Errand, Carried.Reply> {
         private final Arrival arrival;
         private final KeyedParts.Part part;
         private final Carried.Errand errand;

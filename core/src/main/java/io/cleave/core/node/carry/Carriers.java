@@ -9,6 +9,7 @@ import io.cleave.core.protocol.Carried;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.CarrierCursor;
+import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,11 +21,18 @@ public final class Carriers {
     /** Beyond it, arriving batches stay as they came, in their requests' share of the memory. */
     private static final long MAX_HEAP_BYTES = 32 << 20;
 
+    private static final Courier.Kind<Carried.Errand, Carried.Reply> ERRANDS = new Courier.Kind<>(
+            0,
+            Carried.Errand::hash,
+            errand -> errand.pieces().isEmpty() ? 0 : errand.bytes(),
+            Carried.Errands::new,
+            reply -> reply.outcome() == Outcome.NOT_OWNER);
+
     private final OwnerState state;
     private final NodeEnvironment environment;
     private final RequestHandler handler;
     private final TopicStore store;
-    private final Courier courier;
+    private final Courier<Carried.Errand, Carried.Reply> courier;
     private final Divider divider;
 
     /** A partition that has left and come back is another object. */
@@ -35,7 +43,7 @@ public final class Carriers {
         this.environment = environment;
         this.handler = handler;
         this.store = store;
-        courier = new Courier(state, environment);
+        courier = new Courier<>(ERRANDS, state, environment);
         divider = new Divider(environment);
     }
 
@@ -59,7 +67,7 @@ public final class Carriers {
     }
 
     public void receive(Carried.Replies replies) {
-        courier.receive(replies);
+        courier.receive(replies.id(), replies.replies());
     }
 
     /** Returns when to be called again. */

@@ -1,7 +1,7 @@
 package io.cleave.core.node.carry;
 
-import io.cleave.core.node.courier.Courier;
 import io.cleave.core.Invariant;
+import io.cleave.core.node.courier.Courier;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.CarrierCursor;
@@ -37,7 +37,7 @@ final class Deliveries {
     private record Queued(Carried.Piece piece, Batch batch) {}
 
     final long stream;
-    private final Courier courier;
+    private final Courier<Carried.Errand, Carried.Reply> courier;
     private final Queue<Batch> batches = new ArrayDeque<>();
 
     /** By member. The first of each one's pieces are on their way. */
@@ -47,7 +47,7 @@ final class Deliveries {
     private long deliveredTo;
     private long heapBytes;
 
-    Deliveries(CarrierCursor cursor, Courier courier) {
+    Deliveries(CarrierCursor cursor, Courier<Carried.Errand, Carried.Reply> courier) {
         this.courier = courier;
         stream = cursor.stream();
         addedTo = cursor.deliveredTo();
@@ -91,7 +91,7 @@ final class Deliveries {
             bytes += piece.batch().length;
         }
         Carried.Errand errand = new Carried.Errand(member.topic(), member.hash(), stream, bytes, 0, 0, pieces);
-        courier.add(new Courier.Trip() {
+        courier.add(new Courier.Trip<>() {
             @Override
             public Carried.Errand errand() {
                 return errand;

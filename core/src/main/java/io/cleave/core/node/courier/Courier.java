@@ -2,11 +2,10 @@ package io.cleave.core.node.courier;
 
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
-import io.cleave.core.protocol.Carried;
+import io.cleave.core.protocol.Message;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
-import io.cleave.core.topic.Outcome;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,9 +13,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.BiFunction;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 
-/** Gathers errands by their members' owners, and repeats each until an owner has dealt with it. */
-public final class Courier {
+/** Gathers errands by the owners of their items, and repeats each until an owner has dealt with it. */
+public final class Courier<E, R> {
     private static final long TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
     private static final long FIRST_PAUSE_NANOS = Duration.ofMillis(1).toNanos();
     private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(50).toNanos();
@@ -27,21 +30,35 @@ public final class Courier {
     private static final int FULL_MESSAGE_BYTES = 256 << 10;
     private static final int ERRAND_BYTES = 256;
 
+    /**
+     * One kind of errand.
+     *
+     * @param lane from 0 to 3. It tells apart the couriers whose replies come in one kind of message.
+     * @param extraBytes what an errand has beyond a few names and numbers
+     * @param isPutOff whether a reply only asks to have the errand repeated
+     */
+    public record Kind<E, R>(
+            int lane,
+            ToLongFunction<E> hash,
+            ToIntFunction<E> extraBytes,
+            BiFunction<Long, List<E>, Message> message,
+            Predicate<R> isPutOff) {}
+
     /** An errand, and whoever waits for it. */
-    public interface Trip {
-        Carried.Errand errand();
+    public interface Trip<E, R> {
+        E errand();
 
         default boolean isWanted() {
             return true;
         }
 
         /** Returns false to have the errand repeated after a pause. */
-        boolean accepts(Carried.Reply reply);
+        boolean accepts(R reply);
     }
 
-    private static final class Link {
+    private final class Link {
         final Incarnation owner;
-        final Queue<Trip> waiting = new ArrayDeque<>();
+        final Queue<Trip<E, R>> waiting = new ArrayDeque<>();
         int unanswered;
 
         Link(Incarnation owner) {
@@ -49,8 +66,19 @@ public final class Courier {
         }
     }
 
-    private record Sent(Link link, List<Trip> trips, long untilNanos) {}
+    private final class Sent {
+        final Link link;
+        final List<Trip<E, R>> trips;
+        final long untilNanos;
 
+        Sent(Link link, List<Trip<E, R>> trips, long untilNanos) {
+            this.link = link;
+            this.trips = trips;
+            this.untilNanos = untilNanos;
+        }
+    }
+
+    private final Kind<E, R> kind;
     private final OwnerState state;
     private final NodeEnvironment environment;
     private final Map<Incarnation, Link> links = new LinkedHashMap<>();
@@ -58,22 +86,24 @@ public final class Courier {
     /** By id, oldest first. */
     private final Map<Long, Sent> sent = new LinkedHashMap<>();
 
-    private List<Trip> paused = new ArrayList<>();
+    private List<Trip<E, R>> paused = new ArrayList<>();
     private long pauseNanos = FIRST_PAUSE_NANOS;
     private long resumeAtNanos;
     private long ringVersion;
     private long lastId;
 
-    public Courier(OwnerState state, NodeEnvironment environment) {
+    public Courier(Kind<E, R> kind, OwnerState state, NodeEnvironment environment) {
+        this.kind = kind;
         this.state = state;
         this.environment = environment;
         // An answer to an earlier incarnation mustn't pass for one to this.
-        lastId = state.self.joinedAt() << 40;
+        lastId = (state.self.joinedAt() << 40) + ((long) kind.lane << 38);
         resumeAtNanos = environment.clock().nanos();
     }
 
-    public void add(Trip trip) {
-        Incarnation owner = state.table().partitionOf(trip.errand().hash()).owner();
+    public void add(Trip<E, R> trip) {
+        Incarnation owner =
+                state.table().partitionOf(kind.hash.applyAsLong(trip.errand())).owner();
         links.computeIfAbsent(owner, Link::new).waiting.add(trip);
     }
 
@@ -92,17 +122,17 @@ public final class Courier {
         resume();
     }
 
-    public void receive(Carried.Replies answer) {
-        Sent message = sent.get(answer.id());
-        if (message == null || message.trips.size() != answer.replies().size()) {
+    public void receive(long id, List<R> replies) {
+        Sent message = sent.get(id);
+        if (message == null || message.trips.size() != replies.size()) {
             return;
         }
-        sent.remove(answer.id());
+        sent.remove(id);
         message.link.unanswered--;
         for (int i = 0; i < message.trips.size(); i++) {
-            Trip trip = message.trips.get(i);
-            Carried.Reply reply = answer.replies().get(i);
-            if (reply.outcome() == Outcome.NOT_OWNER || !trip.accepts(reply)) {
+            Trip<E, R> trip = message.trips.get(i);
+            R reply = replies.get(i);
+            if (kind.isPutOff.test(reply) || !trip.accepts(reply)) {
                 pause(trip);
             }
         }
@@ -132,21 +162,21 @@ public final class Courier {
             return;
         }
         while (link.unanswered < MAX_UNANSWERED && !link.waiting.isEmpty()) {
-            List<Trip> trips = new ArrayList<>();
-            List<Carried.Errand> errands = new ArrayList<>();
+            List<Trip<E, R>> trips = new ArrayList<>();
+            List<E> errands = new ArrayList<>();
             for (int bytes = 0; bytes < FULL_MESSAGE_BYTES && !link.waiting.isEmpty(); ) {
-                Trip trip = link.waiting.remove();
+                Trip<E, R> trip = link.waiting.remove();
                 if (trip.isWanted()) {
-                    Carried.Errand errand = trip.errand();
+                    E errand = trip.errand();
                     trips.add(trip);
                     errands.add(errand);
-                    bytes += ERRAND_BYTES + (errand.pieces().isEmpty() ? 0 : errand.bytes());
+                    bytes += ERRAND_BYTES + kind.extraBytes.applyAsInt(errand);
                 }
             }
             if (!trips.isEmpty()) {
                 link.unanswered++;
                 sent.put(++lastId, new Sent(link, trips, nowNanos + TIMEOUT_NANOS));
-                environment.network().send(member.info().peer(), new Carried.Errands(lastId, errands));
+                environment.network().send(member.info().peer(), kind.message.apply(lastId, errands));
             }
         }
     }
@@ -158,7 +188,7 @@ public final class Courier {
     }
 
     /** Pauses that follow each other grow. */
-    private void pause(Trip trip) {
+    private void pause(Trip<E, R> trip) {
         if (paused.isEmpty()) {
             long now = environment.clock().nanos();
             pauseNanos = now - resumeAtNanos > LONGEST_PAUSE_NANOS
@@ -171,9 +201,9 @@ public final class Courier {
 
     private void resume() {
         if (!paused.isEmpty()) {
-            List<Trip> due = paused;
+            List<Trip<E, R>> due = paused;
             paused = new ArrayList<>();
-            due.stream().filter(Trip::isWanted).forEach(this::add);
+            due.stream().filter(Trip<E, R>::isWanted).forEach(this::add);
         }
     }
 }
