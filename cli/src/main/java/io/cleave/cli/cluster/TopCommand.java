@@ -6,12 +6,10 @@ import io.cleave.cli.terminal.ExitCodes;
 import io.cleave.cli.terminal.LoadColumns;
 import io.cleave.cli.terminal.Terminal;
 import io.cleave.core.Units;
-import io.cleave.core.group.GroupIds;
 import io.cleave.core.load.NamedLoad;
 import io.cleave.core.metrics.LatencyHistory;
 import io.cleave.core.metrics.LatencySummary;
 import io.cleave.core.ring.HashRange;
-import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.table.Split;
 import io.cleave.server.admin.api.AdminClient;
 import io.cleave.server.admin.api.ClusterLoadView;
@@ -114,8 +112,7 @@ public final class TopCommand implements Callable<Integer> {
     }
 
     private static long partitionOf(String name, List<PartitionView> partitions) {
-        String hash = HashRange.format(
-                NamedLoad.hashOf(name));
+        String hash = HashRange.format(NamedLoad.hashOf(name));
         return partitions.stream()
                 .filter(partition -> partition.last().compareTo(hash) >= 0)
                 .findFirst()

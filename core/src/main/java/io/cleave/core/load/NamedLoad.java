@@ -1,5 +1,8 @@
 package io.cleave.core.load;
 
+import io.cleave.core.group.GroupIds;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.ring.TransactionalIds;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +17,7 @@ public record NamedLoad(String name, Load load) {
     /** No topic's label begins like either of these. */
     public static final String GROUP_PREFIX = "consumer group ";
 
-public static final String TRANSACTOR_PREFIX = "transactional id ";
+    public static final String TRANSACTOR_PREFIX = "transactional id ";
 
     /** Adds up those of one name, and gives the heaviest first. */
     public static List<NamedLoad> heaviest(Stream<NamedLoad> all, int count) {
@@ -32,16 +35,21 @@ public static final String TRANSACTOR_PREFIX = "transactional id ";
     }
 
     /** A transactional id counts as one. */
-public boolean isGroup() {
+    public boolean isGroup() {
         return name.startsWith(GROUP_PREFIX) || name.startsWith(TRANSACTOR_PREFIX);
     }
 
     /** Its place on the ring, unless it is a tenant. */
-public static long hashOf(String name) {
-if (name.startsWith(TRANSACTOR_PREFIX)) { return TransactionalIds.hash(name.substring(TRANSACTOR_PREFIX.length())); }
-return name.startsWith(GROUP_PREFIX) ? GroupIds.hash(name.substring(GROUP_PREFIX.length())) : PartitionRef.labelled(name).hash(); }
+    public static long hashOf(String name) {
+        if (name.startsWith(TRANSACTOR_PREFIX)) {
+            return TransactionalIds.hash(name.substring(TRANSACTOR_PREFIX.length()));
+        }
+        return name.startsWith(GROUP_PREFIX)
+                ? GroupIds.hash(name.substring(GROUP_PREFIX.length()))
+                : PartitionRef.labelled(name).hash();
+    }
 
-/** Of a topic or a group, such as "topic orders" or "consumer group billing". */
+    /** Of a topic or a group, such as "topic orders" or "consumer group billing". */
     public String subject() {
         return isGroup() ? name : "topic " + name;
     }

@@ -146,6 +146,10 @@ public final class Owner implements Logs.Listener {
     void receive(Address from, Transacted message) {
         if (message instanceof Transacted.Replies replies) {
             couriers.receive(replies);
+        } else if (message instanceof Transacted.Enlists enlists) {
+            transactors.receive(from, enlists);
+        } else if (message instanceof Transacted.Inquiries inquiries) {
+            transactors.receive(from, inquiries);
         }
     }
 

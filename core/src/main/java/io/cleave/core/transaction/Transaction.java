@@ -1,5 +1,6 @@
 package io.cleave.core.transaction;
 
+import io.cleave.core.ring.Participant;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.Collections;

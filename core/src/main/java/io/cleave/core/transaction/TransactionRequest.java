@@ -1,5 +1,6 @@
 package io.cleave.core.transaction;
 
+import io.cleave.core.ring.Participant;
 import java.util.List;
 
 /** What a producer asks of its transactions' coordinator. */

@@ -6,6 +6,7 @@ import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ordering.ClientConnection;
 import io.cleave.core.ring.ItemFlags;
 import io.cleave.core.ring.RingItem;
+import io.cleave.core.ring.TransactionalIds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -4,6 +4,7 @@ import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ordering.ClientConnection;
+import io.cleave.core.ring.Participant;
 
 /** One step in a {@link Transactor}'s history. Its owner and a replay both apply these, so the two can't differ. */
 public sealed interface TransactorChange {

@@ -111,6 +111,10 @@ final class TransactorEditor {
         return new ProducerEpoch(site.random().nextLong() >>> 1, 0);
     }
 
+    private long uncountedMs() {
+        return (site.clock().nanos() - countedAtNanos) / 1_000_000;
+    }
+
     private void countFromNow() {
         countedAtNanos = site.clock().nanos();
         countedAtMillis = site.clock().wallMillis();

@@ -3,6 +3,7 @@ package io.cleave.gateway.group;
 import io.cleave.client.internal.read.Page;
 import io.cleave.common.RangeTags;
 import io.cleave.core.ring.Ring;
+import io.cleave.core.ring.TransactionalIds;
 import io.cleave.gateway.forward.RawMessage;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.List;

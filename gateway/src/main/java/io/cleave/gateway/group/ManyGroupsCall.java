@@ -1,6 +1,7 @@
 package io.cleave.gateway.group;
 
 import io.cleave.core.group.GroupIds;
+import io.cleave.core.ring.TransactionalIds;
 import io.cleave.gateway.forward.Call;
 import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.forward.RetryPolicy;

@@ -6,6 +6,7 @@ import io.cleave.core.load.LoadSample.Share;
 import io.cleave.core.load.NamedLoad;
 import io.cleave.core.ring.RingItem;
 import io.cleave.core.topic.Topic;
+import io.cleave.core.transaction.Transactor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,8 +28,7 @@ final class HeaviestItems {
 
     static NamedLoad named(RingItem item, Load load) {
         String prefix = item instanceof Transactor ? NamedLoad.TRANSACTOR_PREFIX : NamedLoad.GROUP_PREFIX;
-return new NamedLoad(
-                item instanceof Topic topic ? topic.ref().label() : prefix + item.name(), load);
+        return new NamedLoad(item instanceof Topic topic ? topic.ref().label() : prefix + item.name(), load);
     }
 
     void offer(Share share) {

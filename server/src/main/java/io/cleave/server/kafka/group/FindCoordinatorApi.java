@@ -3,6 +3,7 @@ package io.cleave.server.kafka.group;
 import io.cleave.core.access.Permission;
 import io.cleave.core.group.GroupIds;
 import io.cleave.core.ring.Address;
+import io.cleave.core.ring.TransactionalIds;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
@@ -45,8 +46,7 @@ public final class FindCoordinatorApi {
             if (!request.access().may(Permission.DESCRIBE_TRANSACTIONAL_ID, id)) {
                 return refusal(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED, null);
             }
-            return table.formatLevel() < FormatLevel.FOURTH
-                            && table.version() > 0
+            return table.formatLevel() < FormatLevel.FOURTH && table.version() > 0
                     ? refusal(
                             Errors.CLUSTER_AUTHORIZATION_FAILED,
                             "transactions need format level 4: finish the cluster's upgrade")

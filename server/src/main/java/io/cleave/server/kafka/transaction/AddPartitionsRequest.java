@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.transaction;
 
 import io.cleave.core.group.OffsetKey;
+import io.cleave.core.ring.Participant;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.transaction.ProducerEpoch;
 import io.cleave.core.transaction.TransactionRequest;

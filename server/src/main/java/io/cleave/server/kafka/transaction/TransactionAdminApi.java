@@ -4,6 +4,7 @@ import com.google.common.base.CaseFormat;
 import io.cleave.common.RangeTags;
 import io.cleave.core.access.Permission;
 import io.cleave.core.access.Scope;
+import io.cleave.core.ring.Participant;
 import io.cleave.core.transaction.TransactionBroker;
 import io.cleave.core.transaction.TransactionError;
 import io.cleave.core.transaction.TransactorView;

@@ -3,6 +3,7 @@ package io.cleave.server.kafka.transaction;
 import io.cleave.core.access.Permission;
 import io.cleave.core.group.GroupIds;
 import io.cleave.core.group.OffsetKey;
+import io.cleave.core.ring.Participant;
 import io.cleave.core.ring.TopicId;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.transaction.ProducerEpoch;
