@@ -95,6 +95,14 @@ public final class Checker {
                 if (deleted.end() > 0) {
                     tally.violations.add(Violation.REVIVED, () -> deleted.name() + " still has its record");
                 }
+            } else if (entry instanceof Entry.Transacted ended) {
+                tally.count(
+                        ended.fate() == Entry.Fate.STORED
+                                ? Findings.Count.TRANSACTIONS
+                                : Findings.Count.TRANSACTIONS_FAILED);
+                tally.recordWait(Waits.Of.TRANSACTION, ended.dueAt(), ended.at());
+            } else if (entry instanceof Entry.Torn torn) {
+                tally.violations.add(Violation.TORN, torn::evidence);
             } else if (entry instanceof Entry.Named named && !stories.containsKey(named.topic())) {
                 stories.put(named.topic(), new TopicHistory(named, ownership, livesCutShort::contains, tally));
             } else {

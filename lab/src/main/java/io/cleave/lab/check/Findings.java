@@ -36,7 +36,9 @@ public record Findings(
         ENDS_CHECKED,
         COMMITS_CHECKED,
         REBALANCES,
-        TOPICS_DELETED
+        TOPICS_DELETED,
+        TRANSACTIONS,
+        TRANSACTIONS_FAILED
     }
 
     public record Total(Count of, long value) {}

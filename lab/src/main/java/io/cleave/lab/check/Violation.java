@@ -27,6 +27,8 @@ public enum Violation {
     COMMIT_WENT_BACK,
     /** A group's offset was reported beyond all that its members had read. */
     COMMIT_INVENTED,
+    /** A committed reader missed a part of a committed transaction, or got a part of another. */
+    TORN,
     VERSION_WENT_BACK,
     FENCE_WENT_BACK,
     /** The table's history has a hole, or reads differently than it did. */

@@ -22,7 +22,9 @@ public final class Waits {
         /** From due until a live reader had it. */
         TAIL,
         /** From due until the generator handed it to a client: the part of each wait that is the lab's own. */
-        LATENESS
+        LATENESS,
+        /** From due until committed. */
+        TRANSACTION
     }
 
     private static final List<Of> KINDS = List.of(Of.values());

@@ -24,6 +24,8 @@ final class Block {
     private static final int COMMIT_FETCHED = 10;
     private static final int REBALANCED = 11;
     private static final int DELETED = 12;
+    private static final int TRANSACTED = 13;
+    private static final int TORN = 14;
 
     /** The tag's low bits hold the kind of entry, then come a fate or a reader, and last a flag. */
     private static final int CHOICE_SHIFT = 4;
@@ -88,6 +90,11 @@ final class Block {
                 time(rebalance.at());
             } else if (entry instanceof Entry.Deleted deleted) {
                 begin(DELETED, 0, deleted).string(deleted.name()).varint(deleted.end());
+            } else if (entry instanceof Entry.Transacted ended) {
+                begin(TRANSACTED, ended.fate().ordinal(), ended);
+                time(ended.at()).signedVarint(ended.at() - ended.dueAt());
+            } else if (entry instanceof Entry.Torn torn) {
+                begin(TORN, 0, torn).string(torn.evidence());
             } else {
                 Entry.RingTaken ring = (Entry.RingTaken) entry;
                 begin(RING_TAKEN, 0, ring).varint(ring.client()).varint(ring.version());
@@ -148,6 +155,8 @@ final class Block {
                 case COMMIT_FETCHED -> new Entry.CommitFetched(topic, in.signedVarint(), nextTime());
                 case REBALANCED -> new Entry.Rebalanced((int) in.varint(), nextTime());
                 case DELETED -> new Entry.Deleted(in.string(), in.varint());
+                case TRANSACTED -> new Entry.Transacted(FATES.get(choice), earlierTime(), time);
+                case TORN -> new Entry.Torn(in.string());
                 default -> throw new MalformedException("a history has an entry with the unknown tag " + tag);
             };
         }

@@ -74,6 +74,22 @@ public sealed interface Entry {
         }
     }
 
+    /** A transactional producer was told that a transaction is committed, or aborted it, or learned nothing. */
+    record Transacted(Fate fate, long dueAt, long at) implements Entry {
+        @Override
+        public int topic() {
+            return 0;
+        }
+    }
+
+    /** A committed reader got something else than a transactional producer had committed. */
+    record Torn(String evidence) implements Entry {
+        @Override
+        public int topic() {
+            return 0;
+        }
+    }
+
     enum Fate {
         STORED,
         NOT_STORED,

@@ -32,6 +32,7 @@ public final class Load implements AutoCloseable {
     private final HistoryRecorder recorder;
     private final Writers writers;
     private final Readers readers;
+    private final Transactions transactions;
     private final Optional<String> carrier;
     private final SocketShortage shortage = new SocketShortage();
     private final List<Lane> lanes;
@@ -50,6 +51,7 @@ public final class Load implements AutoCloseable {
         carrier = CarrierTopic.nameIn(workload);
         writers = new Writers(traffic, compactedTopics, share, endpoints, history, recorder, carrier);
         readers = new Readers(workload, plan, endpoints, history, recorder);
+        transactions = new Transactions(workload, plan, endpoints, history);
         int here = (int) Math.max(
                 1, Math.min(MAX_LANES, Math.ceil(traffic.peakRate() / share.count() / APPENDS_PER_LANE_SECOND)));
         lanes = IntStream.range(0, here)
@@ -107,6 +109,7 @@ public final class Load implements AutoCloseable {
                                 .formatted(writers.answered()));
             }
         }
+        transactions.prepare();
         readers.follow();
     }
 
@@ -115,6 +118,7 @@ public final class Load implements AutoCloseable {
         long skipUntil = history.life() == 0 ? Long.MIN_VALUE : LabClock.now();
         trafficEnd = clockStart + LabClock.micros(traffic.duration());
         inEachLane(lane -> lane.run(clockStart, skipUntil));
+        transactions.start(clockStart - LabClock.micros(traffic.warmup()), trafficEnd);
         SplittableRandom random = new SplittableRandom(clockStart);
         readers.start(
                 clockStart - LabClock.micros(traffic.warmup()),
@@ -137,6 +141,7 @@ public final class Load implements AutoCloseable {
 
     /** Reads every topic back. Call it when all faults are over. */
     public void readBack() throws InterruptedException {
+        transactions.readBack();
         ReadBack.run(plan, endpoints, recorder);
     }
 
@@ -177,6 +182,7 @@ public final class Load implements AutoCloseable {
         lanes.forEach(Lane::abandon);
         writers.close();
         readers.close();
+        transactions.close();
         history.close();
     }
 }

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.function.LongPredicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -194,13 +195,18 @@ final class TopicPlan {
 
     /** An id for a consumer group that lies in a hot partition if the topic does, and in the same one. */
     String groupIdBeside(int topic, int life) {
+        return nameBeside(topic, "lab-" + topic + "-" + life + "-", GroupIds::hash);
+    }
+
+    /** The same for any kind of name. */
+    String nameBeside(int topic, String prefix, ToLongFunction<String> hash) {
         Group home = groups.stream()
                 .filter(group -> topic < group.first() + group.count())
                 .findFirst()
                 .orElseThrow();
         return IntStream.iterate(0, i -> i + 1)
-                .mapToObj(i -> "lab-" + topic + "-" + life + "-" + i)
-                .filter(id -> home.holds().test(GroupIds.hash(id)))
+                .mapToObj(i -> prefix + i)
+                .filter(id -> home.holds().test(hash.applyAsLong(id)))
                 .findFirst()
                 .orElseThrow();
     }

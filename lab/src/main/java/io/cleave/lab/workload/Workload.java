@@ -83,7 +83,9 @@ public record Workload(
             int groupMembers,
             Client groupClient,
             int smallGroups,
-            double replayedTopicsPerSecond) {
+            double replayedTopicsPerSecond,
+            int transactionalProducers,
+            Duration transactionEvery) {
         public boolean needsGateway() {
             return client.usesGateway() || groupClient.usesGateway();
         }

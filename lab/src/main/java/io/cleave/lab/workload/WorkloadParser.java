@@ -101,6 +101,8 @@ final class WorkloadParser {
                 "cleave, kafka, gateway, carrier or gateway_carrier");
         String groupClient = in.text("group_client", client.startsWith("gateway") ? "gateway" : "kafka");
         in.check(List.of("kafka", "gateway").contains(groupClient), "group_client", "kafka or gateway");
+        Duration transactionEvery = in.duration("transaction_every", Duration.ofSeconds(1));
+        in.check(transactionEvery.toMillis() > 0, "transaction_every", "at least 1ms");
         return new Workload.Traffic(
                 in.number("rate", 10_000),
                 in.duration("warmup", Duration.ofSeconds(10)),
@@ -119,7 +121,9 @@ final class WorkloadParser {
                 in.count("group_members", 0, 0),
                 Workload.Client.valueOf(groupClient.toUpperCase(Locale.ROOT)),
                 in.count("small_groups", 0, 0),
-                in.number("replayed_topics_per_s", 0));
+                in.number("replayed_topics_per_s", 0),
+                in.count("transactional_producers", 0, 0),
+                transactionEvery);
     }
 
     private static Workload.Burst burst(Section in, int hotPartitions) {
