@@ -26,6 +26,10 @@ final class RealKafka implements AutoCloseable {
             log.dirs=%s
             offsets.topic.replication.factor=1
             offsets.topic.num.partitions=1
+            transaction.state.log.replication.factor=1
+            transaction.state.log.min.isr=1
+            transaction.state.log.num.partitions=1
+            transaction.abort.timed.out.transaction.cleanup.interval.ms=500
             broker.session.timeout.ms=600000
             log.cleaner.dedupe.buffer.size=2097152
             log.cleaner.backoff.ms=500

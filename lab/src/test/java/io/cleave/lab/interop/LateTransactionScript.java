@@ -1,0 +1,132 @@
+package io.cleave.lab.interop;
+
+import static io.cleave.lab.interop.TransactionWire.LONG_TIMEOUT_MS;
+import static io.cleave.lab.interop.TransactionWire.OLD_END;
+
+import io.cleave.core.transaction.ProducerEpoch;
+import io.cleave.lab.kafka.Stock;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** Requests that the network holds up until their producer has repeated them and gone on. */
+final class LateTransactionScript implements Script {
+    @Override
+    public void before(Session session) throws Exception {
+        for (String topic : List.of("old", "java")) {
+            session.create(new NewTopic(session.name(topic), Optional.of(1), Optional.empty()));
+        }
+        askOfTheOldProtocol(session);
+        askOfJavasProducer(session);
+    }
+
+    @Override
+    public void after(Session session) {}
+
+    /** Kafka ends the next transaction (KAFKA-17754), and fences the producer. */
+    @Override
+    public List<Difference> differences() {
+        return List.of(
+                Difference.of("what is committed after an old client's late commit", List.of("committed")),
+                Difference.of("the abort that follows an old client's late commit", Errors.NONE),
+                Difference.of("a producer goes on after its late InitProducerId", Errors.NONE));
+    }
+
+    @Override
+    public Map<String, String> kafkasAnswers() {
+        return Map.of("what is committed after Java's late commit", "[committed, committed too]");
+    }
+
+    private static void askOfTheOldProtocol(Session session) throws Exception {
+        String name = session.name("old");
+        try (var heldInit = TransactionWire.connect(session.servers, name);
+                var first = TransactionWire.connect(session.servers, name);
+                var topic = TopicWire.connect(session.servers, name)) {
+            ProducerEpoch producer =
+                    first.init(ProducerEpoch.NONE, LONG_TIMEOUT_MS).producer();
+            first.addPartitions(producer, 0, name);
+            first.produce(topic, producer, 0, "committed", false);
+            try (var second = TransactionWire.connect(session.servers, name)) {
+                session.ask(
+                        "a commit over a new connection",
+                        () -> second.end(producer, true, OLD_END).error());
+                second.addPartitions(producer, 0, name);
+                second.produce(topic, producer, 1, "to be aborted", false);
+                first.end(producer, true, OLD_END);
+                session.ask(
+                        "the abort that follows an old client's late commit",
+                        () -> second.end(producer, false, OLD_END).error());
+                session.ask("what is committed after an old client's late commit", () -> committedIn(session, topic));
+                heldInit.init(ProducerEpoch.NONE, LONG_TIMEOUT_MS);
+                session.ask(
+                        "a producer goes on after its late InitProducerId",
+                        () -> second.addPartitions(producer, 0, name));
+            }
+        }
+    }
+
+    private static void askOfJavasProducer(Session session) throws Exception {
+        String name = session.name("java");
+        try (KafkaProxy proxy = new KafkaProxy(session.servers);
+                var topic = TopicWire.connect(session.servers, name);
+                var producer = new KafkaProducer<>(
+                        Map.<String, Object>of(
+                                "bootstrap.servers",
+                                proxy.servers(),
+                                "transactional.id",
+                                name,
+                                "request.timeout.ms",
+                                5000),
+                        new StringSerializer(),
+                        new StringSerializer())) {
+            producer.initTransactions();
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(name, "committed")).get();
+            KafkaProxy.Held commit = proxy.holdRequest(ApiKeys.END_TXN);
+            producer.commitTransaction();
+
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(name, "to be aborted")).get();
+            KafkaProxy.Held answer = proxy.holdAnswer(ApiKeys.END_TXN);
+            commit.await().pass();
+            answer.await().cut();
+            producer.abortTransaction();
+
+            producer.beginTransaction();
+            producer.send(new ProducerRecord<>(name, "committed too")).get();
+            producer.commitTransaction();
+            session.ask("what is committed after Java's late commit", () -> committedIn(session, topic));
+        }
+    }
+
+    /** Waits until no transaction holds the reader back. */
+    private static List<String> committedIn(Session session, TopicWire topic) throws IOException {
+        List<String> values = new ArrayList<>();
+        TopicPartition partition = Stock.partition(topic.topic());
+        long end = topic.end();
+        try (var consumer = new KafkaConsumer<>(
+                Map.<String, Object>of("bootstrap.servers", session.servers, "isolation.level", "read_committed"),
+                new StringDeserializer(),
+                new StringDeserializer())) {
+            consumer.assign(List.of(partition));
+            consumer.seek(partition, 0);
+            TransactionWire.soon().until(() -> {
+                consumer.poll(Duration.ofMillis(100)).forEach(record -> values.add(record.value()));
+                return consumer.position(partition) >= end;
+            });
+        }
+        return values;
+    }
+}
