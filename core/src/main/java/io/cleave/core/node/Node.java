@@ -14,7 +14,6 @@ import io.cleave.core.node.serve.RingFetcher;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
-import io.cleave.core.ordering.Attempt;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
@@ -44,9 +43,6 @@ import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.transaction.TransactionBroker;
-import io.cleave.core.transaction.TransactionError;
-import io.cleave.core.transaction.TransactionRequest;
-import io.cleave.core.transaction.TransactorView;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -64,7 +60,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One thread makes every call, and calls {@link #tick} after each batch of other calls and mailbox tasks.
  */
-public final class Node implements Broker, GroupBroker, TransactionBroker, Relaying, RelayReceiver.Owner {
+public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.Owner {
     private static final long BRISK_HEARTBEAT_NANOS = Duration.ofMillis(200).toNanos();
 
     private static final int OUT_OF_TOUCH_HEARTBEATS = 3;
@@ -401,41 +397,9 @@ public final class Node implements Broker, GroupBroker, TransactionBroker, Relay
         }
     }
 
-    @Override
-    public void transact(
-            long ringVersion,
-            TransactionRequest request,
-            Attempt attempt,
-            IntConsumer written,
-            Consumer<TransactionRequest.Answer> answer) {
-        Owner current = ownerFor(ringVersion);
-        if (current == null) {
-            answer.accept(TransactionRequest.Answer.failed(TransactionError.NOT_COORDINATOR));
-        } else {
-            current.transactors.transact(ringVersion, request, attempt, written, answer);
-        }
-    }
-
-    @Override
-    public void describeTransactions(List<String> ids, Consumer<List<TransactorView>> answer) {
+    public TransactionBroker transactors() {
         Owner current = owner();
-        if (current == null) {
-            answer.accept(ids.stream()
-                    .map(id -> TransactorView.failed(id, TransactionError.NOT_COORDINATOR))
-                    .toList());
-        } else {
-            current.transactors.describe(ids, answer);
-        }
-    }
-
-    @Override
-    public void listTransactions(Consumer<Optional<TransactionBroker.Listing>> answer) {
-        Owner current = owner();
-        if (current == null) {
-            answer.accept(Optional.empty());
-        } else {
-            current.transactors.list(answer);
-        }
+        return current == null ? new NoTransactors() : current.transactors;
     }
 
     private @Nullable RequestHandler handlerFor(long ringVersion) {

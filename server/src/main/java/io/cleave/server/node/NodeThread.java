@@ -239,17 +239,17 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
             Attempt attempt,
             IntConsumer written,
             Consumer<TransactionRequest.Answer> answer) {
-        postForClient(node -> node.transact(ringVersion, request, attempt, written, answer), 0);
+        postForClient(node -> node.transactors().transact(ringVersion, request, attempt, written, answer), 0);
     }
 
     @Override
     public void describeTransactions(List<String> ids, Consumer<List<TransactorView>> answer) {
-        postForClient(node -> node.describeTransactions(ids, answer), 0);
+        postForClient(node -> node.transactors().describeTransactions(ids, answer), 0);
     }
 
     @Override
     public void listTransactions(Consumer<Optional<TransactionBroker.Listing>> answer) {
-        postForClient(node -> node.listTransactions(answer), 0);
+        postForClient(node -> node.transactors().listTransactions(answer), 0);
     }
 
     @Override

@@ -37,7 +37,7 @@ import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /** Serves the transactional ids whose hashes this incarnation serves: it runs their coordinators, and delivers their decisions. */
-public final class TransactorHandler {
+public final class TransactorHandler implements TransactionBroker {
     private static final int IDS_PER_STEP = 256;
     private static final Reply ASK_AGAIN = Reply.of(Verdict.ASK_AGAIN);
 
@@ -66,6 +66,7 @@ public final class TransactorHandler {
         sweep = new ItemSweep<>(ItemKind.TRANSACTOR, state, share, runtime.machines(), (coordinator, memory) -> {});
     }
 
+    @Override
     public void transact(
             long ringVersion,
             TransactionRequest request,
@@ -105,7 +106,8 @@ public final class TransactorHandler {
                 replies -> reply(from, inquiries.id(), replies));
     }
 
-    public void describe(List<String> ids, Consumer<List<TransactorView>> answer) {
+    @Override
+    public void describeTransactions(List<String> ids, Consumer<List<TransactorView>> answer) {
         answerEach(
                 ids,
                 TransactionalIds::hash,
@@ -115,7 +117,8 @@ public final class TransactorHandler {
                 answer);
     }
 
-    public void list(Consumer<Optional<TransactionBroker.Listing>> answer) {
+    @Override
+    public void listTransactions(Consumer<Optional<TransactionBroker.Listing>> answer) {
         runtime.list(
                 ItemKind.TRANSACTOR,
                 (transactors, served) -> new TransactionBroker.Listing(
