@@ -19,7 +19,7 @@ public final class Audit {
         expected = new int[topics];
     }
 
-    synchronized byte[] nextPayload(int topic) {
+    public synchronized byte[] nextPayload(int topic) {
         return payload(topic, sent[topic]++);
     }
 

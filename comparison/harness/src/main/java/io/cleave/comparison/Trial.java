@@ -14,6 +14,9 @@ import java.util.stream.IntStream;
 
 /** One run of a system, on the timetable of cleave.yaml. Its figures have the names that Cleave's lab gives them. */
 public final class Trial {
+    /** Whether it measures consecutive transactions, and moves nothing. */
+    public static final boolean IS_OF_TRANSACTIONS = Boolean.getBoolean("transactions");
+
     private static final int STEADY_SECONDS = 5;
     private static final int WINDOW_TAIL_SECONDS = 5;
     private static final int RECOVERY_SECONDS = 5;
@@ -53,6 +56,18 @@ public final class Trial {
     private void run() throws Exception {
         say("starting");
         peer.start(servers, topics);
+        if (IS_OF_TRANSACTIONS) {
+            peer.transact(audit, Duration.ofSeconds(warmup)).forEach(this::report);
+        } else {
+            moveAndReadBack();
+        }
+        report("read_back", audit.readBack());
+        report("duplicated", audit.duplicated());
+        report("ok", audit.isClean());
+        say("finished");
+    }
+
+    private void moveAndReadBack() throws Exception {
         say("writing one append to each topic");
         CompletableFuture.allOf(IntStream.range(0, topics)
                         .mapToObj(topic -> peer.append(topic, audit.nextPayload(topic)))
@@ -64,10 +79,6 @@ public final class Trial {
         report("refused", traffic.failed());
         say("reading back");
         peer.readBack(audit);
-        report("read_back", audit.readBack());
-        report("duplicated", audit.duplicated());
-        report("ok", audit.isClean());
-        say("finished");
     }
 
     /** One move's seconds, counted from the start of the traffic, and the servers' CPU time from steady to end. */

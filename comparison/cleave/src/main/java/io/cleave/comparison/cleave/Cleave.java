@@ -1,5 +1,7 @@
 package io.cleave.comparison.cleave;
 
+import java.time.Duration;
+import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.cleave.comparison.Audit;
@@ -63,7 +65,9 @@ public final class Cleave implements Peer {
 
     private void startServers(Servers servers) throws IOException, InterruptedException {
         Path cluster = servers.folder().resolve("cluster");
-        List<String> up = new ArrayList<>(List.of(launcher, "up", "--dir=" + cluster, "--nodes=4", "--partitions=1"));
+        List<String> up = new ArrayList<>(List.of(launcher, "up", "--dir=" + cluster, "--nodes=4"));
+// Transactions must cross nodes, as they do in Kafka.
+if (!Trial.IS_OF_TRANSACTIONS) { up.add("--partitions=1"); }
         if (throughGateway) {
             up.add("--gateway");
         }
@@ -115,7 +119,9 @@ public final class Cleave implements Peer {
         return json.readTree(response.body());
     }
 
-    @Override
+    @Override public Map<String, Object> transact(Audit audit, Duration warmup) throws Exception { return clients.transact(audit, warmup); }
+
+@Override
     public void readBack(Audit audit) throws TimeoutException {
         clients.readBack(audit);
     }

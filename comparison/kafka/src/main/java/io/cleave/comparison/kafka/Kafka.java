@@ -1,5 +1,6 @@
 package io.cleave.comparison.kafka;
 
+import java.time.Duration;
 import io.cleave.comparison.Audit;
 import io.cleave.comparison.Await;
 import io.cleave.comparison.Initializer;
@@ -73,7 +74,7 @@ public final class Kafka implements Peer {
             String name = role + "-" + id;
             port = servers.freePort();
             String config = servers.configure(
-                    name, role + ".properties", Map.of("id", id, "port", port, "controllerPort", controllerPort));
+                    name, role + ".properties", Map.of("id", id, "port", port, "controllerPort", controllerPort, "more", System.getProperty("settings", "")));
             starts.add(() -> {
                 servers.run("format-" + id, JVM, "kafka.tools.StorageTool", "format", "-t", cluster, "-c", config);
                 return servers.start(name, JVM, "kafka.Kafka", config);
@@ -157,7 +158,9 @@ public final class Kafka implements Peer {
                 .get(0);
     }
 
-    @Override
+    @Override public Map<String, Object> transact(Audit audit, Duration warmup) throws Exception { return clients.transact(audit, warmup); }
+
+@Override
     public void readBack(Audit audit) throws TimeoutException {
         clients.readBack(audit);
     }
