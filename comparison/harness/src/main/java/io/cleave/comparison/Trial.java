@@ -57,7 +57,7 @@ public final class Trial {
         say("starting");
         peer.start(servers, topics);
         if (IS_OF_TRANSACTIONS) {
-            peer.transact(audit, Duration.ofSeconds(warmup)).forEach(this::report);
+            peer.transact(audit, Duration.ofSeconds(warmup)).forEach(Trial::report);
         } else {
             moveAndReadBack();
         }

@@ -1,7 +1,5 @@
 package io.cleave.comparison.cleave;
 
-import java.time.Duration;
-import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.cleave.comparison.Audit;
@@ -18,8 +16,10 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
@@ -66,8 +66,10 @@ public final class Cleave implements Peer {
     private void startServers(Servers servers) throws IOException, InterruptedException {
         Path cluster = servers.folder().resolve("cluster");
         List<String> up = new ArrayList<>(List.of(launcher, "up", "--dir=" + cluster, "--nodes=4"));
-// Transactions must cross nodes, as they do in Kafka.
-if (!Trial.IS_OF_TRANSACTIONS) { up.add("--partitions=1"); }
+        // Transactions must cross nodes, as they do in Kafka.
+        if (!Trial.IS_OF_TRANSACTIONS) {
+            up.add("--partitions=1");
+        }
         if (throughGateway) {
             up.add("--gateway");
         }
@@ -119,9 +121,12 @@ if (!Trial.IS_OF_TRANSACTIONS) { up.add("--partitions=1"); }
         return json.readTree(response.body());
     }
 
-    @Override public Map<String, Object> transact(Audit audit, Duration warmup) throws Exception { return clients.transact(audit, warmup); }
+    @Override
+    public Map<String, Object> transact(Audit audit, Duration warmup) throws Exception {
+        return clients.transact(audit, warmup);
+    }
 
-@Override
+    @Override
     public void readBack(Audit audit) throws TimeoutException {
         clients.readBack(audit);
     }

@@ -1,22 +1,22 @@
 package io.cleave.comparison.kafkaclient;
 
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import java.util.concurrent.ConcurrentHashMap;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import io.cleave.comparison.Audit;
+import io.cleave.comparison.Await;
 import java.time.Duration;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.KafkaProducer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import io.cleave.comparison.Audit;
-import io.cleave.comparison.Await;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 
 /** One producer with its default settings commits transactions as fast as it can, each with a record for every topic, beside a committed reader. */
 final class ConsecutiveTransactions {
@@ -44,15 +44,24 @@ final class ConsecutiveTransactions {
         reader.setDaemon(true);
         reader.start();
         int first;
-        try (var producer = new KafkaProducer<>(Map.<String, Object>of("bootstrap.servers", bootstrap, "transactional.id", "consecutive"), new ByteArraySerializer(), new ByteArraySerializer())) {
+        try (var producer = new KafkaProducer<>(
+                Map.<String, Object>of("bootstrap.servers", bootstrap, "transactional.id", "consecutive"),
+                new ByteArraySerializer(),
+                new ByteArraySerializer())) {
             producer.initTransactions();
             commitFor(warmup, producer);
             first = beganAt.size();
             commitFor(MEASURED, producer);
         }
         Await.until("every record is read", () -> recordsRead.get() >= beganAt.size() * partitions.size());
-        long[] took = IntStream.range(first, beganAt.size()).mapToLong(i -> committedAt.get(i) - beganAt.get(i)).sorted().toArray();
-        long[] toReader = IntStream.range(first, beganAt.size()).mapToLong(i -> readAt.getOrDefault(i, Long.MAX_VALUE) - committedAt.get(i)).sorted().toArray();
+        long[] took = IntStream.range(first, beganAt.size())
+                .mapToLong(i -> committedAt.get(i) - beganAt.get(i))
+                .sorted()
+                .toArray();
+        long[] toReader = IntStream.range(first, beganAt.size())
+                .mapToLong(i -> readAt.getOrDefault(i, Long.MAX_VALUE) - committedAt.get(i))
+                .sorted()
+                .toArray();
         Map<String, Object> figures = new LinkedHashMap<>();
         figures.put("transactions", took.length);
         figures.put("p50_ms", millis(took, 50));
@@ -61,15 +70,18 @@ final class ConsecutiveTransactions {
         return figures;
     }
 
-    private static double millis(long[] sortedNanos, int percentile) { return sortedNanos[sortedNanos.length * percentile / 100] / 1e6; }
+    private static double millis(long[] sortedNanos, int percentile) {
+        return sortedNanos[sortedNanos.length * percentile / 100] / 1e6;
+    }
 
-private void commitFor(Duration length, KafkaProducer<byte[], byte[]> producer) {
+    private void commitFor(Duration length, KafkaProducer<byte[], byte[]> producer) {
         for (long end = System.nanoTime() + length.toNanos(); System.nanoTime() < end; ) {
             beganAt.add(System.nanoTime());
             producer.beginTransaction();
             for (int topic = 0; topic < partitions.size(); topic++) {
                 // The commit fails if any of these does.
-                var unused = producer.send(new ProducerRecord<>(partitions.get(topic).topic(), audit.nextPayload(topic)));
+                var unused =
+                        producer.send(new ProducerRecord<>(partitions.get(topic).topic(), audit.nextPayload(topic)));
             }
             producer.commitTransaction();
             committedAt.add(System.nanoTime());

@@ -113,9 +113,11 @@ public final class StockClients {
         return answer;
     }
 
-    public Map<String, Object> transact(Audit audit, Duration warmup) throws Exception { return new ConsecutiveTransactions(bootstrap, partitions, audit).run(warmup); }
+    public Map<String, Object> transact(Audit audit, Duration warmup) throws Exception {
+        return new ConsecutiveTransactions(bootstrap, partitions, audit).run(warmup);
+    }
 
-public void readBack(Audit audit) throws TimeoutException {
+    public void readBack(Audit audit) throws TimeoutException {
         Map<String, Object> config = Map.of("bootstrap.servers", bootstrap, "max.poll.records", 100_000);
         try (var consumer = new KafkaConsumer<>(config, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
             consumer.assign(partitions);

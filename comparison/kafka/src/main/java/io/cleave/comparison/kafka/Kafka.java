@@ -1,6 +1,5 @@
 package io.cleave.comparison.kafka;
 
-import java.time.Duration;
 import io.cleave.comparison.Audit;
 import io.cleave.comparison.Await;
 import io.cleave.comparison.Initializer;
@@ -9,6 +8,7 @@ import io.cleave.comparison.Peer;
 import io.cleave.comparison.Servers;
 import io.cleave.comparison.Trial;
 import io.cleave.comparison.kafkaclient.StockClients;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -74,7 +74,17 @@ public final class Kafka implements Peer {
             String name = role + "-" + id;
             port = servers.freePort();
             String config = servers.configure(
-                    name, role + ".properties", Map.of("id", id, "port", port, "controllerPort", controllerPort, "more", System.getProperty("settings", "")));
+                    name,
+                    role + ".properties",
+                    Map.of(
+                            "id",
+                            id,
+                            "port",
+                            port,
+                            "controllerPort",
+                            controllerPort,
+                            "more",
+                            System.getProperty("settings", "")));
             starts.add(() -> {
                 servers.run("format-" + id, JVM, "kafka.tools.StorageTool", "format", "-t", cluster, "-c", config);
                 return servers.start(name, JVM, "kafka.Kafka", config);
@@ -158,9 +168,12 @@ public final class Kafka implements Peer {
                 .get(0);
     }
 
-    @Override public Map<String, Object> transact(Audit audit, Duration warmup) throws Exception { return clients.transact(audit, warmup); }
+    @Override
+    public Map<String, Object> transact(Audit audit, Duration warmup) throws Exception {
+        return clients.transact(audit, warmup);
+    }
 
-@Override
+    @Override
     public void readBack(Audit audit) throws TimeoutException {
         clients.readBack(audit);
     }
