@@ -27,7 +27,7 @@ public final class Group implements RingItem {
     static final int FULL_BYTES = MAX_BYTES - (256 << 10);
 
     /** A group with any other flag is refused. */
-    public static final int KNOWN_FLAGS = ItemFlags.DELETED | ItemFlags.HAS_CHANGES;
+    public static final int KNOWN_FLAGS = ItemFlags.DELETED | ItemFlags.HAS_CHANGES | ItemFlags.HAS_TRANSACTIONS;
 
     /** With the 8-byte references that ZGC uses, and with what its coordinator keeps beside it. */
     private static final int BASE_HEAP_BYTES = 1024;
@@ -51,7 +51,7 @@ public final class Group implements RingItem {
     private final Map<String, GroupMember> membersByInstance = new HashMap<>();
     private final Map<String, Integer> supportersByProtocol = new HashMap<>();
     private final Map<OffsetKey, PutOffset> offsets = new LinkedHashMap<>();
-    private final GroupRecords changeRecords = new GroupRecords();
+    private final GroupRecords changeRecords = new GroupRecords(); private final PendingOffsets pending = new PendingOffsets();
     private Enter phase = new Enter(GroupState.EMPTY, 0, "", "", "");
     private Age age = new Age(0, 0);
     private int storedBytes;
@@ -123,18 +123,18 @@ public final class Group implements RingItem {
 
     @Override
     public int flags(int formatLevel) {
-        return (deleted ? ItemFlags.DELETED : 0)
+        return (deleted ? ItemFlags.DELETED : 0) | (pending.isEmpty() ? 0 : ItemFlags.HAS_TRANSACTIONS)
                 | (hasChanges() && formatLevel >= FormatLevel.SECOND ? ItemFlags.HAS_CHANGES : 0);
     }
 
     /** A whole group is written as the changes that would build it. */
     @Override
     public void writeBody(ByteWriter out, int flags, int formatLevel) {
-        out.varint(2L + members.size() + offsets.size());
+        List<GroupChange> open = pending.asChanges(); out.varint(2L + members.size() + offsets.size() + open.size());
         phase.writeTo(out);
         age.writeTo(out);
         members.values().forEach(member -> new PutMember(member).writeTo(out));
-        offsets.values().forEach(offset -> offset.writeTo(out));
+        offsets.values().forEach(offset -> offset.writeTo(out)); open.forEach(change -> change.writeTo(out));
         if ((flags & ItemFlags.HAS_CHANGES) != 0) {
             changeRecords.writeTo(out);
         }
@@ -161,12 +161,20 @@ public final class Group implements RingItem {
                 + id.length()
                 + storedBytes
                 + protocolHeapBytes
-                + changeRecords.heapBytes()
+                + changeRecords.heapBytes() + pending.heapBytes()
                 + members.size() * HEAP_BYTES_PER_MEMBER
                 + offsets.size() * HEAP_BYTES_PER_OFFSET;
     }
 
-    public GroupState state() {
+    @Override
+public List<TransactionRef> openTransactions() { return pending.transactions(); }
+
+@Override
+public @Nullable TransactionRef openTransactionOf(long producer) { return pending.transactionOf(producer); }
+
+PendingOffsets pending() { return pending; }
+
+public GroupState state() {
         return phase.state();
     }
 
@@ -206,9 +214,7 @@ public final class Group implements RingItem {
     }
 
     /** The most that its members and offsets take when they are written. */
-    int storedBytes() {
-        return storedBytes;
-    }
+    int storedBytes() { return storedBytes + pending.storedBytes(); }
 
     void enter(Enter next) {
         if (next.state() == GroupState.EMPTY) {

@@ -17,7 +17,7 @@ public sealed interface GroupChange {
     int AGE = 6;
     int REJOIN = 7;
     int ASSIGN = 8;
-    int NOTE = 9;
+    int NOTE = 9; int BEGIN = 16; int PUT_PENDING = 17; int END = 18;
 
     void writeTo(ByteWriter out);
 
@@ -29,13 +29,16 @@ public sealed interface GroupChange {
             case ENTER -> new Enter(stateOf(in.int8()), in.int32(), in.string(), in.string(), in.string());
             case PUT_MEMBER -> new PutMember(GroupMember.read(in));
             case REMOVE_MEMBER -> new RemoveMember(in.string());
-            case PUT_OFFSET -> new PutOffset(OffsetKey.read(in), CommittedOffset.read(in), in.varint());
+            case PUT_OFFSET -> PutOffset.readFields(in);
             case REMOVE_OFFSET -> new RemoveOffset(OffsetKey.read(in));
             case AGE -> new Age(in.varint(), in.varint());
             case REJOIN -> new Rejoin(in.string(), GroupMember.read(in));
             case ASSIGN -> new Assign(in.string(), Bytes.wrap(in.sized()));
             case NOTE -> new Note(in.string(), Entry.read(in), in.int8());
-            default -> throw new MalformedException("a change to a group of unknown kind " + kind);
+            case BEGIN -> new Begin(TransactionRef.read(in));
+case PUT_PENDING -> new PutPending(in.int64(), PutOffset.readFields(in));
+case END -> new End(in.int64(), in.int8() != 0);
+default -> throw new MalformedException("a change to a group of unknown kind " + kind);
         };
     }
 
@@ -129,16 +132,19 @@ public sealed interface GroupChange {
 
     /** @param atMinute the group's age when it was committed */
     record PutOffset(OffsetKey key, CommittedOffset committed, long atMinute) implements GroupChange {
-        @Override
-        public void writeTo(ByteWriter out) {
-            key.writeTo(out.int8(PUT_OFFSET));
+        private static PutOffset readFields(ByteReader in) { return new PutOffset(OffsetKey.read(in), CommittedOffset.read(in), in.varint()); }
+
+@Override
+public void writeTo(ByteWriter out) { writeFields(out.int8(PUT_OFFSET)); }
+
+private void writeFields(ByteWriter out) { key.writeTo(out);
             committed.writeTo(out);
             out.varint(atMinute);
         }
 
         @Override
         public void applyTo(Group group) {
-            group.putOffset(this);
+            group.pending().supersede(key); group.putOffset(this);
         }
     }
 
@@ -150,7 +156,7 @@ public sealed interface GroupChange {
 
         @Override
         public void applyTo(Group group) {
-            group.removeOffset(key);
+            group.pending().supersede(key); group.removeOffset(key);
         }
     }
 
@@ -189,4 +195,29 @@ public sealed interface GroupChange {
             group.changeRecords().add(this);
         }
     }
+
+record Begin(TransactionRef transaction) implements GroupChange {
+@Override
+public void writeTo(ByteWriter out) { transaction.writeTo(out.int8(BEGIN)); }
+
+@Override
+public void applyTo(Group group) { group.pending().begin(transaction); }
+}
+
+/** An offset that counts only if the producer's open transaction commits. */
+record PutPending(long producer, PutOffset offset) implements GroupChange {
+@Override
+public void writeTo(ByteWriter out) { offset.writeFields(out.int8(PUT_PENDING).int64(producer)); }
+
+@Override
+public void applyTo(Group group) { group.pending().put(this); }
+}
+
+record End(long producer, boolean commits) implements GroupChange {
+@Override
+public void writeTo(ByteWriter out) { out.int8(END).int64(producer).int8(commits ? 1 : 0); }
+
+@Override
+public void applyTo(Group group) { group.pending().end(producer, commits).forEach(group::putOffset); }
+}
 }

@@ -23,7 +23,7 @@ public final class GroupCoordinator {
     public record Room(boolean onDisk, boolean inMemory, long subscriptionBytes) {}
 
     final RebalanceProtocol membership;
-    final Offsets offsets;
+    final Offsets offsets; final GroupTransactions transactions;
     private final GroupEditor editor;
     private final Sessions sessions;
 
@@ -32,7 +32,7 @@ public final class GroupCoordinator {
         editor = new GroupEditor(group, exists, nowNanos);
         sessions = new Sessions(editor, random);
         membership = new RebalanceProtocol(editor, sessions);
-        offsets = new Offsets(editor, membership);
+        offsets = new Offsets(editor, membership); transactions = new GroupTransactions(editor, membership, offsets);
         restartTimers(nowNanos);
     }
 
@@ -42,13 +42,18 @@ public final class GroupCoordinator {
 
     public void begin(long nowNanos, Room room) {
         editor.nowNanos = nowNanos;
-        editor.room = room;
-    }
+        editor.room = room; transactions.grant = null; }
+
+/** Lets the request that follows open this transaction. */
+public void grant(TransactionRef transaction) { transactions.grant = transaction; }
+
+/** For a transaction that is open in the group. */
+public void endTransaction(long producer, boolean commits) { transactions.end(producer, commits); }
 
     /** Removes members that have timed out, ends rebalances that are due, and expires offsets. */
     public void tick() {
         membership.tick();
-        offsets.tick();
+        offsets.tick(); transactions.tick();
     }
 
     /** Gives every member its full timeout, since none could be heard until now. */
@@ -66,7 +71,7 @@ public final class GroupCoordinator {
 
     /** Whether it has no timer but that for its offsets' age, so that a tick now and then is enough. */
     public boolean isIdle() {
-        return editor.group.state() == GroupState.EMPTY && sessions.issuedIds() == 0;
+        return editor.group.state() == GroupState.EMPTY && sessions.issuedIds() == 0 && editor.group.pending().isEmpty();
     }
 
     /** Serves the request unless it is late, in which case the answer is empty. */
@@ -92,7 +97,7 @@ public final class GroupCoordinator {
 
     /** The node no longer serves the group, so those who wait are sent to its new coordinator. */
     public void resign() {
-        sessions.failAll(GroupError.NOT_COORDINATOR);
+        sessions.failAll(GroupError.NOT_COORDINATOR); transactions.failAll(GroupError.NOT_COORDINATOR);
     }
 
     Description describe() {
@@ -112,7 +117,7 @@ public final class GroupCoordinator {
         if (!editor.exists) {
             return GroupError.GROUP_ID_NOT_FOUND;
         }
-        editor.deleted = editor.group.state() == GroupState.EMPTY;
+        editor.deleted = editor.group.state() == GroupState.EMPTY && editor.group.pending().isEmpty();
         return editor.deleted ? GroupError.NONE : GroupError.NON_EMPTY_GROUP;
     }
 }

@@ -126,8 +126,25 @@ public sealed interface GroupRequest<R> {
         }
     }
 
-    /** @param keys null for all */
-    record FetchOffsets(String groupId, @Nullable List<OffsetKey> keys) implements GroupRequest<Fetched> {
+    /**
+ * All the offsets become pending, or none. It is served only in a transaction that is open in the group, or that the coordinator has been given a grant for.
+ */
+record CommitInTransaction(String groupId, Sender sender, Map<OffsetKey, CommittedOffset> offsets, ProducerTransaction transaction, long producer, int epoch) implements GroupRequest<GroupError> {
+@Override
+public GroupError failure(GroupError error) { return error; }
+
+@Override
+public void serve(GroupCoordinator coordinator, Consumer<GroupError> answer) { answer.accept(coordinator.transactions.commit(this)); }
+}
+
+/**
+ * @param keys null for all
+ * @param requiresStable whether it waits for the transactions that are about to change them
+ */
+record FetchOffsets(String groupId, @Nullable List<OffsetKey> keys, boolean requiresStable) implements GroupRequest<Fetched> {
+public FetchOffsets(String groupId, @Nullable List<OffsetKey> keys) { this(groupId, keys, false); }
+
+
         @Override
         public Fetched failure(GroupError error) {
             return new Fetched(error, Map.of());
@@ -135,7 +152,7 @@ public sealed interface GroupRequest<R> {
 
         @Override
         public void serve(GroupCoordinator coordinator, Consumer<Fetched> answer) {
-            answer.accept(new Fetched(GroupError.NONE, coordinator.offsets.fetch(keys)));
+            coordinator.transactions.fetch(this, answer);
         }
     }
 

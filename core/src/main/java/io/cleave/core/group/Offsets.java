@@ -58,12 +58,12 @@ final class Offsets {
             PutOffset change =
                     new PutOffset(each.getKey(), each.getValue(), group.age().minutes());
             PutOffset earlier = group.offsets().get(each.getKey());
-            if (!change.equals(earlier)) {
+            if (!change.equals(earlier) || group.pending().keys().contains(each.getKey())) {
                 changes.add(change);
                 moreBytes += Group.bytesOf(change) - Group.bytesOf(earlier);
                 addsKeys |= earlier == null;
                 lengthensMetadata |= earlier != null
-                        && metadataBytes(change) > Math.max(metadataBytes(earlier), SHORT_METADATA_BYTES);
+                        && lengthensMetadata(change, earlier);
             }
         }
         if (!changes.isEmpty() && !editor.room.onDisk()) {
@@ -79,7 +79,9 @@ final class Offsets {
         return GroupError.NONE;
     }
 
-    private static int metadataBytes(PutOffset put) {
+    static boolean lengthensMetadata(PutOffset change, PutOffset earlier) { return metadataBytes(change) > Math.max(metadataBytes(earlier), SHORT_METADATA_BYTES); }
+
+private static int metadataBytes(PutOffset put) {
         return put.committed().metadata().getBytes(StandardCharsets.UTF_8).length;
     }
 
@@ -126,7 +128,7 @@ final class Offsets {
         for (OffsetKey key : keys) {
             if (isRead.test(key.topic())) {
                 inUse.add(key);
-            } else if (group.offsets().containsKey(key)) {
+            } else if (group.offsets().containsKey(key) || group.pending().keys().contains(key)) {
                 editor.apply(new RemoveOffset(key));
             }
         }
@@ -146,7 +148,7 @@ final class Offsets {
         long keptFrom = age.minutes() - AGE_STEP.toMinutes() - RETENTION.toMinutes();
         List<OffsetKey> old = group.offsets().values().stream()
                 .filter(offset -> Math.max(offset.atMinute(), age.emptySinceMinute()) <= keptFrom)
-                .map(PutOffset::key)
+                .map(PutOffset::key).filter(key -> !group.pending().keys().contains(key))
                 .toList();
         // Between two rounds of a cooperative rebalance, a topic that changes hands is assigned to nobody.
         boolean settled = empty || group.phase().generation() == generationAtLastStep;
@@ -155,7 +157,7 @@ final class Offsets {
             Predicate<String> isRead = topicsInUse(old);
             old.stream().filter(key -> !isRead.test(key.topic())).forEach(key -> editor.apply(new RemoveOffset(key)));
         }
-        editor.deleted = empty && group.offsets().isEmpty();
+        editor.deleted = empty && group.offsets().isEmpty() && group.pending().isEmpty();
     }
 
     /** Which of the keys' topics are assigned to a member. Whenever that can't be told, every topic counts as in use. */

@@ -43,4 +43,9 @@ public interface RingItem {
     default void writeChanges(ByteWriter out) {}
 
     default void readChanges(ByteReader in) {}
+
+/** The transactions that have stored something in it, and haven't ended here. A producer has one at most. */
+default List<TransactionRef> openTransactions() { return List.of(); }
+
+default @Nullable TransactionRef openTransactionOf(long producer) { return null; }
 }
