@@ -128,6 +128,9 @@ public final class Tags {
     /** With {@link #CLIENT_CONNECTION}, 8 bytes: the connection's age in nanoseconds when the node had answered the greeting. */
     public static final int CLIENT_AGE_WHEN_GREETED = 10_051;
 
+    /** In a partition of a gateway's Produce request: a byte that is 1 if the batch adds its partition to its transaction, and the transactional id. */
+    public static final int TRANSACTION = 10_085;
+
     private Tags() {}
 
     /** Whether it is in the range that these are taken from. A node or a gateway skips any other field of a request. */
@@ -137,6 +140,6 @@ public final class Tags {
 
     /** Whether a request may have it on each topic or partition. It may have only a few of the others. */
     public static boolean isForEachEntry(int tag) {
-        return tag == TOPIC_ID || tag == PRODUCER_KIND || tag == FOUND_END;
+        return tag == TOPIC_ID || tag == PRODUCER_KIND || tag == FOUND_END || tag == TRANSACTION;
     }
 }

@@ -361,6 +361,10 @@ final class DirectoryMapper {
             case TOO_LARGE -> DirectoryProto.Outcome.OUTCOME_TOO_LARGE;
             case TOPIC_QUOTA_EXCEEDED -> DirectoryProto.Outcome.OUTCOME_TOPIC_QUOTA_EXCEEDED;
             case LATE -> DirectoryProto.Outcome.OUTCOME_LATE;
+            case NOT_IN_TRANSACTION -> DirectoryProto.Outcome.OUTCOME_NOT_IN_TRANSACTION;
+            case WRONG_TRANSACTIONAL_ID -> DirectoryProto.Outcome.OUTCOME_WRONG_TRANSACTIONAL_ID;
+            case TOO_MANY_PARTICIPANTS -> DirectoryProto.Outcome.OUTCOME_TOO_MANY_PARTICIPANTS;
+            case TAKES_NO_TRANSACTIONS -> DirectoryProto.Outcome.OUTCOME_TAKES_NO_TRANSACTIONS;
             case UNKNOWN -> DirectoryProto.Outcome.OUTCOME_UNKNOWN;
             case NO_SUCH_TOPIC -> DirectoryProto.Outcome.OUTCOME_NO_SUCH_TOPIC;
             case ALREADY_EXISTS -> DirectoryProto.Outcome.OUTCOME_ALREADY_EXISTS;
@@ -387,6 +391,10 @@ final class DirectoryMapper {
             case OUTCOME_TOO_LARGE -> Outcome.TOO_LARGE;
             case OUTCOME_TOPIC_QUOTA_EXCEEDED -> Outcome.TOPIC_QUOTA_EXCEEDED;
             case OUTCOME_LATE -> Outcome.LATE;
+            case OUTCOME_NOT_IN_TRANSACTION -> Outcome.NOT_IN_TRANSACTION;
+            case OUTCOME_WRONG_TRANSACTIONAL_ID -> Outcome.WRONG_TRANSACTIONAL_ID;
+            case OUTCOME_TOO_MANY_PARTICIPANTS -> Outcome.TOO_MANY_PARTICIPANTS;
+            case OUTCOME_TAKES_NO_TRANSACTIONS -> Outcome.TAKES_NO_TRANSACTIONS;
             case OUTCOME_UNKNOWN -> Outcome.UNKNOWN;
             case OUTCOME_NO_SUCH_TOPIC -> Outcome.NO_SUCH_TOPIC;
             case OUTCOME_ALREADY_EXISTS -> Outcome.ALREADY_EXISTS;

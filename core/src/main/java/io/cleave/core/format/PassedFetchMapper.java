@@ -16,6 +16,7 @@ final class PassedFetchMapper {
                 .setId(passed.id())
                 .setGroup(passed.group())
                 .setAll(passed.all())
+                .setRequiresStable(passed.requiresStable())
                 .addAllKeys(map(passed.keys(), PassedFetchMapper::toProto))
                 .build();
     }
@@ -25,20 +26,25 @@ final class PassedFetchMapper {
                 proto.getId(),
                 proto.getGroup(),
                 proto.getAll(),
-                map(proto.getKeysList(), PassedFetchMapper::fromProto));
+                map(proto.getKeysList(), PassedFetchMapper::fromProto),
+                proto.getRequiresStable());
     }
 
     static DirectoryProto.FetchAnswer toProto(Directory.FetchAnswer answer) {
         return DirectoryProto.FetchAnswer.newBuilder()
                 .setId(answer.id())
                 .setServed(answer.served())
+                .addAllUnstable(map(answer.unstable(), PassedFetchMapper::toProto))
                 .addAllOffsets(map(answer.offsets(), PassedFetchMapper::toProto))
                 .build();
     }
 
     static Directory.FetchAnswer fromProto(DirectoryProto.FetchAnswer proto) {
         return new Directory.FetchAnswer(
-                proto.getId(), proto.getServed(), map(proto.getOffsetsList(), PassedFetchMapper::fromProto));
+                proto.getId(),
+                proto.getServed(),
+                map(proto.getOffsetsList(), PassedFetchMapper::fromProto),
+                map(proto.getUnstableList(), PassedFetchMapper::fromProto));
     }
 
     static DirectoryProto.PassedChange toProto(Directory.PassedChange passed) {

@@ -9,6 +9,7 @@ import io.cleave.core.group.GroupChange.PutOffset;
 import io.cleave.core.ordering.ChangeRecord;
 import io.cleave.core.ring.ItemFlags;
 import io.cleave.core.ring.RingItem;
+import io.cleave.core.ring.TransactionRef;
 import io.cleave.core.table.FormatLevel;
 import java.util.Collection;
 import java.util.Collections;
@@ -51,7 +52,8 @@ public final class Group implements RingItem {
     private final Map<String, GroupMember> membersByInstance = new HashMap<>();
     private final Map<String, Integer> supportersByProtocol = new HashMap<>();
     private final Map<OffsetKey, PutOffset> offsets = new LinkedHashMap<>();
-    private final GroupRecords changeRecords = new GroupRecords(); private final PendingOffsets pending = new PendingOffsets();
+    private final GroupRecords changeRecords = new GroupRecords();
+    private final PendingOffsets pending = new PendingOffsets();
     private Enter phase = new Enter(GroupState.EMPTY, 0, "", "", "");
     private Age age = new Age(0, 0);
     private int storedBytes;
@@ -123,18 +125,21 @@ public final class Group implements RingItem {
 
     @Override
     public int flags(int formatLevel) {
-        return (deleted ? ItemFlags.DELETED : 0) | (pending.isEmpty() ? 0 : ItemFlags.HAS_TRANSACTIONS)
+        return (deleted ? ItemFlags.DELETED : 0)
+                | (pending.isEmpty() ? 0 : ItemFlags.HAS_TRANSACTIONS)
                 | (hasChanges() && formatLevel >= FormatLevel.SECOND ? ItemFlags.HAS_CHANGES : 0);
     }
 
     /** A whole group is written as the changes that would build it. */
     @Override
     public void writeBody(ByteWriter out, int flags, int formatLevel) {
-        List<GroupChange> open = pending.asChanges(); out.varint(2L + members.size() + offsets.size() + open.size());
+        List<GroupChange> open = pending.asChanges();
+        out.varint(2L + members.size() + offsets.size() + open.size());
         phase.writeTo(out);
         age.writeTo(out);
         members.values().forEach(member -> new PutMember(member).writeTo(out));
-        offsets.values().forEach(offset -> offset.writeTo(out)); open.forEach(change -> change.writeTo(out));
+        offsets.values().forEach(offset -> offset.writeTo(out));
+        open.forEach(change -> change.writeTo(out));
         if ((flags & ItemFlags.HAS_CHANGES) != 0) {
             changeRecords.writeTo(out);
         }
@@ -161,20 +166,27 @@ public final class Group implements RingItem {
                 + id.length()
                 + storedBytes
                 + protocolHeapBytes
-                + changeRecords.heapBytes() + pending.heapBytes()
+                + changeRecords.heapBytes()
+                + pending.heapBytes()
                 + members.size() * HEAP_BYTES_PER_MEMBER
                 + offsets.size() * HEAP_BYTES_PER_OFFSET;
     }
 
     @Override
-public List<TransactionRef> openTransactions() { return pending.transactions(); }
+    public List<TransactionRef> openTransactions() {
+        return pending.transactions();
+    }
 
-@Override
-public @Nullable TransactionRef openTransactionOf(long producer) { return pending.transactionOf(producer); }
+    @Override
+    public @Nullable TransactionRef openTransactionOf(long producer) {
+        return pending.transactionOf(producer);
+    }
 
-PendingOffsets pending() { return pending; }
+    PendingOffsets pending() {
+        return pending;
+    }
 
-public GroupState state() {
+    public GroupState state() {
         return phase.state();
     }
 
@@ -214,7 +226,9 @@ public GroupState state() {
     }
 
     /** The most that its members and offsets take when they are written. */
-    int storedBytes() { return storedBytes + pending.storedBytes(); }
+    int storedBytes() {
+        return storedBytes + pending.storedBytes();
+    }
 
     void enter(Enter next) {
         if (next.state() == GroupState.EMPTY) {

@@ -4,6 +4,7 @@ import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ordering.Entry;
+import io.cleave.core.ring.TransactionRef;
 
 /** One step in a group's stored state. The owner and a replay both apply these, so they can't come out differently. */
 public sealed interface GroupChange {
@@ -17,7 +18,10 @@ public sealed interface GroupChange {
     int AGE = 6;
     int REJOIN = 7;
     int ASSIGN = 8;
-    int NOTE = 9; int BEGIN = 16; int PUT_PENDING = 17; int END = 18;
+    int NOTE = 9;
+    int BEGIN = 16;
+    int PUT_PENDING = 17;
+    int END = 18;
 
     void writeTo(ByteWriter out);
 
@@ -36,9 +40,9 @@ public sealed interface GroupChange {
             case ASSIGN -> new Assign(in.string(), Bytes.wrap(in.sized()));
             case NOTE -> new Note(in.string(), Entry.read(in), in.int8());
             case BEGIN -> new Begin(TransactionRef.read(in));
-case PUT_PENDING -> new PutPending(in.int64(), PutOffset.readFields(in));
-case END -> new End(in.int64(), in.int8() != 0);
-default -> throw new MalformedException("a change to a group of unknown kind " + kind);
+            case PUT_PENDING -> new PutPending(in.int64(), PutOffset.readFields(in));
+            case END -> new End(in.int64(), in.int8() != 0);
+            default -> throw new MalformedException("a change to a group of unknown kind " + kind);
         };
     }
 
@@ -132,19 +136,25 @@ default -> throw new MalformedException("a change to a group of unknown kind " +
 
     /** @param atMinute the group's age when it was committed */
     record PutOffset(OffsetKey key, CommittedOffset committed, long atMinute) implements GroupChange {
-        private static PutOffset readFields(ByteReader in) { return new PutOffset(OffsetKey.read(in), CommittedOffset.read(in), in.varint()); }
+        private static PutOffset readFields(ByteReader in) {
+            return new PutOffset(OffsetKey.read(in), CommittedOffset.read(in), in.varint());
+        }
 
-@Override
-public void writeTo(ByteWriter out) { writeFields(out.int8(PUT_OFFSET)); }
+        @Override
+        public void writeTo(ByteWriter out) {
+            writeFields(out.int8(PUT_OFFSET));
+        }
 
-private void writeFields(ByteWriter out) { key.writeTo(out);
+        private void writeFields(ByteWriter out) {
+            key.writeTo(out);
             committed.writeTo(out);
             out.varint(atMinute);
         }
 
         @Override
         public void applyTo(Group group) {
-            group.pending().supersede(key); group.putOffset(this);
+            group.pending().supersede(key);
+            group.putOffset(this);
         }
     }
 
@@ -156,7 +166,8 @@ private void writeFields(ByteWriter out) { key.writeTo(out);
 
         @Override
         public void applyTo(Group group) {
-            group.pending().supersede(key); group.removeOffset(key);
+            group.pending().supersede(key);
+            group.removeOffset(key);
         }
     }
 
@@ -196,28 +207,40 @@ private void writeFields(ByteWriter out) { key.writeTo(out);
         }
     }
 
-record Begin(TransactionRef transaction) implements GroupChange {
-@Override
-public void writeTo(ByteWriter out) { transaction.writeTo(out.int8(BEGIN)); }
+    record Begin(TransactionRef transaction) implements GroupChange {
+        @Override
+        public void writeTo(ByteWriter out) {
+            transaction.writeTo(out.int8(BEGIN));
+        }
 
-@Override
-public void applyTo(Group group) { group.pending().begin(transaction); }
-}
+        @Override
+        public void applyTo(Group group) {
+            group.pending().begin(transaction);
+        }
+    }
 
-/** An offset that counts only if the producer's open transaction commits. */
-record PutPending(long producer, PutOffset offset) implements GroupChange {
-@Override
-public void writeTo(ByteWriter out) { offset.writeFields(out.int8(PUT_PENDING).int64(producer)); }
+    /** An offset that counts only if the producer's open transaction commits. */
+    record PutPending(long producer, PutOffset offset) implements GroupChange {
+        @Override
+        public void writeTo(ByteWriter out) {
+            offset.writeFields(out.int8(PUT_PENDING).int64(producer));
+        }
 
-@Override
-public void applyTo(Group group) { group.pending().put(this); }
-}
+        @Override
+        public void applyTo(Group group) {
+            group.pending().put(this);
+        }
+    }
 
-record End(long producer, boolean commits) implements GroupChange {
-@Override
-public void writeTo(ByteWriter out) { out.int8(END).int64(producer).int8(commits ? 1 : 0); }
+    record End(long producer, boolean commits) implements GroupChange {
+        @Override
+        public void writeTo(ByteWriter out) {
+            out.int8(END).int64(producer).int8(commits ? 1 : 0);
+        }
 
-@Override
-public void applyTo(Group group) { group.pending().end(producer, commits).forEach(group::putOffset); }
-}
+        @Override
+        public void applyTo(Group group) {
+            group.pending().end(producer, commits).forEach(group::putOffset);
+        }
+    }
 }

@@ -2,6 +2,7 @@ package io.cleave.core.group;
 
 import io.cleave.core.group.GroupResponse.Description;
 import io.cleave.core.ordering.Tenure;
+import io.cleave.core.ring.TransactionRef;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -23,7 +24,8 @@ public final class GroupCoordinator {
     public record Room(boolean onDisk, boolean inMemory, long subscriptionBytes) {}
 
     final RebalanceProtocol membership;
-    final Offsets offsets; final GroupTransactions transactions;
+    final Offsets offsets;
+    final GroupTransactions transactions;
     private final GroupEditor editor;
     private final Sessions sessions;
 
@@ -32,7 +34,8 @@ public final class GroupCoordinator {
         editor = new GroupEditor(group, exists, nowNanos);
         sessions = new Sessions(editor, random);
         membership = new RebalanceProtocol(editor, sessions);
-        offsets = new Offsets(editor, membership); transactions = new GroupTransactions(editor, membership, offsets);
+        offsets = new Offsets(editor, membership);
+        transactions = new GroupTransactions(editor, membership, offsets);
         restartTimers(nowNanos);
     }
 
@@ -42,18 +45,25 @@ public final class GroupCoordinator {
 
     public void begin(long nowNanos, Room room) {
         editor.nowNanos = nowNanos;
-        editor.room = room; transactions.grant = null; }
+        editor.room = room;
+        transactions.grant = null;
+    }
 
-/** Lets the request that follows open this transaction. */
-public void grant(TransactionRef transaction) { transactions.grant = transaction; }
+    /** Lets the request that follows open this transaction. */
+    public void grant(TransactionRef transaction) {
+        transactions.grant = transaction;
+    }
 
-/** For a transaction that is open in the group. */
-public void endTransaction(long producer, boolean commits) { transactions.end(producer, commits); }
+    /** For a transaction that is open in the group. */
+    public void endTransaction(long producer, boolean commits) {
+        transactions.end(producer, commits);
+    }
 
     /** Removes members that have timed out, ends rebalances that are due, and expires offsets. */
     public void tick() {
         membership.tick();
-        offsets.tick(); transactions.tick();
+        offsets.tick();
+        transactions.tick();
     }
 
     /** Gives every member its full timeout, since none could be heard until now. */
@@ -71,7 +81,9 @@ public void endTransaction(long producer, boolean commits) { transactions.end(pr
 
     /** Whether it has no timer but that for its offsets' age, so that a tick now and then is enough. */
     public boolean isIdle() {
-        return editor.group.state() == GroupState.EMPTY && sessions.issuedIds() == 0 && editor.group.pending().isEmpty();
+        return editor.group.state() == GroupState.EMPTY
+                && sessions.issuedIds() == 0
+                && editor.group.pending().isEmpty();
     }
 
     /** Serves the request unless it is late, in which case the answer is empty. */
@@ -97,7 +109,8 @@ public void endTransaction(long producer, boolean commits) { transactions.end(pr
 
     /** The node no longer serves the group, so those who wait are sent to its new coordinator. */
     public void resign() {
-        sessions.failAll(GroupError.NOT_COORDINATOR); transactions.failAll(GroupError.NOT_COORDINATOR);
+        sessions.failAll(GroupError.NOT_COORDINATOR);
+        transactions.failAll(GroupError.NOT_COORDINATOR);
     }
 
     Description describe() {
@@ -117,7 +130,8 @@ public void endTransaction(long producer, boolean commits) { transactions.end(pr
         if (!editor.exists) {
             return GroupError.GROUP_ID_NOT_FOUND;
         }
-        editor.deleted = editor.group.state() == GroupState.EMPTY && editor.group.pending().isEmpty();
+        editor.deleted = editor.group.state() == GroupState.EMPTY
+                && editor.group.pending().isEmpty();
         return editor.deleted ? GroupError.NONE : GroupError.NON_EMPTY_GROUP;
     }
 }

@@ -42,14 +42,18 @@ final class GroupOrdering {
     void unlessLate(Runnable serve, Runnable refuse) {
         boolean isServed = true;
         if (asked.request() instanceof GroupRequest.CommitOffsets commit) {
-            isServed = commit(commit, serve); } else if (asked.request() instanceof GroupRequest.CommitInTransaction commit) { isServed = commitInTransaction(commit, serve);
+            isServed = commit(commit, serve);
+        } else if (asked.request() instanceof GroupRequest.CommitInTransaction commit) {
+            isServed = commitInTransaction(commit, serve);
         } else if (asked.request() instanceof GroupRequest.Join join) {
             isServed = join(join.sender(), serve);
         } else if (asked.request() instanceof GroupRequest.Leave leave) {
             isServed = leave(leave.members(), serve);
         } else if (asked.request() instanceof GroupRequest.DeleteOffsets deletion
                 && !deletion.keys().isEmpty()) {
-            boolean deletes = deletion.keys().stream().anyMatch(key -> group.offsets().containsKey(key) || group.pending().keys().contains(key));
+            boolean deletes = deletion.keys().stream()
+                    .anyMatch(key -> group.offsets().containsKey(key)
+                            || group.pending().keys().contains(key));
             isServed = takeAway(changeTo(deletion.keys()), deletes, serve);
         } else if (asked.request() instanceof GroupRequest.Delete) {
             isServed = takeAway(Change.of(Kind.DELETION), editor.exists && group.state() == GroupState.EMPTY, serve);
@@ -97,22 +101,32 @@ final class GroupOrdering {
     }
 
     /**
- * Only its own producer can have gone on since it was sent. A large group's commits overflow the record, so a mere doubt refuses only one that would take an offset back.
- */
-private boolean commitInTransaction(GroupRequest.CommitInTransaction commit, Runnable serve) {
-LateRule rule = new LateRule(recordOf(GroupRecords.OTHERS), tenure, asked.attempt().by(commit.transaction().coordinator()), LateRule.Sender.MEMBER, Tenure.NEVER);
-Change change = Change.of(Kind.OFFSETS);
-boolean rewinds = commit.offsets().entrySet().stream().anyMatch(each -> {
-PutOffset pending = group.pending().valueOf(commit.producer(), each.getKey());
-return pending == null ? effectOf(each.getKey(), each.getValue()) == Effect.DESTROYS : pending.committed().offset() > each.getValue().offset();
-});
-if ((rewinds ? rule.isLate(change, Effect.DESTROYS) : rule.wasRepeated(change)) || mayBeForDeletedTopic(commit.offsets(), rule, true)) { return false; }
-serve.run();
-note(GroupRecords.OTHERS, rule, change, null);
-return true;
-}
+     * Only its own producer can have gone on since it was sent. A large group's commits overflow the record, so a mere doubt refuses only one that would take an offset back.
+     */
+    private boolean commitInTransaction(GroupRequest.CommitInTransaction commit, Runnable serve) {
+        LateRule rule = new LateRule(
+                recordOf(GroupRecords.OTHERS),
+                tenure,
+                asked.attempt().by(commit.transaction().coordinator()),
+                LateRule.Sender.MEMBER,
+                Tenure.NEVER);
+        Change change = Change.of(Kind.OFFSETS);
+        boolean rewinds = commit.offsets().entrySet().stream().anyMatch(each -> {
+            PutOffset pending = group.pending().valueOf(commit.producer(), each.getKey());
+            return pending == null
+                    ? effectOf(each.getKey(), each.getValue()) == Effect.DESTROYS
+                    : pending.committed().offset() > each.getValue().offset();
+        });
+        if ((rewinds ? rule.isLate(change, Effect.DESTROYS) : rule.wasRepeated(change))
+                || mayBeForDeletedTopic(commit.offsets(), rule, true)) {
+            return false;
+        }
+        serve.run();
+        note(GroupRecords.OTHERS, rule, change, null);
+        return true;
+    }
 
-/** A member's own record doesn't show that somebody else has deleted an offset. */
+    /** A member's own record doesn't show that somebody else has deleted an offset. */
     private boolean mayReviveAnOffset(GroupRequest.CommitOffsets commit, LateRule rule) {
         return group.changes() != null
                 && !group.offsets().keySet().containsAll(commit.offsets().keySet())

@@ -6,6 +6,7 @@ import io.cleave.core.group.GroupResponse.Joined;
 import io.cleave.core.group.GroupResponse.Left;
 import io.cleave.core.group.GroupResponse.OffsetsDeleted;
 import io.cleave.core.group.GroupResponse.Synced;
+import io.cleave.core.ring.ProducerTransaction;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -127,23 +128,36 @@ public sealed interface GroupRequest<R> {
     }
 
     /**
- * All the offsets become pending, or none. It is served only in a transaction that is open in the group, or that the coordinator has been given a grant for.
- */
-record CommitInTransaction(String groupId, Sender sender, Map<OffsetKey, CommittedOffset> offsets, ProducerTransaction transaction, long producer, int epoch) implements GroupRequest<GroupError> {
-@Override
-public GroupError failure(GroupError error) { return error; }
+     * All the offsets become pending, or none. It is served only in a transaction that is open in the group, or that the coordinator has been given a grant for.
+     */
+    record CommitInTransaction(
+            String groupId,
+            Sender sender,
+            Map<OffsetKey, CommittedOffset> offsets,
+            ProducerTransaction transaction,
+            long producer,
+            int epoch)
+            implements GroupRequest<GroupError> {
+        @Override
+        public GroupError failure(GroupError error) {
+            return error;
+        }
 
-@Override
-public void serve(GroupCoordinator coordinator, Consumer<GroupError> answer) { answer.accept(coordinator.transactions.commit(this)); }
-}
+        @Override
+        public void serve(GroupCoordinator coordinator, Consumer<GroupError> answer) {
+            answer.accept(coordinator.transactions.commit(this));
+        }
+    }
 
-/**
- * @param keys null for all
- * @param requiresStable whether it waits for the transactions that are about to change them
- */
-record FetchOffsets(String groupId, @Nullable List<OffsetKey> keys, boolean requiresStable) implements GroupRequest<Fetched> {
-public FetchOffsets(String groupId, @Nullable List<OffsetKey> keys) { this(groupId, keys, false); }
-
+    /**
+     * @param keys null for all
+     * @param requiresStable whether it waits for the transactions that are about to change them
+     */
+    record FetchOffsets(String groupId, @Nullable List<OffsetKey> keys, boolean requiresStable)
+            implements GroupRequest<Fetched> {
+        public FetchOffsets(String groupId, @Nullable List<OffsetKey> keys) {
+            this(groupId, keys, false);
+        }
 
         @Override
         public Fetched failure(GroupError error) {

@@ -34,12 +34,14 @@ public interface GroupResponse {
     record Left(GroupError error, List<GroupError> members) {}
 
     /**
- * @param offsets without those that were never committed
- * @param unstable for a fetch that requires stable offsets, those that an open transaction may yet change
- */
-record Fetched(GroupError error, Map<OffsetKey, CommittedOffset> offsets, Set<OffsetKey> unstable) {
-public Fetched(GroupError error, Map<OffsetKey, CommittedOffset> offsets) { this(error, offsets, Set.of()); }
-}
+     * @param offsets without those that were never committed
+     * @param unstable for a fetch that requires stable offsets, those that an open transaction may yet change
+     */
+    record Fetched(GroupError error, Map<OffsetKey, CommittedOffset> offsets, Set<OffsetKey> unstable) {
+        public Fetched(GroupError error, Map<OffsetKey, CommittedOffset> offsets) {
+            this(error, offsets, Set.of());
+        }
+    }
 
     /** @param inUse those that stay, because a member reads their topic */
     record OffsetsDeleted(GroupError error, Set<OffsetKey> inUse) {}

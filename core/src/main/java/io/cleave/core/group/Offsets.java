@@ -62,8 +62,7 @@ final class Offsets {
                 changes.add(change);
                 moreBytes += Group.bytesOf(change) - Group.bytesOf(earlier);
                 addsKeys |= earlier == null;
-                lengthensMetadata |= earlier != null
-                        && lengthensMetadata(change, earlier);
+                lengthensMetadata |= earlier != null && lengthensMetadata(change, earlier);
             }
         }
         if (!changes.isEmpty() && !editor.room.onDisk()) {
@@ -79,9 +78,11 @@ final class Offsets {
         return GroupError.NONE;
     }
 
-    static boolean lengthensMetadata(PutOffset change, PutOffset earlier) { return metadataBytes(change) > Math.max(metadataBytes(earlier), SHORT_METADATA_BYTES); }
+    static boolean lengthensMetadata(PutOffset change, PutOffset earlier) {
+        return metadataBytes(change) > Math.max(metadataBytes(earlier), SHORT_METADATA_BYTES);
+    }
 
-private static int metadataBytes(PutOffset put) {
+    private static int metadataBytes(PutOffset put) {
         return put.committed().metadata().getBytes(StandardCharsets.UTF_8).length;
     }
 
@@ -128,7 +129,8 @@ private static int metadataBytes(PutOffset put) {
         for (OffsetKey key : keys) {
             if (isRead.test(key.topic())) {
                 inUse.add(key);
-            } else if (group.offsets().containsKey(key) || group.pending().keys().contains(key)) {
+            } else if (group.offsets().containsKey(key)
+                    || group.pending().keys().contains(key)) {
                 editor.apply(new RemoveOffset(key));
             }
         }
@@ -148,7 +150,8 @@ private static int metadataBytes(PutOffset put) {
         long keptFrom = age.minutes() - AGE_STEP.toMinutes() - RETENTION.toMinutes();
         List<OffsetKey> old = group.offsets().values().stream()
                 .filter(offset -> Math.max(offset.atMinute(), age.emptySinceMinute()) <= keptFrom)
-                .map(PutOffset::key).filter(key -> !group.pending().keys().contains(key))
+                .map(PutOffset::key)
+                .filter(key -> !group.pending().keys().contains(key))
                 .toList();
         // Between two rounds of a cooperative rebalance, a topic that changes hands is assigned to nobody.
         boolean settled = empty || group.phase().generation() == generationAtLastStep;

@@ -88,10 +88,7 @@ public final class OwnLog {
     /** Starts a record. The caller writes its body and then calls {@link #end}. */
     public ByteWriter begin(RecordKind kind) {
         Invariant.check(kind.level <= formatLevel, "a record needs a higher format level");
-        if (kind != RecordKind.APPEND
-                && kind != RecordKind.INDEX
-                && kind != RecordKind.GROUP
-                && kind != RecordKind.TRANSACTOR) {
+        if (!kind.isRoutine()) {
             routineFrom = entriesCut + 1;
         }
         recordStart = open.size();

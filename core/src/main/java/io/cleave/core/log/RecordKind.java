@@ -38,6 +38,12 @@ public enum RecordKind {
     EXTENTS(17, FormatLevel.THIRD),
     /** Changes to a transactional id, which is written whole among {@link #TOPICS}. */
     TRANSACTOR(20, FormatLevel.FOURTH),
+    /** A transaction opens in a topic. Its first batch follows. */
+    BEGIN(21, FormatLevel.FOURTH),
+    /** A producer's transaction has committed in a topic, whose last batch is its marker. */
+    COMMIT(22, FormatLevel.FOURTH),
+    /** The same for one that was aborted. The topic's index of aborts leads here. */
+    ABORT(23, FormatLevel.FOURTH),
     /** A topic's new mark for one of a carrier's streams. The batch that raised it follows. */
     MARK(24, FormatLevel.THIRD);
 
@@ -66,5 +72,13 @@ public enum RecordKind {
             throw new MalformedException("a log record of unknown kind " + code);
         }
         return kind;
+    }
+
+    /** Whether it changes just one item that exists, whose stamp then shows that. */
+    boolean isRoutine() {
+        return switch (this) {
+            case APPEND, INDEX, GROUP, TRANSACTOR, BEGIN, COMMIT, ABORT -> true;
+            default -> false;
+        };
     }
 }

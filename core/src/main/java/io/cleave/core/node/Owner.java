@@ -12,12 +12,15 @@ import io.cleave.core.node.recovery.Checkpointer;
 import io.cleave.core.node.recovery.LogFollower;
 import io.cleave.core.node.recovery.ReplayCache;
 import io.cleave.core.node.serve.AppendLatencies;
+import io.cleave.core.node.serve.Grants;
 import io.cleave.core.node.serve.GroupRequestHandler;
 import io.cleave.core.node.serve.HeldRequests;
 import io.cleave.core.node.serve.LoadReporter;
 import io.cleave.core.node.serve.LoadSurveyor;
 import io.cleave.core.node.serve.MemberHandler;
 import io.cleave.core.node.serve.NameScanner;
+import io.cleave.core.node.serve.OrphanWatch;
+import io.cleave.core.node.serve.ParticipantHandler;
 import io.cleave.core.node.serve.RequestHandler;
 import io.cleave.core.node.serve.TopicOrderHandler;
 import io.cleave.core.node.serve.TopicOrdering;
@@ -71,6 +74,9 @@ public final class Owner implements Logs.Listener {
     private final NodeSettings settings;
     private final Checkpointer checkpointer;
     private final Keeper keeper;
+    private final Grants grants;
+    private final ParticipantHandler participants;
+    private final OrphanWatch orphans;
     private final AppendLatencies latencies;
     private final HandoverSource source;
     private final ReplayCache replayCache;
@@ -94,20 +100,25 @@ public final class Owner implements Logs.Listener {
         checkpointer = new Checkpointer(state, environment.clock(), settings);
         HeldRequests waiting = new HeldRequests(state, 4 * settings.chunkTopics());
         couriers = new TransactionCouriers(state, environment);
+        grants = new Grants(state, environment.clock(), couriers.enlists);
+        orphans = new OrphanWatch(state, environment.clock(), couriers.inquiries, this::abort);
         latencies = new AppendLatencies(state, totals.appends());
         quotas = new TopicQuotas(self, state.topics, state::servedRanges, environment.network(), environment.clock());
         TopicStore store = new TopicStore(state, environment, settings.memory(), quotas, checkpointer::cutEntry);
-        handler = new RequestHandler(state, environment, settings.memory(), waiting, store, latencies, this::carry);
+        handler = new RequestHandler(
+                state, environment, settings.memory(), waiting, store, latencies, grants, this::carry);
         carriers = new Carriers(state, environment, handler, store);
         uptime = new ClusterUptime(state, environment);
         TopicOrdering ordering = new TopicOrdering(state, store, uptime, environment.clock());
         topics = new TopicOrderHandler(state, environment, handler, store, ordering);
         members = new MemberHandler(state, environment, handler, store, topics);
-        groups = new GroupRequestHandler(state, environment, settings.memory(), waiting, checkpointer::cutEntry);
+        groups = new GroupRequestHandler(
+                state, environment, settings.memory(), waiting, grants, orphans::lookAt, checkpointer::cutEntry);
+        participants = new ParticipantHandler(state, environment, handler, store, groups, grants);
         transactors =
                 new TransactorHandler(state, environment, settings, waiting, couriers.ends, checkpointer::cutEntry);
         trimmer = new TopicTrimmer(state, handler, store, ordering, environment.clock());
-        keeper = new Keeper(state, environment, settings, store, trimmer, carriers::lookAfter);
+        keeper = new Keeper(state, environment, settings, store, trimmer, this::lookAfter);
         sweeps = new SweepReporter(state, environment, keeper::report);
         names = new NameScanner(state, environment, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
@@ -146,6 +157,8 @@ public final class Owner implements Logs.Listener {
     void receive(Address from, Transacted message) {
         if (message instanceof Transacted.Replies replies) {
             couriers.receive(replies);
+        } else if (message instanceof Transacted.Ends ends) {
+            participants.receive(from, ends);
         } else if (message instanceof Transacted.Enlists enlists) {
             transactors.receive(from, enlists);
         } else if (message instanceof Transacted.Inquiries inquiries) {
@@ -186,7 +199,8 @@ public final class Owner implements Logs.Listener {
         wakeAt = Math.min(wakeAt, transactors.step());
         wakeAt = Math.min(wakeAt, Math.min(follower.step(now), carriers.step(now)));
         wakeAt = Math.min(wakeAt, Math.min(quotas.step(), uptime.step(now)));
-        wakeAt = Math.min(wakeAt, couriers.step(now));
+        orphans.step(now);
+        wakeAt = Math.min(wakeAt, Math.min(grants.step(now), couriers.step(now)));
         if (checkpointer.dueAtNanos() <= now) {
             state.log.writeAfter(now);
         }
@@ -266,6 +280,7 @@ public final class Owner implements Logs.Listener {
             handler.abandonHeld();
             carriers.abandon();
             groups.abandon();
+            grants.abandon();
             transactors.abandon();
             environment.watcher().left(HashRange.ALL);
             environment.watcher().deposed();
@@ -302,6 +317,15 @@ public final class Owner implements Logs.Listener {
 
     private void carry(Topic carrier, Append append, Consumer<Appended> answer) {
         carriers.carry(carrier, append, answer);
+    }
+
+    private void lookAfter(Topic topic) {
+        carriers.lookAfter(topic);
+        orphans.lookAt(topic);
+    }
+
+    private void abort(Transacted.End orphan) {
+        participants.end(orphan);
     }
 
     /** What this node has held before, it can hold again. */

@@ -44,10 +44,11 @@ public sealed interface Directory extends Message {
     record HeartbeatAnswer(long id, int kafkaError) implements Directory {}
 
     /** A client's question for a group's offsets, from the node that the group has left. */
-    record PassedFetch(long id, String group, boolean all, List<OffsetKey> keys) implements Directory {}
+    record PassedFetch(long id, String group, boolean all, List<OffsetKey> keys, boolean requiresStable)
+            implements Directory {}
 
     /** @param served false if the node doesn't serve the group, or the offsets are too many */
-    record FetchAnswer(long id, boolean served, List<Offset> offsets) implements Directory {
+    record FetchAnswer(long id, boolean served, List<Offset> offsets, List<OffsetKey> unstable) implements Directory {
         public record Offset(OffsetKey key, CommittedOffset committed) {}
     }
 

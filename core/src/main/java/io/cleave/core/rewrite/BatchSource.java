@@ -18,11 +18,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Reads a partition's batches for a rewrite, a little at a time. A read that fails ends the rewrite, unless the records are
  * known to be lost: an operator has given up their disks, or they had expired before a restore brought their pointers back.
  * Even then a compacted topic doesn't go on without them, since a lost tombstone would bring its key back.
+ *
+ * <p>It stops at the stable offset, and leaves out aborted batches and markers. So a rewrite sees only committed records.
  */
 final class BatchSource {
     /** Compaction goes through the tail twice, and its batches are scattered. So the first reads of it are kept. */
@@ -97,7 +100,7 @@ final class BatchSource {
     }
 
     CompletableFuture<Void> readTail(long from, LongPredicate isWanted, Sink sink) {
-        return read(from, next -> next < view.end() && isWanted.test(next), this::tailFrom, sink);
+        return read(from, next -> next < view.stable() && isWanted.test(next), this::tailFrom, sink);
     }
 
     private CompletableFuture<Void> read(
@@ -126,7 +129,14 @@ final class BatchSource {
             next = block.end();
         }
         long end = next;
-        return Futures.allJoined(reads, read -> read).thenApply(batches -> new Chunk(batches, end));
+        return Futures.allJoined(reads, read -> read)
+                .thenApply(batches -> new Chunk(
+                        withStableEnd(
+                                batches.stream()
+                                        .filter(batch -> !site.format().isMarker(batch))
+                                        .toList(),
+                                batches),
+                        end));
     }
 
     private CompletableFuture<Chunk> tailFrom(long offset) {
@@ -149,15 +159,38 @@ final class BatchSource {
 
     /** The tail has no gaps, so a read that leaves one mustn't become an archive without those records. */
     private CompletableFuture<Chunk> tailFrom(long offset, int maxBytes) {
-        return view.readTail(site.logs(), offset, maxBytes).thenApply(batches -> {
+        return view.tail().read(site.logs(), offset, maxBytes).thenCompose(read -> {
+            List<StoredBatch> batches = read.stream()
+                    .takeWhile(batch -> batch.end() <= view.stable())
+                    .toList();
             long next = offset;
             for (StoredBatch batch : batches) {
                 Invariant.check(batch.offset() <= next && next < batch.end(), "a read of a topic's tail has a gap");
                 next = batch.end();
             }
             Invariant.check(next > offset, "a read of a topic's tail gave nothing");
-            return new Chunk(batches, next);
+            long end = next;
+            return view.tail()
+                    .committedAmong(site.logs(), site.format(), batches)
+                    .thenApply(committed -> new Chunk(withStableEnd(committed, batches), end));
         });
+    }
+
+    /** Readers know that they have read everything by the last batch, so something stays in its place. */
+    private List<StoredBatch> withStableEnd(List<StoredBatch> left, List<StoredBatch> read) {
+        StoredBatch last = read.isEmpty() ? null : read.get(read.size() - 1);
+        if (last == null
+                || last.end() != view.stable()
+                || (!left.isEmpty() && left.get(left.size() - 1).end() == last.end())) {
+            return left;
+        }
+        return Stream.concat(
+                        left.stream(),
+                        Stream.of(
+                                site.format().isMarker(last)
+                                        ? last
+                                        : site.format().empty(last.end() - 1)))
+                .toList();
     }
 
     private CompletableFuture<Chunk> skipLossAt(long offset) {

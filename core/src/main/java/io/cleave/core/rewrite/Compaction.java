@@ -75,14 +75,16 @@ final class Compaction {
 
         Optional<StoredBatch> left;
         try {
-            left = site.format().filter(batch, this::stays);
+            left = site.format().isMarker(batch)
+                    ? Optional.of(batch)
+                    : site.format().filter(batch, this::stays);
         } catch (BatchFormat.GrowsTooLarge e) {
             isIncomplete = true;
             left = Optional.of(batch);
         }
-        // It is empty only if it stands for a last record that was lost.
-        left = left.isEmpty() && batch.end() == view.end()
-                ? Optional.of(site.format().empty(view.end() - 1))
+        // It is empty only if it stands for a last record that was lost or aborted.
+        left = left.isEmpty() && batch.end() == view.stable()
+                ? Optional.of(site.format().empty(view.stable() - 1))
                 : left;
         cleanBytes += left.map(each -> each.batch().length).orElse(0);
         return left;
@@ -153,7 +155,7 @@ final class Compaction {
             return true;
         }
         // Readers know that they have read everything by the last record.
-        if (record.offset() < pass.tombstonesGoBefore() && record.offset() < view.end() - 1) {
+        if (record.offset() < pass.tombstonesGoBefore() && record.offset() < view.stable() - 1) {
             return false;
         }
         firstTombstone = firstTombstone == Cleaned.NO_TOMBSTONE ? record.offset() : firstTombstone;

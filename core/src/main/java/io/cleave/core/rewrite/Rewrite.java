@@ -85,7 +85,13 @@ public final class Rewrite {
                                 view.archive().needs(),
                                 need -> cutOf(need.logId()).thenAccept(cut -> cuts.put(need.logId(), cut))),
                         source.segments().thenAccept(ahead::addAll))
-                .thenRun(() -> ahead.removeIf(segment -> segment.end() <= start));
+                .thenRun(() -> {
+                    if (tailMovesTo > Math.max(view.stable(), tailStart())) {
+                        throw new IllegalStateException(
+                                "a transaction that began at offset " + view.stable() + " is still open");
+                    }
+                    ahead.removeIf(segment -> segment.end() <= start);
+                });
     }
 
     /** A secured partition has nothing in entries that have gone, so the store needn't be asked. */
@@ -131,7 +137,7 @@ public final class Rewrite {
         return copy(chunk).thenCompose(copied -> {
             archivedTo = chunk.end();
             bytesFromTail += writer.bytesAdded() - before;
-            return archivedTo == view.end() ? DONE : publishIfDue();
+            return archivedTo == view.stable() ? DONE : publishIfDue();
         });
     }
 
@@ -147,7 +153,7 @@ public final class Rewrite {
 
     /** Readers would otherwise wait for ever for a last record that has been written off. */
     private CompletableFuture<Void> standInForLostEnd() {
-        return source.hasWrittenOff() && archivedTo == view.end() && writer.end() < archivedTo
+        return source.hasWrittenOff() && archivedTo == view.stable() && writer.end() < archivedTo
                 ? writer.add(List.of(site.format().empty(archivedTo - 1)))
                 : DONE;
     }

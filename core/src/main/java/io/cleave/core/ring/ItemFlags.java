@@ -18,12 +18,12 @@ public final class ItemFlags {
     public static final int HAS_ARCHIVE = 0x0008;
 
     /** A topic or a group with open transactions. */
-public static final int HAS_TRANSACTIONS = 0x0010;
+    public static final int HAS_TRANSACTIONS = 0x0010;
 
-/** A topic in which a transaction has been aborted. */
-public static final int HAS_ABORTS = 0x0020;
+    /** A topic in which a transaction has been aborted. */
+    public static final int HAS_ABORTS = 0x0020;
 
-/** A topic with settings, or with a start that has been moved. */
+    /** A topic with settings, or with a start that has been moved. */
     public static final int HAS_SETTINGS = 0x0040;
 
     /** An item with a record of who has lately asked for changes to it. */

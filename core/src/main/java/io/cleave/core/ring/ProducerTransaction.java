@@ -7,5 +7,7 @@ package io.cleave.core.ring;
  * @param adds whether the write adds its participant to the transaction, as under KIP-890
  */
 public record ProducerTransaction(String id, long coordinator, boolean adds) {
-public ProducerTransaction(String id, boolean adds) { this(id, TransactionalIds.hash(id), adds); }
+    public ProducerTransaction(String id, boolean adds) {
+        this(id, TransactionalIds.hash(id), adds);
+    }
 }

@@ -3,6 +3,7 @@ package io.cleave.core.ring;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.ordering.ChangeRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,8 +45,12 @@ public interface RingItem {
 
     default void readChanges(ByteReader in) {}
 
-/** The transactions that have stored something in it, and haven't ended here. A producer has one at most. */
-default List<TransactionRef> openTransactions() { return List.of(); }
+    /** The transactions that have stored something in it, and haven't ended here. A producer has one at most. */
+    default List<TransactionRef> openTransactions() {
+        return List.of();
+    }
 
-default @Nullable TransactionRef openTransactionOf(long producer) { return null; }
+    default @Nullable TransactionRef openTransactionOf(long producer) {
+        return null;
+    }
 }

@@ -1,10 +1,12 @@
 package io.cleave.core.topic;
 
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.ring.ProducerTransaction;
 import io.cleave.core.ring.TopicId;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One batch of records for one partition of a topic.
@@ -16,6 +18,7 @@ import java.util.List;
  * @param resumes whether the producer has shown that it has no earlier batch left to send. A topic that doesn't know it then
  *     takes up its numbering here.
  * @param hasKeys whether every record has a key
+ * @param transaction null unless the batch is part of one
  * @param batch opaque to the owner, and left alone by the caller until the append is answered
  */
 public record Append(
@@ -29,6 +32,7 @@ public record Append(
         int digest,
         boolean resumes,
         boolean hasKeys,
+        @Nullable ProducerTransaction transaction,
         ByteBuffer batch) {
     public static final long NO_PRODUCER = -1;
     public static final int NO_DIGEST = 0;
@@ -62,6 +66,7 @@ public record Append(
                 digest,
                 false,
                 false,
+                null,
                 batch);
     }
 
@@ -111,6 +116,7 @@ public record Append(
                 digest,
                 true,
                 hasKeys,
+                transaction,
                 batch);
     }
 
@@ -126,6 +132,23 @@ public record Append(
                 digest,
                 resumes,
                 true,
+                transaction,
+                batch);
+    }
+
+    public Append in(ProducerTransaction named) {
+        return new Append(
+                partition,
+                createsTopic,
+                producer,
+                producerEpoch,
+                sequence,
+                records,
+                maxTimestamp,
+                digest,
+                resumes,
+                hasKeys,
+                named,
                 batch);
     }
 
@@ -141,6 +164,7 @@ public record Append(
                 digest,
                 resumes,
                 hasKeys,
+                transaction,
                 format.stamped(batch, time));
     }
 

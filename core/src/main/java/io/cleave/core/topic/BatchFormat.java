@@ -65,4 +65,18 @@ public interface BatchFormat {
 
     /** A copy whose records all have this time. */
     ByteBuffer stamped(ByteBuffer batch, long appendTime);
+
+    /** The batch that ends a transaction in a topic. It takes one offset. */
+    default ByteBuffer marker(long producer, int epoch, boolean commits, long wallMillis) {
+        return ByteBuffer.allocate(0);
+    }
+
+    default boolean isMarker(StoredBatch batch) {
+        return false;
+    }
+
+    /** {@link Append#NO_PRODUCER} for a batch outside any transaction. */
+    default long transactionalProducerOf(StoredBatch batch) {
+        return Append.NO_PRODUCER;
+    }
 }

@@ -13,16 +13,18 @@ public record CompactionState(Topic topic, Archive archive) {
 
     private static final long LEAST_WAIT_MS = 2000;
 
-    /** Records from this offset on are younger than {@code min.compaction.lag.ms}, for all that is known. */
+    /** Records from this offset on may be undecided, or younger than {@code min.compaction.lag.ms}. */
     public long oldEnoughBefore() {
         if (setting(TopicSetting.MIN_COMPACTION_LAG_MS) == 0) {
-            return topic.end;
+            return topic.stable();
         }
-        return topic.counters == null ? 0 : topic.counters.lag.overBefore();
+        return topic.countersIfAny() == null
+                ? 0
+                : Math.min(topic.stable(), topic.counters().lag.overBefore());
     }
 
     public long tombstonesGoBefore() {
-        return topic.counters == null ? 0 : topic.counters.tombstones.overBefore();
+        return topic.countersIfAny() == null ? 0 : topic.counters().tombstones.overBefore();
     }
 
     /** Says whether anything has changed. The topic must then be written whole. */
@@ -41,7 +43,7 @@ public record CompactionState(Topic topic, Archive archive) {
     /** Whether a pass might remove anything. */
     public boolean hasWork() {
         return oldEnoughBefore() > dirtyFrom()
-                || archive.cleaned().hasTombstoneBefore(Math.min(tombstonesGoBefore(), topic.end - 1));
+                || archive.cleaned().hasTombstoneBefore(Math.min(tombstonesGoBefore(), topic.stable() - 1));
     }
 
     /** @param leastDirtyBytes fewer are worth a pass only if {@code segment.bytes} or a time limit says so */
@@ -50,8 +52,8 @@ public record CompactionState(Topic topic, Archive archive) {
     }
 
     public void passBegins() {
-        if (topic.counters != null) {
-            topic.counters.dirtySinceNanos = null;
+        if (topic.countersIfAny() != null) {
+            topic.counters().dirtySinceNanos = null;
         }
     }
 

@@ -22,7 +22,9 @@ record IndexedView(
         long end,
         long bytesAppended,
         long maxTimestamp,
-        @SuppressWarnings("ArrayRecordComponent") byte[] edge)
+        @SuppressWarnings("ArrayRecordComponent") byte[] edge,
+        long stable,
+        AbortIndex aborts)
         implements TopicView {
     private static final int MAX_BATCHES_PER_READ = 2048;
     private static final int SMALL_BATCH_BYTES = 256;
@@ -37,6 +39,11 @@ record IndexedView(
             return CompletableFuture.completedFuture(end);
         }
         return startUnder(logs, logs::firstKept, deletedBefore);
+    }
+
+    @Override
+    public CompletableFuture<List<Abort>> abortsIn(LogReader logs, long from, long to) {
+        return aborts.between(logs, from, to);
     }
 
     /** Where it would start, at {@code from} or later, if each log began at the given entry. */

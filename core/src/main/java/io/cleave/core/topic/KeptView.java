@@ -44,6 +44,17 @@ public final class KeptView implements TopicView {
     }
 
     @Override
+    public long stable() {
+        return tail.stable();
+    }
+
+    /** An archive has no aborted batches, so it needs no record of them. */
+    @Override
+    public CompletableFuture<List<Abort>> abortsIn(LogReader logs, long from, long to) {
+        return keepingItsPlace(tail.abortsIn(logs, Math.max(from, archive.archivedTo()), to));
+    }
+
+    @Override
     public long bytesAppended() {
         return tail.bytesAppended();
     }
@@ -85,7 +96,7 @@ public final class KeptView implements TopicView {
         }
         Extent root = archive.root();
         if (root == null || offset >= root.end()) {
-            return keepingItsPlace(readTail(logs, Math.max(offset, archive.archivedTo()), maxBytes));
+            return keepingItsPlace(tail.read(logs, Math.max(offset, archive.archivedTo()), maxBytes));
         }
         ArchiveReader<StoredBatch> reader = archiveIn(logs);
         return keepingItsPlace(reader.blocksFrom(List.of(root), offset, maxBytes)
@@ -128,9 +139,9 @@ public final class KeptView implements TopicView {
         return Math.max(archive.archivedTo(), deletedBefore());
     }
 
-    /** Unlike {@link #read}, this fails with {@link Expired} if an entry has gone. */
-    public CompletableFuture<List<StoredBatch>> readTail(LogReader logs, long offset, int maxBytes) {
-        return tail.read(logs, offset, maxBytes);
+    /** For the offsets from {@link #tailStart} on. Unlike this view, it fails with {@link Expired} if an entry has gone. */
+    public TopicView tail() {
+        return tail;
     }
 
     /** The offset after the tail's last batch that lies before the given entry of its log, or the tail's start. */

@@ -42,6 +42,14 @@ public enum Outcome {
     UNKNOWN_PRODUCER,
     /** The topic has no room for another producer until some have fallen silent. This attempt stored nothing. */
     TOO_MANY_PRODUCERS,
+    /** The topic isn't in the producer's open transaction, or the batch is a plain one in the middle of it. Nothing was stored. */
+    NOT_IN_TRANSACTION,
+    /** The transactional id doesn't have this producer. Nothing was stored. */
+    WRONG_TRANSACTIONAL_ID,
+    /** The transaction has all the participants that it may have. Nothing was stored. */
+    TOO_MANY_PARTICIPANTS,
+    /** The topic is a carrier, and the batch is transactional. Nothing was stored. */
+    TAKES_NO_TRANSACTIONS,
     /** The change may have been given up, and would undo a later one. Its client must ask again over a new connection. */
     LATE
 }

@@ -10,8 +10,10 @@ import io.cleave.core.log.RecordPosition;
 import io.cleave.core.ordering.ChangeRecord;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.RingItem;
+import io.cleave.core.ring.TransactionRef;
 import io.cleave.core.topic.settings.RecordAges;
 import io.cleave.core.topic.settings.TopicSettings;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,15 @@ public final class Topic implements RingItem {
 
     private static final int HEAP_BYTES_PER_PRODUCER = 128;
     private static final int MIN_INDEX_HEAP_BYTES = 128;
+
+    /** What few topics have shares one field. */
+    private record RareParts(
+            @Nullable TopicCounters counters, @Nullable TopicTransactions transactions) {
+        int heapBytes() {
+            return (counters == null ? 0 : counters.heapBytes())
+                    + (transactions == null ? 0 : transactions.heapBytes());
+        }
+    }
 
     private final String name;
     private final long hash;
@@ -61,8 +72,7 @@ public final class Topic implements RingItem {
     @Nullable
     Archive archive;
 
-    @Nullable
-    TopicCounters counters;
+    private @Nullable RareParts rare;
 
     @Nullable
     FamilyPart family;
@@ -162,7 +172,7 @@ public final class Topic implements RingItem {
                 + (family instanceof CarrierMarks marks ? marks.heapBytes() : 0)
                 + (ages == null ? 0 : ages.heapBytes())
                 + (archive == null ? 0 : archive.heapBytes())
-                + (counters == null ? 0 : counters.heapBytes());
+                + (rare == null ? 0 : rare.heapBytes());
         int record = changes == null ? 0 : changes.heapBytes();
         return BASE_HEAP_BYTES
                 + name.length()
@@ -246,7 +256,17 @@ public final class Topic implements RingItem {
     }
 
     private IndexedView indexedView(long start) {
-        return new IndexedView(hash, life, start, end, bytesAppended, maxTimestamp, index.copyOfPointers());
+        TopicTransactions transactions = transactions();
+        return new IndexedView(
+                hash,
+                life,
+                start,
+                end,
+                bytesAppended,
+                maxTimestamp,
+                index.copyOfPointers(),
+                stableFrom(start),
+                transactions == null ? AbortIndex.NONE : transactions.abortIndex(hash));
     }
 
     /** With the deleted records too, for as long as they are in the logs. */
@@ -256,6 +276,41 @@ public final class Topic implements RingItem {
 
     public long end() {
         return end;
+    }
+
+    /** See {@link TopicView#stable}. */
+    public long stable() {
+        return stableFrom(deletedBefore);
+    }
+
+    private long stableFrom(long start) {
+        TopicTransactions transactions = transactions();
+        return transactions == null ? end : Math.max(start, transactions.firstOpenOffsetOr(end));
+    }
+
+    @Override
+    public List<TransactionRef> openTransactions() {
+        TopicTransactions transactions = transactions();
+        return transactions == null ? List.of() : transactions.allOpen();
+    }
+
+    @Override
+    public @Nullable TransactionRef openTransactionOf(long producer) {
+        TopicTransactions transactions = transactions();
+        return transactions == null ? null : transactions.openOf(producer);
+    }
+
+    @Nullable
+    TopicTransactions transactions() {
+        return rare == null ? null : rare.transactions;
+    }
+
+    void setTransactions(@Nullable TopicTransactions transactions) {
+        setRareParts(countersIfAny(), transactions);
+    }
+
+    void setRareParts(@Nullable TopicCounters counters, @Nullable TopicTransactions transactions) {
+        rare = counters == null && transactions == null ? null : new RareParts(counters, transactions);
     }
 
     public @Nullable CarrierCursor cursor() {
@@ -273,15 +328,16 @@ public final class Topic implements RingItem {
 
     /** The topic must then be written whole. */
     public void configure(TopicSettings newSettings) {
-        if (counters != null) {
-            counters.configure(settings, newSettings);
+        if (countersIfAny() != null) {
+            counters().configure(settings, newSettings);
         }
         settings = newSettings;
     }
 
-    /** Whether its owner may have to look at it now and then, for its retention or for compaction. */
+    /** Whether its owner may have to look at it now and then, for its retention, for compaction or for a transaction. */
     public boolean needsUpkeep() {
         return archive != null
+                || stableFrom(0) < end
                 || ages != null
                 || (settings.version() > 0 && !settings.values().isEmpty());
     }
@@ -335,8 +391,17 @@ public final class Topic implements RingItem {
     }
 
     TopicCounters counters() {
-        counters = counters == null ? new TopicCounters() : counters;
+        TopicCounters counters = countersIfAny();
+        if (counters == null) {
+            counters = new TopicCounters();
+            rare = new RareParts(counters, transactions());
+        }
         return counters;
+    }
+
+    @Nullable
+    TopicCounters countersIfAny() {
+        return rare == null ? null : rare.counters;
     }
 
     /** Null if the batch should be stored; otherwise the answer that it gets instead. */
@@ -360,11 +425,15 @@ public final class Topic implements RingItem {
         int bytes = append.batch().remaining();
         record.writeTo(log.begin(RecordKind.APPEND)).raw(append.batch());
         applyAppend(record, bytes, log.end(), wallMillis);
-        while (index.hasFullNode()) {
-            index.writeFullNode(log.begin(RecordKind.INDEX).int64(hash));
+        writeFullNodes(index, log);
+        return record.offset();
+    }
+
+    void writeFullNodes(IndexEdge edge, OwnLog log) {
+        while (edge.hasFullNode()) {
+            edge.writeFullNode(log.begin(RecordKind.INDEX).int64(hash));
             applyIndexNode(log.end());
         }
-        return record.offset();
     }
 
     /** The owner and its heirs both go through here, so a replay can't come out differently. */
@@ -380,9 +449,12 @@ public final class Topic implements RingItem {
         }
     }
 
+    /** A node is written as soon as it is full, so only one of the topic's two indexes can have one. */
     public void applyIndexNode(RecordPosition position) {
-        Invariant.check(index.hasFullNode(), "an index node was written before it was full");
-        index.fold(position);
+        TopicTransactions transactions = transactions();
+        IndexEdge edge = transactions == null || index.hasFullNode() ? index : transactions.abortEdge();
+        Invariant.check(edge.hasFullNode(), "an index node was written before it was full");
+        edge.fold(position);
     }
 
     /** Says whether it forgot any. The topic must then be written whole, so that a replay forgets the same ones. */

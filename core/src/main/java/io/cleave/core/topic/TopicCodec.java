@@ -1,6 +1,7 @@
 package io.cleave.core.topic;
 
 import static io.cleave.core.ring.ItemFlags.DELETED;
+import static io.cleave.core.ring.ItemFlags.HAS_ABORTS;
 import static io.cleave.core.ring.ItemFlags.HAS_ARCHIVE;
 import static io.cleave.core.ring.ItemFlags.HAS_CHANGES;
 import static io.cleave.core.ring.ItemFlags.HAS_COUNT;
@@ -9,6 +10,7 @@ import static io.cleave.core.ring.ItemFlags.HAS_CURSOR;
 import static io.cleave.core.ring.ItemFlags.HAS_FORGOTTEN;
 import static io.cleave.core.ring.ItemFlags.HAS_MARKS;
 import static io.cleave.core.ring.ItemFlags.HAS_SETTINGS;
+import static io.cleave.core.ring.ItemFlags.HAS_TRANSACTIONS;
 import static io.cleave.core.ring.ItemFlags.PARTITIONED;
 
 import io.cleave.core.archive.Archive;
@@ -34,6 +36,8 @@ public final class TopicCodec {
             | HAS_CHANGES
             | HAS_ARCHIVE
             | HAS_COUNTERS
+            | HAS_TRANSACTIONS
+            | HAS_ABORTS
             | HAS_MARKS
             | HAS_CURSOR;
 
@@ -66,7 +70,9 @@ public final class TopicCodec {
             topic.changes = ChangeRecord.read(in);
         }
         topic.archive = (flags & HAS_ARCHIVE) != 0 ? Archive.read(in) : null;
-        topic.counters = (flags & HAS_COUNTERS) != 0 ? TopicCounters.read(in) : null;
+        topic.setRareParts(
+                (flags & HAS_COUNTERS) != 0 ? TopicCounters.read(in) : null,
+                (flags & (HAS_TRANSACTIONS | HAS_ABORTS)) != 0 ? TopicTransactions.read(flags, in) : null);
         if ((flags & HAS_MARKS) != 0) {
             topic.family = CarrierMarks.read(in);
         } else if ((flags & HAS_CURSOR) != 0) {
@@ -87,13 +93,15 @@ public final class TopicCodec {
     }
 
     static int flagsOf(Topic topic, int formatLevel) {
+        TopicTransactions transactions = topic.transactions();
         return (topic.isDeleted() ? DELETED : 0)
+                | (transactions == null ? 0 : transactions.flags())
                 | (topic.settings.version() > 0 || topic.deletedBefore > 0 ? HAS_SETTINGS : 0)
                 | (topic.partition() > 0 || topic.partitioning.target() > 1 ? PARTITIONED : 0)
                 | (topic.changes != null && formatLevel >= FormatLevel.SECOND ? HAS_CHANGES : 0)
                 | (topic.settings.partitions() > 0 && formatLevel >= FormatLevel.SECOND ? HAS_COUNT : 0)
                 | (topic.archive != null ? HAS_ARCHIVE : 0)
-                | (topic.counters != null && formatLevel >= FormatLevel.THIRD ? HAS_COUNTERS : 0)
+                | (topic.countersIfAny() != null && formatLevel >= FormatLevel.THIRD ? HAS_COUNTERS : 0)
                 | (topic.family instanceof CarrierMarks ? HAS_MARKS : 0)
                 | (topic.family instanceof CarrierCursor ? HAS_CURSOR : 0)
                 | (topic.hasForgotten() ? HAS_FORGOTTEN : 0);
@@ -129,6 +137,9 @@ public final class TopicCodec {
         }
         if ((flags & HAS_COUNTERS) != 0) {
             topic.counters().writeTo(out);
+        }
+        if ((flags & (HAS_TRANSACTIONS | HAS_ABORTS)) != 0) {
+            Objects.requireNonNull(topic.transactions()).writeTo(out);
         }
         if (topic.family != null) {
             topic.family.writeTo(out);

@@ -26,6 +26,15 @@ final class TopicProducers {
         if (append.producer() == Append.NO_PRODUCER) {
             return null;
         }
+        Appended bySequence = answerBySequence(topic, append);
+        // Readers would take it for a part of that transaction.
+        boolean intrudes = bySequence == null
+                && append.transaction() == null
+                && topic.openTransactionOf(append.producer()) != null;
+        return intrudes ? Appended.without(Outcome.NOT_IN_TRANSACTION) : bySequence;
+    }
+
+    private static @Nullable Appended answerBySequence(Topic topic, Append append) {
         ProducerState[] producers = topic.producers;
         int known = indexOf(producers, append.producer());
         if (known < 0 && !append.resumes() && mayBeFromForgottenProducer(topic, append)) {
@@ -57,7 +66,8 @@ final class TopicProducers {
         int before = producers.length;
         int kept = 0;
         for (ProducerState producer : producers) {
-            if (producer.hasExpired(wallMillis / 1000, nowNanos, before >= CROWD)) {
+            if (producer.hasExpired(wallMillis / 1000, nowNanos, before >= CROWD)
+                    && topic.openTransactionOf(producer.id) == null) {
                 topic.forgottenThroughSeconds = Math.max(topic.forgottenThroughSeconds, producer.lastWriteSeconds());
             } else {
                 producers[kept++] = producer;
@@ -109,7 +119,8 @@ final class TopicProducers {
      * A stock client's later batch that is too young to be a retry merely lacks its first, and so may resume.
      */
     private static boolean mayBeFromForgottenProducer(Topic topic, Append append) {
-        if (!topic.hasForgotten()) {
+        // Nobody with an open transaction is forgotten, and a batch of one that has ended gets no grant.
+        if (!topic.hasForgotten() || (append.transaction() != null && append.sequence() == 0)) {
             return false;
         }
         boolean old = append.maxTimestamp() / 1000 <= topic.forgottenThroughSeconds + SKEW_SECONDS;

@@ -1,5 +1,6 @@
 package io.cleave.core.topic;
 
+import io.cleave.core.Invariant;
 import io.cleave.core.log.LogReader;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,35 @@ public interface TopicView {
 
     /** The offset that the next record would get. */
     long end();
+
+    /** Every transaction with a record before this offset has ended. It is never before {@link #deletedBefore}. */
+    long stable();
+
+    /**
+     * The aborted transactions that began before {@code to} and ended at or after {@code from}, in the order of their markers. It holds only for
+     * batches that were read through this view, before its {@link #stable} offset. It fails as {@link #read} does, and never leaves one out.
+     */
+    CompletableFuture<List<Abort>> abortsIn(LogReader logs, long from, long to);
+
+    /** Leaves the markers and the aborted batches out of a run that was read through this view, before its {@link #stable} offset. */
+    default CompletableFuture<List<StoredBatch>> committedAmong(
+            LogReader logs, BatchFormat format, List<StoredBatch> run) {
+        List<StoredBatch> batches =
+                run.stream().filter(batch -> !format.isMarker(batch)).toList();
+        List<StoredBatch> inDoubt = batches.stream()
+                .filter(batch -> format.transactionalProducerOf(batch) != Append.NO_PRODUCER)
+                .toList();
+        if (inDoubt.isEmpty()) {
+            return CompletableFuture.completedFuture(batches);
+        }
+        long to = inDoubt.get(inDoubt.size() - 1).end();
+        Invariant.check(to <= stable(), "a batch of an open transaction was taken for a decided one");
+        return abortsIn(logs, inDoubt.get(0).offset(), to)
+                .thenApply(AbortedRanges::new)
+                .thenApply(aborted -> batches.stream()
+                        .filter(batch -> !aborted.include(format.transactionalProducerOf(batch), batch.offset()))
+                        .toList());
+    }
 
     /** The size of all the batches that were ever stored, whether or not they are still there. */
     long bytesAppended();

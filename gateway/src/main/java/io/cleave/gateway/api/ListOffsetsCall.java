@@ -22,14 +22,13 @@ import org.apache.kafka.common.protocol.Errors;
 public final class ListOffsetsCall implements Call<ListOffsetsCall.Question> {
     public record Question(String topic, long hash, ListOffsetsPartition asked, ListOffsetsPartitionResponse answer) {}
 
-    private final KafkaRequest request;
+    private final KafkaRequest request; private final byte isolationLevel;
     private final ListOffsetsResponseData response = new ListOffsetsResponseData();
     private final List<Question> questions = new ArrayList<>();
 
     public ListOffsetsCall(KafkaRequest request) {
         this.request = request;
-        List<ListOffsetsTopic> topics =
-                request.parse(new ListOffsetsRequestData()).topics();
+        ListOffsetsRequestData asked = request.parse(new ListOffsetsRequestData()); isolationLevel = asked.isolationLevel(); List<ListOffsetsTopic> topics = asked.topics();
         Entries.hold(request, topics, ListOffsetsTopic::partitions);
         for (ListOffsetsTopic topic : topics) {
             ListOffsetsTopicResponse answers = new ListOffsetsTopicResponse().setName(topic.name());
@@ -76,7 +75,7 @@ public final class ListOffsetsCall implements Call<ListOffsetsCall.Question> {
     @Override
     public ApiMessage request(List<Question> asked) {
         return new ListOffsetsRequestData()
-                .setReplicaId(-1)
+                .setReplicaId(-1).setIsolationLevel(isolationLevel)
                 .setTopics(asked.stream()
                         .map(question -> new ListOffsetsTopic()
                                 .setName(question.topic())

@@ -1,5 +1,6 @@
 package io.cleave.gateway.fetch;
 
+import org.apache.kafka.common.IsolationLevel;
 import io.cleave.client.internal.transport.Activity;
 import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.Transport;
@@ -158,7 +159,7 @@ public final class FetchRouter implements Activity {
         boolean fits = incremental
                 ? named <= memory.roomForTopics() || subscription.countNew(asked) <= memory.roomForTopics()
                 : named - subscription.cursors().size() <= memory.roomForTopics();
-        if (!fits) {
+        if (!fits || FetchMessages.readsCommitted(asked) != subscription.readsCommitted()) { subscription.setReadsCommitted(FetchMessages.readsCommitted(asked));
             sessionId = NO_SESSION;
             subscription.keepOnly(Set.of());
         }
@@ -297,7 +298,7 @@ public final class FetchRouter implements Activity {
         long ringVersion = transport.ring().version();
         int waitMillis = (int) TimeUnit.NANOSECONDS.toMillis(waitNanos + TimeUnit.MILLISECONDS.toNanos(1) - 1);
         FetchRequestData request = session.nextRequest(waitMillis, minBytes, maxBytes);
-        boolean isCheck = session.checksNext;
+        if (subscription.readsCommitted()) { request.setIsolationLevel(IsolationLevel.READ_COMMITTED.id()); } boolean isCheck = session.checksNext;
         if (isCheck) {
             request.unknownTaggedFields().add(CheckTags.checkOnly());
         }

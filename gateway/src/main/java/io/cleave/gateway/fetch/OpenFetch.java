@@ -90,12 +90,11 @@ final class OpenFetch {
             if (!subscription.follows(name)) {
                 Refusal refusal = Refusal.of(name);
                 if (refusal == null) {
-                    addUnconfirmed(name, -1);
+                    addUnconfirmed(name, withoutRecords(name, -1, -1));
                 } else {
                     add(
                             name,
-                            withoutRecords(name, -1)
-                                    .setErrorCode(refusal.error().code()));
+                            withoutRecords(name, -1, -1).setErrorCode(refusal.error().code()));
                 }
             }
         });
@@ -159,10 +158,10 @@ final class OpenFetch {
                 cursor.endOwedFromNanos = startedAtNanos + QuietEnds.REPEAT_NANOS;
                 report(
                         cursor,
-                        withoutRecords(cursor.name, cursor.highWatermark).setLogStartOffset(cursor.lowWatermark),
+                        withoutRecords(cursor.name, cursor.highWatermark, cursor.stable).setLogStartOffset(cursor.lowWatermark),
                         subscription);
             } else if (!incremental) {
-                addUnconfirmed(cursor.name, cursor.isToldOfBacklog() ? cursor.reportedHighWatermark : -1);
+                addUnconfirmed(cursor.name, cursor.isToldOfBacklog() ? withoutRecords(cursor.name, cursor.reportedHighWatermark, cursor.reportedStable) : withoutRecords(cursor.name, -1, -1));
             }
         }
         return FetchMessages.groupedByTopic(response);
@@ -177,14 +176,14 @@ final class OpenFetch {
                 && Math.max(session.confirmedAtNanos, cursor.confirmedAtNanos) >= startedAtNanos;
     }
 
-    private void addUnconfirmed(PartitionRef name, long highWatermark) {
+    private void addUnconfirmed(PartitionRef name, PartitionData data) {
         if (quietEnds != QuietEnds.EVERY_SECOND) {
-            add(name, withoutRecords(name, highWatermark));
+            add(name, data);
         }
     }
 
     private void report(ReaderCursor cursor, PartitionData data, Subscription subscription) {
-        cursor.reportedHighWatermark = data.highWatermark();
+        cursor.reportedHighWatermark = data.highWatermark(); cursor.reportedStable = data.lastStableOffset();
         subscription.moved().remove(cursor);
         add(cursor.name, data);
     }
@@ -193,11 +192,11 @@ final class OpenFetch {
         FetchMessages.add(response, name, data);
     }
 
-    private static PartitionData withoutRecords(PartitionRef name, long highWatermark) {
+    private static PartitionData withoutRecords(PartitionRef name, long highWatermark, long stable) {
         return FetchMessages.slim(new PartitionData())
                 .setPartitionIndex(name.index())
                 .setHighWatermark(highWatermark)
-                .setLastStableOffset(highWatermark)
+                .setLastStableOffset(stable)
                 .setRecords(MemoryRecords.EMPTY);
     }
 }

@@ -56,6 +56,8 @@ final class Subscription {
     /** Since the collections were made. */
     private int mostTopics;
 
+private boolean readsCommitted;
+
     Subscription(Transport transport, Clock clock, FetchMemory memory) {
         this.transport = transport;
         this.clock = clock;
@@ -84,7 +86,14 @@ final class Subscription {
         return cursors.isEmpty() || cursors.keySet().iterator().next().hasName() != byId;
     }
 
-    boolean follows(PartitionRef name) {
+    boolean readsCommitted() { return readsCommitted; }
+
+/** Nothing that was fetched under one isolation level may serve the other. */
+void setReadsCommitted(boolean committed) {
+if (committed != readsCommitted) { keepOnly(Set.of()); sessions.clear(); readsCommitted = committed; }
+}
+
+boolean follows(PartitionRef name) {
         return cursors.containsKey(name);
     }
 
@@ -97,7 +106,7 @@ final class Subscription {
     void follow(PartitionRef name, long offset, int maxBytes) {
         ReaderCursor cursor = cursors.get(name);
         if (cursor == null) {
-            cursor = new ReaderCursor(name);
+            cursor = new ReaderCursor(name, readsCommitted);
             cursors.put(name, cursor);
             memory.addTopic(name, 1);
             mostTopics = Math.max(mostTopics, cursors.size());
@@ -255,7 +264,7 @@ final class Subscription {
 
     private void keep(ReaderCursor cursor, PartitionData answer) {
         cursor.retries = 0;
-        cursor.highWatermark = answer.highWatermark();
+        cursor.highWatermark = answer.highWatermark(); cursor.stable = answer.lastStableOffset();
         cursor.lowWatermark = answer.logStartOffset();
         OptionalLong life = CheckTags.lifeIn(answer.unknownTaggedFields());
         answer.unknownTaggedFields().clear();
@@ -281,7 +290,7 @@ final class Subscription {
             cursor.resultLife = life;
             memory.addBytes(cursor.resultBytes());
             ready.add(cursor);
-        } else if (cursor.highWatermark != cursor.reportedHighWatermark) {
+        } else if (cursor.hasUnreportedEnd()) {
             moved.add(cursor);
         }
     }

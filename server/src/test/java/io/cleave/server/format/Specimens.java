@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -116,6 +117,10 @@ final class Specimens {
             if (type == Appended.class && component.getName().equals("appendTime")) {
                 choices.add(
                         List.of(Appended.NO_TIME)); // Cleave's client doesn't report it, so relays don't pass it on.
+                continue;
+            }
+            if (type == Append.class && component.getName().equals("transaction")) {
+                choices.add(Collections.singletonList(null)); // Relays refuse transactional batches.
                 continue;
             }
             if (isResumption(component)) {

@@ -89,10 +89,10 @@ final class FetchSession {
         List<TailCursor> named = FetchShares.take(untold.values(), follower -> follower.partition);
         successors.forEach(follower -> untold.put(follower.partition, follower));
         leftSomeOut = !untold.isEmpty();
-        FetchRequestData request = new FetchRequestData()
+        FetchRequestData request = ReadCursor.newFetch()
                 .setMaxWaitMs(leftSomeOut ? 0 : MAX_WAIT_MILLIS)
                 .setMinBytes(1)
-                .setMaxBytes(ReadCursor.MAX_RESPONSE_BYTES)
+                
                 .setSessionId(id)
                 .setSessionEpoch(epoch)
                 .setTopics(named.stream().map(ReadCursor::asked).toList());

@@ -18,8 +18,7 @@ public final class Fetches extends TopicRequestKind<ReadCursor> {
 
     @Override
     ApiMessage request(List<ReadCursor> cursors) {
-        return new FetchRequestData()
-                .setMaxBytes(ReadCursor.MAX_RESPONSE_BYTES)
+        return ReadCursor.newFetch()
                 .setTopics(cursors.stream().map(ReadCursor::asked).toList());
     }
 

@@ -1,5 +1,6 @@
 package io.cleave.client.internal.read;
 
+import org.apache.kafka.common.IsolationLevel;
 import io.cleave.client.CleaveException;
 import io.cleave.client.ClientListener;
 import io.cleave.client.ExpiredException;
@@ -21,7 +22,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.utils.Utils;
 
-/** A reader's place in one topic. Whichever node answers, and however often, each record passes it exactly once. */
+/** A reader's place in one topic. Whichever node answers, and however often, each committed record passes it exactly once. */
 public abstract class ReadCursor extends TopicRequest {
     public static final long EARLIEST = -2;
 
@@ -49,7 +50,9 @@ public abstract class ReadCursor extends TopicRequest {
     /** What to do after an answer. Only a tail may not have been told where the topic ends. */
     abstract Next reached(long end);
 
-    FetchTopic asked() {
+    static FetchRequestData newFetch() { return new FetchRequestData().setMaxBytes(MAX_RESPONSE_BYTES).setIsolationLevel(IsolationLevel.READ_COMMITTED.id()); }
+
+FetchTopic asked() {
         return new FetchTopic()
                 .setTopic(partition.topic())
                 .setPartitions(List.of(new FetchPartition()
@@ -84,7 +87,8 @@ public abstract class ReadCursor extends TopicRequest {
         }
         try {
             if (answer.records() instanceof Records records) {
-                records.batches().forEach(this::deliverNew);
+                AbortedProducers aborted = new AbortedProducers(answer.abortedTransactions());
+for (RecordBatch batch : records.batches()) { batch.ensureValid(); if (!aborted.skips(batch)) { deliverNew(batch); } offset = Math.max(offset, batch.nextOffset()); }
             }
         } catch (RuntimeException e) {
             CleaveException failure = new CleaveException(subject() + ", offset " + offset + ": " + e);
@@ -92,7 +96,7 @@ public abstract class ReadCursor extends TopicRequest {
             fail(failure);
             return Next.DONE;
         }
-        return reached(end);
+        return reached(missing || answer.lastStableOffset() == UNTOLD ? end : answer.lastStableOffset());
     }
 
     /** A reader at offset 0 skips nothing in a new topic. */
@@ -127,7 +131,6 @@ public abstract class ReadCursor extends TopicRequest {
 
     /** A compacted topic has gaps between its offsets. */
     private void deliverNew(RecordBatch batch) {
-        batch.ensureValid();
         for (Record record : batch) {
             if (record.offset() >= offset) {
                 offset = record.offset();
@@ -143,9 +146,6 @@ public abstract class ReadCursor extends TopicRequest {
                         headersOf(record),
                         life));
                 offset++;
-                maySkip = false;
-            }
-        }
-        offset = Math.max(offset, batch.nextOffset());
+                maySkip = false; } }
     }
 }

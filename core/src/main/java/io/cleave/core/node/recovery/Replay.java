@@ -13,10 +13,12 @@ import io.cleave.core.node.state.Transfer;
 import io.cleave.core.node.state.TransferLog;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
+import io.cleave.core.ring.TransactionRef;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.AppendRecord;
 import io.cleave.core.topic.CarrierMarks;
 import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicTransactions;
 import io.cleave.core.transaction.Transactor;
 import io.cleave.core.transaction.TransactorChange;
 import java.util.ArrayList;
@@ -29,6 +31,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -138,6 +141,11 @@ public final class Replay {
                     CarrierMarks.set(topic, record.int64(), record.varint());
                 }
             }
+            case BEGIN ->
+                withTopic(record.int64(), topic -> TopicTransactions.applyBegin(topic, TransactionRef.read(record)));
+            case COMMIT -> withTopic(record.int64(), topic -> TopicTransactions.applyCommit(topic, record.int64()));
+            case ABORT ->
+                withTopic(record.int64(), topic -> TopicTransactions.applyAbort(topic, record.int64(), position));
             case TOPICS -> topics.putAll(record, wanted);
             case BLOCK, EXTENTS -> {}
             case GROUP -> {
@@ -174,6 +182,14 @@ public final class Replay {
                     apply(Transfer.read(record));
                 }
             }
+        }
+    }
+
+    private void withTopic(long hash, Consumer<Topic> change) {
+        Topic topic = topics.get(hash);
+        if (topic != null) {
+            change.accept(topic);
+            topics.put(topic, lastStamp);
         }
     }
 

@@ -15,6 +15,9 @@ import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ordering.Tenure;
+import io.cleave.core.protocol.Transacted;
+import io.cleave.core.ring.Participant;
+import io.cleave.core.ring.TransactionRef;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.TopicMemory;
 import java.util.List;
@@ -30,6 +33,8 @@ public final class GroupRequestHandler {
     private final OwnerState state;
     private final NodeEnvironment environment;
     private final TopicMemory memory;
+    private final Grants grants;
+    private final Consumer<Group> onTick;
     private final ItemRuntime<Group, GroupCoordinator> runtime;
 
     /** It also ticks the idle coordinators. */
@@ -40,7 +45,11 @@ public final class GroupRequestHandler {
             NodeEnvironment environment,
             TopicMemory memory,
             HeldRequests waiting,
+            Grants grants,
+            Consumer<Group> onTick,
             Runnable cutEntry) {
+        this.onTick = onTick;
+        this.grants = grants;
         this.state = state;
         this.environment = environment;
         this.memory = memory;
@@ -99,6 +108,12 @@ public final class GroupRequestHandler {
                 answer);
     }
 
+    /** For a transaction that is open in a group which is served here. */
+    void endTransaction(Transacted.End end) {
+        GroupCoordinator coordinator = Objects.requireNonNull(runtime.machineOf(end.hash()));
+        run(coordinator, () -> coordinator.endTransaction(end.producer(), end.commits()), (bytes, changesGroup) -> {});
+    }
+
     /** Runs the groups' timers, a share at a time, and returns when to be called again. */
     public long step() {
         long now = environment.clock().nanos();
@@ -115,6 +130,57 @@ public final class GroupRequestHandler {
     }
 
     private <R> void decide(
+            long hash,
+            GroupRequest<R> request,
+            Written written,
+            Consumer<R> refusal,
+            Consumer<GroupCoordinator> decision) {
+        if (!(request instanceof GroupRequest.CommitInTransaction commit) || !needsGrant(hash, commit)) {
+            decideNow(hash, request, written, refusal, decision);
+            return;
+        }
+        grants.hold(
+                Participant.group(commit.groupId(), hash),
+                commit.transaction(),
+                commit.producer(),
+                commit.epoch(),
+                new Grants.Write() {
+                    @Override
+                    public void proceed(TransactionRef transaction) {
+                        decideNow(hash, request, written, refusal, coordinator -> {
+                            coordinator.grant(transaction);
+                            decision.accept(coordinator);
+                        });
+                        runtime.releaseAnswers();
+                    }
+
+                    @Override
+                    public void refuse(Transacted.Verdict verdict) {
+                        refusal.accept(request.failure(errorOf(verdict)));
+                        runtime.releaseAnswers();
+                    }
+                });
+    }
+
+    private boolean needsGrant(long hash, GroupRequest.CommitInTransaction commit) {
+        Group group = state.topics.group(hash);
+        TransactionRef open = group == null ? null : group.openTransactionOf(commit.producer());
+        return GroupIds.isLegal(commit.groupId())
+                && (open == null || !open.takes(commit.transaction(), commit.epoch()));
+    }
+
+    private static GroupError errorOf(Transacted.Verdict refusal) {
+        return switch (refusal) {
+            case OK, ASK_AGAIN -> GroupError.NOT_COORDINATOR;
+            case FENCED -> GroupError.INVALID_PRODUCER_EPOCH;
+            case UNKNOWN_PRODUCER -> GroupError.INVALID_PRODUCER_ID_MAPPING;
+            case UNLISTED -> GroupError.INVALID_TXN_STATE;
+            case TOO_MANY_PARTICIPANTS -> GroupError.POLICY_VIOLATION;
+            case DISK_FULL -> GroupError.COORDINATOR_NOT_AVAILABLE;
+        };
+    }
+
+    private <R> void decideNow(
             long hash,
             GroupRequest<R> request,
             Written written,
@@ -205,6 +271,7 @@ public final class GroupRequestHandler {
                 coordinator.restartTimers(environment.clock().nanos());
             }
             run(coordinator, coordinator::tick, (bytes, changesGroup) -> {});
+            onTick.accept(coordinator.group());
         }
 
         @Override

@@ -286,7 +286,8 @@ final class ItemRuntime<I extends RingItem, M> {
         return bytes;
     }
 
-    private void releaseAnswers() {
+    /** For answers that were decided outside {@link #serve}, and without a machine. */
+    void releaseAnswers() {
         while (!decided.isEmpty()) {
             decided.remove().run();
         }

@@ -5,12 +5,14 @@ import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.ring.TransactionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicMemory;
 import io.cleave.core.topic.TopicStateResult;
+import io.cleave.core.topic.TopicTransactions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -39,6 +41,7 @@ public final class RequestHandler {
     private final HeldRequests waiting;
     private final CrowdSearches crowdSearches = new CrowdSearches();
     private final Carrying carrying;
+    private final TransactionalAppends transactional;
     private long nowNanos;
     private long nowMillis;
 
@@ -49,7 +52,9 @@ public final class RequestHandler {
             HeldRequests waiting,
             TopicStore store,
             AppendLatencies latencies,
+            Grants grants,
             Carrying carrying) {
+        transactional = new TransactionalAppends(state, this, store, grants);
         this.carrying = carrying;
         this.latencies = latencies;
         this.state = state;
@@ -72,8 +77,11 @@ public final class RequestHandler {
             @Override
             Appended serve(Append append, LocalPartition local) {
                 Topic found = store.find(append.partition());
+                if (append.transaction() != null) {
+                    return transactional.serve(append, found, this);
+                }
                 if (found == null || !found.settings().isCarrier()) {
-                    return store(append, found, Outcome.OK, local);
+                    return store(append, found, Outcome.OK, null, local);
                 }
                 carrying.carry(found, append, answerLater());
                 return deposed();
@@ -166,7 +174,22 @@ public final class RequestHandler {
     /** For a carrier that is served here. The answer may be given only {@link #afterConfirmation}. */
     public Appended storeInCarrier(Append append, Topic carrier, Outcome obstacle) {
         readClocks();
-        return store(append, carrier, obstacle, Objects.requireNonNull(state.partitionOf(carrier.hash())));
+        return store(append, carrier, obstacle, null, Objects.requireNonNull(state.partitionOf(carrier.hash())));
+    }
+
+    /**
+     * The same for a transactional batch.
+     *
+     * @param transaction is opened if need be. Without one, a batch that would be stored is answered {@link Outcome#PENDING}.
+     */
+    Appended storeIn(@Nullable TransactionRef transaction, Append append, @Nullable Topic found) {
+        readClocks();
+        return store(
+                append,
+                found,
+                transaction == null ? Outcome.PENDING : Outcome.OK,
+                transaction,
+                Objects.requireNonNull(state.partitionOf(append.hash())));
     }
 
     /** Runs the first once all that was done so far is durable, and the log was unfenced after that moment. */
@@ -177,7 +200,12 @@ public final class RequestHandler {
     }
 
     /** @param obstacle unless it is OK, the answer to a batch that would otherwise be stored */
-    private Appended store(Append append, @Nullable Topic found, Outcome obstacle, LocalPartition local) {
+    private Appended store(
+            Append append,
+            @Nullable Topic found,
+            Outcome obstacle,
+            @Nullable TransactionRef transaction,
+            LocalPartition local) {
         if (found != null && (found.partitioning().deleting() || store.awaitsPartitionZero(found))) {
             return REFUSED_APPEND;
         }
@@ -218,6 +246,9 @@ public final class RequestHandler {
                 return Appended.without(admitted);
             }
             store.writeWhole(topic);
+        }
+        if (transaction != null && topic.openTransactionOf(transaction.producer()) == null) {
+            TopicTransactions.begin(topic, transaction, state.log);
         }
         return add(append, topic, local);
     }

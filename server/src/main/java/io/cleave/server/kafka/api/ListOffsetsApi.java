@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.api;
 
+import org.apache.kafka.common.IsolationLevel;
 import io.cleave.core.Clock;
 import io.cleave.core.access.Permission;
 import io.cleave.core.log.LogReader;
@@ -53,9 +54,8 @@ public final class ListOffsetsApi {
     }
 
     public void handle(KafkaRequest request, Executor thread) {
-        Listing listing = new Listing(request, task -> request.on(thread, task));
-        List<ListOffsetsTopic> topics =
-                request.parse(new ListOffsetsRequestData()).topics();
+        ListOffsetsRequestData asked = request.parse(new ListOffsetsRequestData());
+Listing listing = new Listing(request, asked.isolationLevel() == IsolationLevel.READ_COMMITTED.id(), task -> request.on(thread, task)); List<ListOffsetsTopic> topics = asked.topics();
         Entries.hold(request, topics, ListOffsetsTopic::partitions);
         topics.forEach(listing::add);
         if (listing.questions.stream().anyMatch(Question::isSearch)) {
@@ -66,7 +66,7 @@ public final class ListOffsetsApi {
     }
 
     private final class Listing {
-        private final KafkaRequest request;
+        private final KafkaRequest request; private final boolean readsCommitted;
         private final Executor thread;
         private final ListOffsetsResponseData response = new ListOffsetsResponseData();
         private final Queue<Question> questions = new ArrayDeque<>();
@@ -76,7 +76,7 @@ public final class ListOffsetsApi {
 
         private boolean refused;
 
-        Listing(KafkaRequest request, Executor thread) {
+        Listing(KafkaRequest request, boolean readsCommitted, Executor thread) { this.readsCommitted = readsCommitted;
             this.request = request;
             this.thread = thread;
         }
@@ -137,7 +137,7 @@ public final class ListOffsetsApi {
                 } else if (question.isSearch()) {
                     searches.add(search(question, view));
                 } else if (question.timestamp() == ListOffsetsRequest.LATEST_TIMESTAMP) {
-                    question.answer().setOffset(view.end());
+                    question.answer().setOffset(endOf(view));
                 } else if (question.timestamp() != ListOffsetsRequest.LATEST_TIERED_TIMESTAMP) {
                     // No record is in tiered storage, so the earliest local one is the earliest.
                     searches.add(findStart(question, view));
@@ -190,7 +190,7 @@ public final class ListOffsetsApi {
             long timestamp = question.timestamp() >= 0 ? question.timestamp() : Math.max(0, view.maxTimestamp());
             return new TimeSearch(view, logs, timestamp, thread, request::hasLostItsClient)
                     .firstOrHighest()
-                    .thenApply(found -> found.filter(stamp -> stamp.timestamp() >= Math.max(0, question.timestamp())))
+                    .thenApply(found -> found.filter(stamp -> stamp.timestamp() >= Math.max(0, question.timestamp()) && stamp.offset() < endOf(view)))
                     .whenCompleteAsync(
                             (stamp, failure) -> {
                                 if (failure != null) {
@@ -204,7 +204,9 @@ public final class ListOffsetsApi {
                             thread);
         }
 
-        private void refuse(ListOffsetsPartitionResponse answer, Errors error) {
+        private long endOf(TopicView view) { return readsCommitted ? view.stable() : view.end(); }
+
+private void refuse(ListOffsetsPartitionResponse answer, Errors error) {
             refused = true;
             answer.setErrorCode(error.code());
         }

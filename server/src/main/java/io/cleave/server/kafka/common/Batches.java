@@ -42,6 +42,8 @@ public final class Batches {
 
     public static final int CODEC_BITS = 0x07;
     static final int APPEND_TIME_BIT = 0x08;
+    public static final int TRANSACTIONAL_BIT = 0x10;
+    private static final int CONTROL_BIT = 0x20;
     public static final int MAX_INFLATED_BYTES = 16 << 20;
 
     private static final long SNAPPY_STREAM_MAGIC = 0x82534e4150505900L;
@@ -113,6 +115,14 @@ public final class Batches {
         CRC32C checksum = new CRC32C();
         checksum.update(batch.duplicate().position(ATTRIBUTES));
         return batch.putInt(LENGTH, batch.limit() - LEADER_EPOCH).putInt(CHECKSUM, (int) checksum.getValue());
+    }
+
+    public static boolean isTransactional(ByteBuffer batch) {
+        return batch.limit() >= RECORDS && (batch.getShort(ATTRIBUTES) & TRANSACTIONAL_BIT) != 0;
+    }
+
+    public static boolean isMarker(ByteBuffer batch) {
+        return (batch.getShort(ATTRIBUTES) & CONTROL_BIT) != 0;
     }
 
     public static boolean isCompressed(ByteBuffer batch) {

@@ -1,6 +1,7 @@
 package io.cleave.server.kafka.common;
 
 import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.topic.Append;
 import io.cleave.core.topic.BatchFormat;
 import io.cleave.core.topic.KeyedParts;
 import io.cleave.core.topic.StoredBatch;
@@ -8,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
 
@@ -69,5 +71,23 @@ public final class KafkaBatchFormat implements BatchFormat {
         ByteBuffer copy = ByteBuffer.wrap(Utils.toArray(batch));
         copy.putShort(Batches.ATTRIBUTES, (short) (copy.getShort(Batches.ATTRIBUTES) | Batches.APPEND_TIME_BIT));
         return Batches.sealed(copy.putLong(Batches.MAX_TIMESTAMP, appendTime));
+    }
+
+    @Override
+    public ByteBuffer marker(long producer, int epoch, boolean commits, long wallMillis) {
+        var marker = new EndTransactionMarker(commits ? ControlRecordType.COMMIT : ControlRecordType.ABORT, 0);
+        return MemoryRecords.withEndTransactionMarker(wallMillis, producer, (short) epoch, marker)
+                .buffer();
+    }
+
+    @Override
+    public boolean isMarker(StoredBatch batch) {
+        return Batches.isMarker(ByteBuffer.wrap(batch.batch()));
+    }
+
+    @Override
+    public long transactionalProducerOf(StoredBatch batch) {
+        ByteBuffer bytes = ByteBuffer.wrap(batch.batch());
+        return Batches.isTransactional(bytes) ? bytes.getLong(Batches.PRODUCER) : Append.NO_PRODUCER;
     }
 }

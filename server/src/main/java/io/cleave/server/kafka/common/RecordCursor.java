@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.apache.kafka.common.utils.internals.ByteUtils;
 
-/** Steps through the records of a stored batch, whose offsets may have gaps. */
+/** Steps through the records of a stored batch, whose offsets may have gaps. A marker has none. */
 final class RecordCursor {
     private final long baseOffset;
     private final ByteBuffer batch;
@@ -28,7 +28,7 @@ final class RecordCursor {
     }
 
     boolean next() {
-        if (end == records.limit()) {
+        if (end == records.limit() || Batches.isMarker(batch)) {
             return false;
         }
         start = end;

@@ -62,6 +62,16 @@ public record Refusal(Errors error, String message) {
             "the topic is a carrier, so each key must be a topic's name that starts with the carrier's and isn't a carrier's");
     private static final Refusal KEY_MISSING =
             new Refusal(Errors.INVALID_RECORD, "the topic is compacted, so every record needs a key");
+    private static final Refusal NOT_IN_TRANSACTION = new Refusal(
+            Errors.INVALID_TXN_STATE,
+            "the partition isn't in the producer's open transaction, or the batch isn't marked as a part of it");
+    private static final Refusal WRONG_TRANSACTIONAL_ID = new Refusal(
+            Errors.INVALID_PRODUCER_ID_MAPPING, "the transactional id has expired, or has another producer");
+    private static final Refusal TOO_MANY_PARTICIPANTS =
+            new Refusal(Errors.POLICY_VIOLATION, "the transaction has as many partitions and groups as it may");
+    private static final Refusal TAKES_NO_TRANSACTIONS =
+            new Refusal(Errors.INVALID_RECORD, "a carrier takes no transactional batches; write to its members");
+
     private static final Refusal ILLEGAL_NAME = new Refusal(Errors.INVALID_TOPIC_EXCEPTION, TopicNames.RULE);
     private static final Refusal NO_SUCH_PARTITION = new Refusal(
             Errors.UNKNOWN_TOPIC_OR_PARTITION,
@@ -95,6 +105,10 @@ public record Refusal(Errors error, String message) {
             case STALE_PRODUCER -> STALE_PRODUCER;
             case UNKNOWN_PRODUCER -> UNKNOWN_PRODUCER;
             case TOO_MANY_PRODUCERS -> TOO_MANY_PRODUCERS;
+            case NOT_IN_TRANSACTION -> NOT_IN_TRANSACTION;
+            case WRONG_TRANSACTIONAL_ID -> WRONG_TRANSACTIONAL_ID;
+            case TOO_MANY_PARTICIPANTS -> TOO_MANY_PARTICIPANTS;
+            case TAKES_NO_TRANSACTIONS -> TAKES_NO_TRANSACTIONS;
         };
     }
 

@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.fetch;
 
+import org.apache.kafka.common.IsolationLevel;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.server.kafka.common.TopicIds;
@@ -31,7 +32,7 @@ public final class FetchMessages {
         return data.setDivergingEpoch(DEFAULTS.divergingEpoch())
                 .setCurrentLeader(DEFAULTS.currentLeader())
                 .setSnapshotId(DEFAULTS.snapshotId())
-                .setAbortedTransactions(List.of());
+                .setAbortedTransactions(data.abortedTransactions() == null ? null : List.copyOf(data.abortedTransactions()));
     }
 
     /** Java's consumer ends its session with a fetch for nothing, and its {@code close} waits for the answer. */
@@ -42,7 +43,9 @@ public final class FetchMessages {
                 : Math.max(0, Math.min(request.maxWaitMs(), MAX_WAIT_MILLIS));
     }
 
-    public static boolean usesIds(KafkaRequest request) {
+    public static boolean readsCommitted(FetchRequestData request) { return request.isolationLevel() == IsolationLevel.READ_COMMITTED.id(); }
+
+public static boolean usesIds(KafkaRequest request) {
         return request.version() >= TopicIds.FIRST_FETCH_BY_ID;
     }
 

@@ -70,6 +70,12 @@ public final class GroupApis {
         inTurn(request, offsets.prepareCommit(request).thenCompose(step -> afterCatchingUp(request, step)));
     }
 
+    public void commitInTransaction(KafkaRequest request) {
+        inTurn(
+                request,
+                offsets.prepareCommitInTransaction(request).thenCompose(step -> afterCatchingUp(request, step)));
+    }
+
     /** A consumer names the offsets that it fetches, so none of its requests is costly. */
     public void fetchOffsets(KafkaRequest request) {
         if (request.parse(new OffsetFetchRequestData()).topics() == null) {

@@ -5,30 +5,28 @@ import static io.cleave.server.kafka.group.GroupCalls.orEmpty;
 import static io.cleave.server.kafka.group.GroupCalls.sender;
 
 import io.cleave.core.access.Permission;
-import io.cleave.core.group.ClientsChange;
 import io.cleave.core.group.CommittedOffset;
 import io.cleave.core.group.GroupError;
 import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse;
 import io.cleave.core.group.OffsetKey;
 import io.cleave.core.ring.PartitionRef;
-import io.cleave.core.ring.TopicId;
+import io.cleave.core.ring.ProducerTransaction;
+import io.cleave.core.ring.TransactionalIds;
 import io.cleave.server.kafka.common.Entries;
-import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.common.TopicDirectory;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RepeatedCommits;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
-import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponsePartition;
 import org.apache.kafka.common.message.OffsetCommitResponseData.OffsetCommitResponseTopic;
@@ -37,18 +35,22 @@ import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartition;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopic;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData.TxnOffsetCommitResponsePartition;
+import org.apache.kafka.common.message.TxnOffsetCommitResponseData.TxnOffsetCommitResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** OffsetCommit, OffsetFetch and OffsetDelete. */
+/** OffsetCommit, TxnOffsetCommit, OffsetFetch and OffsetDelete. */
 record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits repeats, HeartbeatRelay relay) {
-    /** Kafka's default. */
-    private static final int MAX_METADATA_LENGTH = 4096;
+    /** KIP-890. */
+    private static final short FIRST_COMMIT_THAT_ADDS_ITS_GROUP = 5;
 
     private static final int MAX_AUDITED_OFFSETS = 10;
     private static final short FIRST_FETCH_WITH_A_GROUP_ERROR = 2;
     /** Clients repeat the request at the same coordinator. */
-    private static final Errors TRY_AGAIN = Errors.COORDINATOR_LOAD_IN_PROGRESS;
+    static final Errors TRY_AGAIN = Errors.COORDINATOR_LOAD_IN_PROGRESS;
 
     private static final CommittedOffset NONE = new CommittedOffset(-1, -1, "");
 
@@ -61,68 +63,69 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
             return CompletableFuture.completedFuture(() -> {});
         }
         OffsetCommitResponseData response = new OffsetCommitResponseData();
-        Map<OffsetKey, CommittedOffset> offsets = new LinkedHashMap<>();
-        List<Map.Entry<OffsetKey, OffsetCommitResponsePartition>> undecided = new ArrayList<>();
+        OffsetsToCommit offsets = new OffsetsToCommit(request, response);
         for (var topic : asked.topics()) {
             var answers = new OffsetCommitResponseTopic().setName(topic.name());
             response.topics().add(answers);
             for (var partition : topic.partitions()) {
-                Errors error = request.access().may(Permission.READ, topic.name())
-                        ? check(topic.name(), partition)
-                        : Errors.TOPIC_AUTHORIZATION_FAILED;
-                var answer = new OffsetCommitResponsePartition()
-                        .setPartitionIndex(partition.partitionIndex())
-                        .setErrorCode(error.code());
+                var answer = new OffsetCommitResponsePartition().setPartitionIndex(partition.partitionIndex());
                 answers.partitions().add(answer);
-                if (error == Errors.NONE) {
-                    OffsetKey key = new OffsetKey(topic.name(), partition.partitionIndex());
-                    undecided.add(Map.entry(key, answer));
-                    offsets.put(
-                            key,
-                            new CommittedOffset(
-                                    partition.committedOffset(),
-                                    partition.committedLeaderEpoch(),
-                                    orEmpty(partition.committedMetadata())));
-                }
+                offsets.add(
+                        topic.name(),
+                        partition.partitionIndex(),
+                        new CommittedOffset(
+                                partition.committedOffset(),
+                                partition.committedLeaderEpoch(),
+                                orEmpty(partition.committedMetadata())),
+                        answer::setErrorCode);
             }
         }
         var sender = sender(asked.memberId(), asked.groupInstanceId(), asked.generationIdOrMemberEpoch());
-        return CurrentTopics.lookUp(directory, offsets.keySet(), request).thenApply(topics -> () -> {
-            if (!topics.isComplete()) {
-                expectRepeat.get().run();
-                undecided.forEach(each -> each.getValue().setErrorCode(TRY_AGAIN.code()));
-                request.answer(response);
-                return;
-            }
-            offsets.replaceAll((key, offset) -> offset.inLife(topics.lifeOf(key)));
-            List<OffsetKey> leftOut = offsets.keySet().stream()
-                    .filter(key -> topics.lifeOf(key) == TopicId.NO_LIFE)
-                    .toList();
-            leftOut.forEach(offsets::remove);
-            calls.commit(
-                    request,
-                    new ClientsChange<>(
-                            new GroupRequest.CommitOffsets(asked.groupId(), sender, offsets),
-                            request.lateness().attempt(),
-                            topics.endedBy(),
-                            leftOut),
-                    error -> {
-                        short missing =
-                                error == GroupError.NONE ? Errors.UNKNOWN_TOPIC_OR_PARTITION.code() : codeOf(error);
-                        undecided.forEach(each -> each.getValue()
-                                .setErrorCode(offsets.containsKey(each.getKey()) ? codeOf(error) : missing));
-                        return response;
-                    });
-        });
+        return offsets.prepare(
+                calls,
+                directory,
+                expectRepeat.get(),
+                found -> new GroupRequest.CommitOffsets(asked.groupId(), sender, found));
     }
 
-    private static Errors check(String topic, OffsetCommitRequestPartition partition) {
-        if (Refusal.ofName(topic, partition.partitionIndex()) != null) {
-            return Errors.UNKNOWN_TOPIC_OR_PARTITION;
+    /** The same for TxnOffsetCommit. */
+    CompletableFuture<Runnable> prepareCommitInTransaction(KafkaRequest request) {
+        TxnOffsetCommitRequestData asked = request.parse(new TxnOffsetCommitRequestData());
+        Entries.hold(request, asked.topics(), topic -> topic.partitions());
+        TxnOffsetCommitResponseData response = new TxnOffsetCommitResponseData();
+        OffsetsToCommit offsets = new OffsetsToCommit(request, response);
+        for (var topic : asked.topics()) {
+            var answers = new TxnOffsetCommitResponseTopic().setName(topic.name());
+            response.topics().add(answers);
+            for (var partition : topic.partitions()) {
+                var answer = new TxnOffsetCommitResponsePartition().setPartitionIndex(partition.partitionIndex());
+                answers.partitions().add(answer);
+                offsets.add(
+                        topic.name(),
+                        partition.partitionIndex(),
+                        new CommittedOffset(
+                                partition.committedOffset(),
+                                partition.committedLeaderEpoch(),
+                                orEmpty(partition.committedMetadata())),
+                        answer::setErrorCode);
+            }
         }
-        return orEmpty(partition.committedMetadata()).length() > MAX_METADATA_LENGTH
-                ? Errors.OFFSET_METADATA_TOO_LARGE
-                : Errors.NONE;
+        if (!request.access().may(Permission.USE_TRANSACTIONAL_ID, asked.transactionalId())) {
+            return CompletableFuture.completedFuture(
+                    () -> offsets.refuse(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED));
+        }
+        if (!TransactionalIds.isLegal(asked.transactionalId())) {
+            return CompletableFuture.completedFuture(() -> offsets.refuse(Errors.INVALID_REQUEST));
+        }
+        var sender = sender(asked.memberId(), asked.groupInstanceId(), asked.generationIdOrMemberEpoch());
+        var transaction =
+                new ProducerTransaction(asked.transactionalId(), request.version() >= FIRST_COMMIT_THAT_ADDS_ITS_GROUP);
+        return offsets.prepare(
+                calls,
+                directory,
+                () -> {},
+                found -> new GroupRequest.CommitInTransaction(
+                        asked.groupId(), sender, found, transaction, asked.producerId(), asked.producerEpoch()));
     }
 
     void fetch(KafkaRequest request) {
@@ -139,12 +142,13 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
                                 .map(partition -> new OffsetKey(topic.name(), partition)))
                         .distinct()
                         .toList();
+        var question = new GroupRequest.FetchOffsets(asked.groupId(), keys, asked.requireStable());
         calls.coordinate(
                 request,
-                new GroupRequest.FetchOffsets(asked.groupId(), keys),
+                question,
                 fetched -> request.on(calls.thread(), () -> {
                     if (needsRelay(request, fetched)) {
-                        fetchFromOwner(request, asked.groupId(), keys);
+                        fetchFromOwner(request, question);
                     } else {
                         answerFetch(request, keys, fetched);
                     }
@@ -159,12 +163,12 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
     }
 
     /** After a lost connection librdkafka's consumer looks for its coordinator and asks again, and its admin client reports an error. */
-    private void fetchFromOwner(KafkaRequest request, String group, @Nullable List<OffsetKey> keys) {
+    private void fetchFromOwner(KafkaRequest request, GroupRequest.FetchOffsets question) {
         var unused = relay.offsets
-                .pass(group, keys)
+                .pass(question)
                 .thenAccept(fetched -> request.on(calls.thread(), () -> {
                     if (fetched.error() == GroupError.NONE || !request.client().refetchesOffsetsOnlyAfterHangUp()) {
-                        answerFetch(request, keys, fetched);
+                        answerFetch(request, question.keys(), fetched);
                     } else {
                         request.hangUp("it asked for the offsets of a group that this node doesn't serve");
                     }
@@ -185,13 +189,21 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
                                                     each.getKey().topic())
                                     || each.getValue().topicLife() != topics.lifeOf(each.getKey()));
                     short error = topics.isComplete() ? codeOf(fetched.error()) : TRY_AGAIN.code();
-                    request.answer(fetchResponse(keys == null ? valid.keySet() : keys, valid, error, request));
+                    fetched.unstable().stream()
+                            .filter(key -> request.access().scope().permits(Permission.DESCRIBE, key.topic()))
+                            .forEach(key -> valid.put(key, NONE));
+                    request.answer(fetchResponse(
+                            keys == null ? valid.keySet() : keys, valid, fetched.unstable(), error, request));
                 }))
                 .exceptionally(request::fail);
     }
 
     private static OffsetFetchResponseData fetchResponse(
-            Collection<OffsetKey> keys, Map<OffsetKey, CommittedOffset> offsets, short error, KafkaRequest request) {
+            Collection<OffsetKey> keys,
+            Map<OffsetKey, CommittedOffset> offsets,
+            Set<OffsetKey> unstable,
+            short error,
+            KafkaRequest request) {
         OffsetFetchResponseData response = new OffsetFetchResponseData().setErrorCode(error);
         if (error != Errors.NONE.code() && request.version() >= FIRST_FETCH_WITH_A_GROUP_ERROR) {
             return response;
@@ -199,6 +211,7 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
         Map<String, OffsetFetchResponseTopic> topics = new LinkedHashMap<>();
         for (OffsetKey key : keys) {
             CommittedOffset found = offsets.getOrDefault(key, NONE);
+            short ownError = unstable.contains(key) ? Errors.UNSTABLE_OFFSET_COMMIT.code() : error;
             topics.computeIfAbsent(key.topic(), name -> new OffsetFetchResponseTopic().setName(name))
                     .partitions()
                     .add(new OffsetFetchResponsePartition()
@@ -208,7 +221,7 @@ record OffsetsApi(GroupCalls calls, TopicDirectory directory, RepeatedCommits re
                             .setMetadata(found.metadata())
                             .setErrorCode(
                                     request.access().may(Permission.DESCRIBE, key.topic())
-                                            ? error
+                                            ? ownError
                                             : Errors.TOPIC_AUTHORIZATION_FAILED.code()));
         }
         return response.setTopics(List.copyOf(topics.values()));

@@ -20,9 +20,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches a group's offsets from the node that it has moved to, for librdkafka. When it is refused, its consumer never asks
@@ -53,7 +53,8 @@ final class OffsetsRelay {
     void receive(Address from, Directory message) {
         if (message instanceof Directory.PassedFetch passed && GroupIds.isLegal(passed.group())) {
             broker.coordinate(
-                    new GroupRequest.FetchOffsets(passed.group(), passed.all() ? null : passed.keys()),
+                    new GroupRequest.FetchOffsets(
+                            passed.group(), passed.all() ? null : passed.keys(), passed.requiresStable()),
                     fetched -> network.send(from, answerOf(passed.id(), fetched)));
         } else if (message instanceof FetchAnswer answer) {
             calls.answered(answer.id(), answer);
@@ -61,13 +62,18 @@ final class OffsetsRelay {
     }
 
     /** The owner's answer, or else a refusal. The future always succeeds, in time. */
-    CompletableFuture<Fetched> pass(String group, @Nullable List<OffsetKey> keys) {
+    CompletableFuture<Fetched> pass(GroupRequest.FetchOffsets question) {
+        String group = question.groupId();
+        List<OffsetKey> keys = question.keys();
         List<OffsetKey> named = Objects.requireNonNullElse(keys, List.of());
         if (named.stream().mapToLong(OffsetsRelay::bytesOf).sum() > MAX_BYTES) {
             return CompletableFuture.completedFuture(REFUSED);
         }
         Member owner = OwnerCalls.liveOwner(tables.get(), GroupIds.hash(group));
-        return calls.ask(owner, id -> new Directory.PassedFetch(id, group, keys == null, named), TIMEOUT)
+        return calls.ask(
+                        owner,
+                        id -> new Directory.PassedFetch(id, group, keys == null, named, question.requiresStable()),
+                        TIMEOUT)
                 .thenApply(answer -> answer.filter(FetchAnswer::served)
                         .map(OffsetsRelay::fetched)
                         .orElse(REFUSED));
@@ -76,20 +82,21 @@ final class OffsetsRelay {
     private static Fetched fetched(FetchAnswer answer) {
         Map<OffsetKey, CommittedOffset> offsets = new HashMap<>();
         answer.offsets().forEach(each -> offsets.put(each.key(), each.committed()));
-        return new Fetched(GroupError.NONE, offsets);
+        return new Fetched(GroupError.NONE, offsets, Set.copyOf(answer.unstable()));
     }
 
     private static FetchAnswer answerOf(long id, Fetched fetched) {
         List<FetchAnswer.Offset> offsets = new ArrayList<>();
-        long bytes = 0;
+        long bytes =
+                fetched.unstable().stream().mapToLong(OffsetsRelay::bytesOf).sum();
         for (var each : fetched.offsets().entrySet()) {
             bytes += bytesOf(each.getKey()) + each.getValue().metadata().length();
-            if (bytes > MAX_BYTES) {
-                return new FetchAnswer(id, false, List.of());
-            }
+
             offsets.add(new FetchAnswer.Offset(each.getKey(), each.getValue()));
         }
-        return new FetchAnswer(id, fetched.error() == GroupError.NONE, offsets);
+        return bytes > MAX_BYTES
+                ? new FetchAnswer(id, false, List.of(), List.of())
+                : new FetchAnswer(id, fetched.error() == GroupError.NONE, offsets, List.copyOf(fetched.unstable()));
     }
 
     static int bytesOf(OffsetKey key) {

@@ -2,6 +2,7 @@ package io.cleave.server.kafka.produce;
 
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.ring.ProducerTransaction;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.ConditionalFirst;
 import io.cleave.server.kafka.common.Batches;
@@ -34,8 +35,11 @@ public final class BatchChecker {
             new Refusal(Errors.INVALID_RECORD, "a topic's records must be exactly one batch");
     private static final Refusal BAD_CHECKSUM =
             new Refusal(Errors.CORRUPT_MESSAGE, "the batch's checksum doesn't match its contents");
-    private static final Refusal NOT_PLAIN = new Refusal(
-            Errors.INVALID_RECORD, "transactional batches, control batches and log append times aren't supported");
+    private static final Refusal NOT_PLAIN =
+            new Refusal(Errors.INVALID_RECORD, "a producer can't send control batches or log append times");
+    private static final Refusal NO_TRANSACTION = new Refusal(
+            Errors.INVALID_RECORD,
+            "a transactional batch needs a producer and a transactional id, and can't be relayed");
 
     private final CRC32C checksum = new CRC32C();
     private final BufferSupplier buffers = BufferSupplier.create();
@@ -67,9 +71,19 @@ public final class BatchChecker {
 
     /** Adds a sound batch to the accepted ones, or says what is wrong with it. */
     public @Nullable Refusal check(PartitionRef partition, boolean createsTopic, ByteBuffer batch) {
+        return check(partition, createsTopic, null, batch);
+    }
+
+    /** @param transaction null unless the batch is transactional */
+    @Nullable
+    Refusal check(
+            PartitionRef partition, boolean createsTopic, @Nullable ProducerTransaction transaction, ByteBuffer batch) {
         Refusal refusal = checkHeader(batch);
         if (refusal != null) {
             return refusal;
+        }
+        if (Batches.isTransactional(batch) && (transaction == null || !Batches.isIdempotent(batch))) {
+            return NO_TRANSACTION;
         }
         try {
             ByteBuffer records = inflate(batch);
@@ -77,7 +91,7 @@ public final class BatchChecker {
                 return INFLATES_TOO_FAR;
             }
             CompressedFrames.requireOne(batch, records);
-            accepted.add(describe(partition, createsTopic, batch, records));
+            accepted.add(describe(partition, createsTopic, transaction, batch, records));
             return null;
         } catch (MalformedException e) {
             return new Refusal(Errors.INVALID_RECORD, String.valueOf(e.getMessage()));
@@ -100,7 +114,9 @@ public final class BatchChecker {
         if (checksumOf(batch) != batch.getInt(Batches.CHECKSUM)) {
             return BAD_CHECKSUM;
         }
-        return (batch.getShort(Batches.ATTRIBUTES) & ~Batches.CODEC_BITS) == 0 ? null : NOT_PLAIN;
+        return (batch.getShort(Batches.ATTRIBUTES) & ~(Batches.CODEC_BITS | Batches.TRANSACTIONAL_BIT)) == 0
+                ? null
+                : NOT_PLAIN;
     }
 
     private int checksumOf(ByteBuffer batch) {
@@ -120,7 +136,12 @@ public final class BatchChecker {
         return records;
     }
 
-    private Append describe(PartitionRef partition, boolean createsTopic, ByteBuffer batch, ByteBuffer records) {
+    private Append describe(
+            PartitionRef partition,
+            boolean createsTopic,
+            @Nullable ProducerTransaction transaction,
+            ByteBuffer batch,
+            ByteBuffer records) {
         int count = batch.getInt(Batches.RECORD_COUNT);
         Batches.require(
                 count > 0 && batch.getInt(Batches.LAST_OFFSET_DELTA) == count - 1,
@@ -152,7 +173,18 @@ public final class BatchChecker {
         }
         int digest = contents == null ? Append.NO_DIGEST : digestOf(contents);
         return new Append(
-                partition, createsTopic, producer, epoch, sequence, count, maxTimestamp, digest, false, hasKeys, batch);
+                partition,
+                createsTopic,
+                producer,
+                epoch,
+                sequence,
+                count,
+                maxTimestamp,
+                digest,
+                false,
+                hasKeys,
+                transaction,
+                batch);
     }
 
     private static int digestOf(CRC32C contents) {

@@ -8,6 +8,7 @@ import io.cleave.core.protocol.Relayed;
 import io.cleave.core.relay.Relaying;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.ring.ProducerTransaction;
 import io.cleave.core.ring.Route;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
@@ -47,6 +48,9 @@ public final class ProduceApi {
     /** A gateway passes this on as NOT_LEADER_OR_FOLLOWER. If it were told that, it would send the batch again by itself. */
     public static final Refusal BACK_THROUGH_GATEWAY =
             new Refusal(Errors.FENCED_LEADER_EPOCH, "the producer itself must send this again; nothing was stored");
+
+    private static final Refusal NOT_ITS_ID =
+            new Refusal(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED, "the token doesn't permit this transactional id");
 
     private static final ByteBuffer NO_RECORDS = ByteBuffer.allocate(0);
 
@@ -141,6 +145,8 @@ public final class ProduceApi {
     private final class Production {
         private final KafkaRequest request;
         private final short acks;
+        private final boolean isRelayed;
+        private final @Nullable ProducerTransaction transaction;
         private final BatchChecker checker;
         private final ProduceAnswer response;
 
@@ -165,6 +171,8 @@ public final class ProduceApi {
             this.decisions = decisions;
             this.request = request;
             acks = asked.acks();
+            isRelayed = asked.relayTicket() != null;
+            transaction = asked.transaction();
             response = new ProduceAnswer(asked.topics());
             checker = new BatchChecker(response.batches(), request.tags().isForStockClient(), request.size());
             awaited = new IntArrayList(response.batches());
@@ -289,7 +297,11 @@ public final class ProduceApi {
                         && partition.hasName()
                         && !request.tags().isFromGateway()
                         && !InternalTopics.include(partition.topic());
-                refusal = checker.check(partition, createsTopic, batchOf(data));
+                ByteBuffer batch = batchOf(data);
+                ProducerTransaction named = Batches.isTransactional(batch) && !isRelayed ? transactionOf(data) : null;
+                refusal = named == null || request.access().may(Permission.USE_TRANSACTIONAL_ID, named.id())
+                        ? checker.check(partition, createsTopic, named, batch)
+                        : NOT_ITS_ID;
             }
             if (refusal == null) {
                 awaited.add(place);
@@ -297,6 +309,10 @@ public final class ProduceApi {
             } else {
                 refuse(place, refusal);
             }
+        }
+
+        private @Nullable ProducerTransaction transactionOf(PartitionProduceData data) {
+            return request.tags().isFromGateway() ? TransactionTags.on(data) : transaction;
         }
 
         private void fillIn(List<Appended> results) {

@@ -3,20 +3,31 @@ package io.cleave.server.kafka.produce;
 import io.cleave.common.RelayTags;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.protocol.Relayed;
+import io.cleave.core.ring.ProducerTransaction;
+import io.cleave.core.ring.TransactionalIds;
 import io.cleave.server.kafka.common.Unkeyed;
 import io.cleave.server.kafka.memory.Limits;
+import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.message.ProduceRequestData.TopicProduceData;
 import org.apache.kafka.common.protocol.Readable;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
+import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
 /** Kafka's own class for this keeps the topics in a hash table, which has the fault that {@link Unkeyed} describes. */
 public record ProduceRequest(
-        short acks, int timeoutMs, List<TopicProduceData> topics, Relayed.@Nullable Ticket relayTicket) {
+        short acks,
+        int timeoutMs,
+        List<TopicProduceData> topics,
+        Relayed.@Nullable Ticket relayTicket,
+        @Nullable ProducerTransaction transaction) {
     static final short FIRST_FLEXIBLE_VERSION = 9;
+
+    /** KIP-890. */
+    private static final short FIRST_VERSION_THAT_ADDS_PARTITIONS = 12;
 
     /** No sound batch is smaller, so the memory for requests bounds the entries of an honest producer, and none is refused. */
     private static final int SMALLEST_ENTRY_BYTES = 64;
@@ -25,7 +36,11 @@ public record ProduceRequest(
         Readable in = request.body();
         boolean flexible = request.version() >= FIRST_FLEXIBLE_VERSION;
         int transactionalIdBytes = flexible ? in.readUnsignedVarint() - 1 : in.readShort();
-        in.readByteBuffer(Math.max(0, transactionalIdBytes));
+        ProducerTransaction transaction = transactionalIdBytes <= 0
+                ? null
+                : transactionOf(
+                        Utils.utf8(in.readByteBuffer(transactionalIdBytes)),
+                        request.version() >= FIRST_VERSION_THAT_ADDS_PARTITIONS);
         short acks = in.readShort();
         int timeoutMs = in.readInt();
         int count = flexible ? in.readUnsignedVarint() - 1 : in.readInt();
@@ -47,6 +62,10 @@ public record ProduceRequest(
             in.readUnknownTaggedField(fields, in.readUnsignedVarint(), in.readUnsignedVarint());
         }
         request.tags().note(fields);
-        return new ProduceRequest(acks, timeoutMs, topics, RelayTags.ticketIn(fields));
+        return new ProduceRequest(acks, timeoutMs, topics, RelayTags.ticketIn(fields), transaction);
+    }
+
+    static @Nullable ProducerTransaction transactionOf(String id, boolean adds) {
+        return Api.HAS_TRANSACTIONS && TransactionalIds.isLegal(id) ? new ProducerTransaction(id, adds) : null;
     }
 }

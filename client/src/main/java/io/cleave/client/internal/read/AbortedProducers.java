@@ -1,0 +1,18 @@
+package io.cleave.client.internal.read;
+
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
+
+/** Follows one answer's batches in order, and tells which of them a reader of committed records skips. */
+final class AbortedProducers {
+private final Queue<AbortedTransaction> ahead = new PriorityQueue<>(1, Comparator.comparingLong(AbortedTransaction::firstOffset));
+private final Set<Long> inAbortedTransaction = new HashSet<>();
+
+AbortedProducers(@Nullable List<AbortedTransaction> aborted) { if (aborted != null) { ahead.addAll(aborted); } }
+
+boolean skips(RecordBatch batch) {
+if (!batch.isTransactional()) { return false; }
+while (!ahead.isEmpty() && ahead.element().firstOffset() <= batch.lastOffset()) { inAbortedTransaction.add(ahead.remove().producerId()); }
+if (batch.isControlBatch()) { inAbortedTransaction.remove(batch.producerId()); return true; }
+return inAbortedTransaction.contains(batch.producerId());
+}
+}
