@@ -88,7 +88,8 @@ public final class KafkaAccess {
         if (group != null) {
             settings.put("group.id", group);
         }
-        settings.put("isolation.level", "read_committed"); return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+        settings.put("isolation.level", "read_committed");
+        return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 
     /** Cleave's own client, for what Kafka's can't do with millions of topics. */

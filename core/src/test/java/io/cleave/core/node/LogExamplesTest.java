@@ -113,7 +113,13 @@ class LogExamplesTest {
     void everyKindOfRecordHasAnExample() throws IOException {
         Map<String, byte[]> examples = Examples.readBytes(Examples.current(FILE));
         // ArchiveExamplesTest, CarrierExamplesTest and ParticipantExamplesTest have these.
-        Set<RecordKind> found = EnumSet.of(RecordKind.BEGIN, RecordKind.COMMIT, RecordKind.ABORT, RecordKind.BLOCK, RecordKind.EXTENTS, RecordKind.MARK);
+        Set<RecordKind> found = EnumSet.of(
+                RecordKind.BEGIN,
+                RecordKind.COMMIT,
+                RecordKind.ABORT,
+                RecordKind.BLOCK,
+                RecordKind.EXTENTS,
+                RecordKind.MARK);
         for (byte[] entry : destinationsEntries(examples)) {
             ByteReader in = new ByteReader(entry);
             EntryHeader.read(in);

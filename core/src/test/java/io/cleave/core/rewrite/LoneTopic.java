@@ -43,10 +43,16 @@ final class LoneTopic implements RewriteSite, WholeEntries {
 
     final Set<Long> writtenOff = new TreeSet<>();
 
-    private final OwnLog log = ListWriter.log(LOG, entries);
+    private final BatchFormat format;
+    final OwnLog log = ListWriter.log(LOG, entries);
     private final Queue<Runnable> tasks = new ArrayDeque<>();
 
     LoneTopic() {
+        this(BatchFormat.OPAQUE);
+    }
+
+    LoneTopic(BatchFormat format) {
+        this.format = format;
         log.raiseFormatLevel(FormatLevel.THIRD);
         topic.keepWith(Archive.empty(0));
     }
@@ -61,7 +67,10 @@ final class LoneTopic implements RewriteSite, WholeEntries {
 
     /** Moves all that has been written so far. */
     void rewrite(long tableEpoch, RewritePlan.@Nullable Pass pass) {
-        long cut = entries.size();
+        rewrite(tableEpoch, pass, entries.size());
+    }
+
+    void rewrite(long tableEpoch, RewritePlan.@Nullable Pass pass, long cut) {
         RewritePlan plan = new RewritePlan(
                 topic.keptView(),
                 RewritePlan.Standing.of(topic, tableEpoch, true),
@@ -110,7 +119,7 @@ final class LoneTopic implements RewriteSite, WholeEntries {
 
     @Override
     public BatchFormat format() {
-        return BatchFormat.OPAQUE;
+        return format;
     }
 
     @Override

@@ -22,13 +22,16 @@ import org.apache.kafka.common.protocol.Errors;
 public final class ListOffsetsCall implements Call<ListOffsetsCall.Question> {
     public record Question(String topic, long hash, ListOffsetsPartition asked, ListOffsetsPartitionResponse answer) {}
 
-    private final KafkaRequest request; private final byte isolationLevel;
+    private final KafkaRequest request;
+    private final byte isolationLevel;
     private final ListOffsetsResponseData response = new ListOffsetsResponseData();
     private final List<Question> questions = new ArrayList<>();
 
     public ListOffsetsCall(KafkaRequest request) {
         this.request = request;
-        ListOffsetsRequestData asked = request.parse(new ListOffsetsRequestData()); isolationLevel = asked.isolationLevel(); List<ListOffsetsTopic> topics = asked.topics();
+        ListOffsetsRequestData asked = request.parse(new ListOffsetsRequestData());
+        isolationLevel = asked.isolationLevel();
+        List<ListOffsetsTopic> topics = asked.topics();
         Entries.hold(request, topics, ListOffsetsTopic::partitions);
         for (ListOffsetsTopic topic : topics) {
             ListOffsetsTopicResponse answers = new ListOffsetsTopicResponse().setName(topic.name());
@@ -75,7 +78,8 @@ public final class ListOffsetsCall implements Call<ListOffsetsCall.Question> {
     @Override
     public ApiMessage request(List<Question> asked) {
         return new ListOffsetsRequestData()
-                .setReplicaId(-1).setIsolationLevel(isolationLevel)
+                .setReplicaId(-1)
+                .setIsolationLevel(isolationLevel)
                 .setTopics(asked.stream()
                         .map(question -> new ListOffsetsTopic()
                                 .setName(question.topic())

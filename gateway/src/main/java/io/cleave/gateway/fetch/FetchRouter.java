@@ -1,6 +1,5 @@
 package io.cleave.gateway.fetch;
 
-import org.apache.kafka.common.IsolationLevel;
 import io.cleave.client.internal.transport.Activity;
 import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.Transport;
@@ -18,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -159,7 +159,8 @@ public final class FetchRouter implements Activity {
         boolean fits = incremental
                 ? named <= memory.roomForTopics() || subscription.countNew(asked) <= memory.roomForTopics()
                 : named - subscription.cursors().size() <= memory.roomForTopics();
-        if (!fits || FetchMessages.readsCommitted(asked) != subscription.readsCommitted()) { subscription.setReadsCommitted(FetchMessages.readsCommitted(asked));
+        if (!fits || FetchMessages.readsCommitted(asked) != subscription.readsCommitted()) {
+            subscription.setReadsCommitted(FetchMessages.readsCommitted(asked));
             sessionId = NO_SESSION;
             subscription.keepOnly(Set.of());
         }
@@ -298,7 +299,10 @@ public final class FetchRouter implements Activity {
         long ringVersion = transport.ring().version();
         int waitMillis = (int) TimeUnit.NANOSECONDS.toMillis(waitNanos + TimeUnit.MILLISECONDS.toNanos(1) - 1);
         FetchRequestData request = session.nextRequest(waitMillis, minBytes, maxBytes);
-        if (subscription.readsCommitted()) { request.setIsolationLevel(IsolationLevel.READ_COMMITTED.id()); } boolean isCheck = session.checksNext;
+        if (subscription.readsCommitted()) {
+            request.setIsolationLevel(IsolationLevel.READ_COMMITTED.id());
+        }
+        boolean isCheck = session.checksNext;
         if (isCheck) {
             request.unknownTaggedFields().add(CheckTags.checkOnly());
         }

@@ -94,7 +94,8 @@ final class OpenFetch {
                 } else {
                     add(
                             name,
-                            withoutRecords(name, -1, -1).setErrorCode(refusal.error().code()));
+                            withoutRecords(name, -1, -1)
+                                    .setErrorCode(refusal.error().code()));
                 }
             }
         });
@@ -158,10 +159,15 @@ final class OpenFetch {
                 cursor.endOwedFromNanos = startedAtNanos + QuietEnds.REPEAT_NANOS;
                 report(
                         cursor,
-                        withoutRecords(cursor.name, cursor.highWatermark, cursor.stable).setLogStartOffset(cursor.lowWatermark),
+                        withoutRecords(cursor.name, cursor.highWatermark, cursor.stable)
+                                .setLogStartOffset(cursor.lowWatermark),
                         subscription);
             } else if (!incremental) {
-                addUnconfirmed(cursor.name, cursor.isToldOfBacklog() ? withoutRecords(cursor.name, cursor.reportedHighWatermark, cursor.reportedStable) : withoutRecords(cursor.name, -1, -1));
+                addUnconfirmed(
+                        cursor.name,
+                        cursor.isToldOfBacklog()
+                                ? withoutRecords(cursor.name, cursor.reportedHighWatermark, cursor.reportedStable)
+                                : withoutRecords(cursor.name, -1, -1));
             }
         }
         return FetchMessages.groupedByTopic(response);
@@ -183,7 +189,8 @@ final class OpenFetch {
     }
 
     private void report(ReaderCursor cursor, PartitionData data, Subscription subscription) {
-        cursor.reportedHighWatermark = data.highWatermark(); cursor.reportedStable = data.lastStableOffset();
+        cursor.reportedHighWatermark = data.highWatermark();
+        cursor.reportedStable = data.lastStableOffset();
         subscription.moved().remove(cursor);
         add(cursor.name, data);
     }

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /** One reader's place in one topic, and what the owner has said about it that the reader hasn't been told yet. */
 final class ReaderCursor {
     final PartitionRef name;
-    final long hash; private final boolean readsCommitted;
+    final long hash;
+    private final boolean readsCommitted;
     long offset = -1;
     int maxBytes;
 
@@ -23,14 +24,15 @@ final class ReaderCursor {
     /** The end of the topic, as its present owner last gave it. */
     long highWatermark = -1;
 
-/** The last stable offset that came with it. */
-long stable = -1;
+    /** The last stable offset that came with it. */
+    long stable = -1;
 
     /** When the poll had been sent whose answer gave it. */
     long confirmedAtNanos = Long.MIN_VALUE;
 
     long servedAtNanos = Long.MIN_VALUE;
-    long reportedHighWatermark = -1; long reportedStable = -1;
+    long reportedHighWatermark = -1;
+    long reportedStable = -1;
     long lowWatermark = -1;
 
     /** From when the reader may need to be told again that {@link #offset} is the end. */
@@ -46,7 +48,8 @@ long stable = -1;
     /** Whether the reader has been given a result since it last named an offset. */
     boolean isServed;
 
-    ReaderCursor(PartitionRef name, boolean readsCommitted) { this.readsCommitted = readsCommitted;
+    ReaderCursor(PartitionRef name, boolean readsCommitted) {
+        this.readsCommitted = readsCommitted;
         this.name = name;
         hash = name.hash();
     }
@@ -58,14 +61,21 @@ long stable = -1;
 
     /** Then that high watermark can be repeated unconfirmed, since it doesn't say that the reader has reached the end. */
     boolean isToldOfBacklog() {
-        return endAmong(reportedHighWatermark, reportedStable) > offset; }
+        return endAmong(reportedHighWatermark, reportedStable) > offset;
+    }
 
-/** Whether the reader has all that it may read. */
-boolean isAtEnd() { return offset <= highWatermark && offset >= endAmong(highWatermark, stable); }
+    /** Whether the reader has all that it may read. */
+    boolean isAtEnd() {
+        return offset <= highWatermark && offset >= endAmong(highWatermark, stable);
+    }
 
-boolean hasUnreportedEnd() { return highWatermark != reportedHighWatermark || stable != reportedStable; }
+    boolean hasUnreportedEnd() {
+        return highWatermark != reportedHighWatermark || stable != reportedStable;
+    }
 
-private long endAmong(long ofAll, long ofCommitted) { return readsCommitted ? ofCommitted : ofAll; }
+    private long endAmong(long ofAll, long ofCommitted) {
+        return readsCommitted ? ofCommitted : ofAll;
+    }
 
     /** Whether waiting can't make the result any larger, because it is an error or stops short of the end. */
     boolean hasFinalResult() {
@@ -74,7 +84,8 @@ private long endAmong(long ofAll, long ofCommitted) { return readsCommitted ? of
 
     /** Whether the topic has more records than the answer holds. */
     private boolean stopsShort(PartitionData answer) {
-        long next = offset; long end = endAmong(answer.highWatermark(), answer.lastStableOffset());
+        long next = offset;
+        long end = endAmong(answer.highWatermark(), answer.lastStableOffset());
         if (next < end && answer.records() instanceof MemoryRecords records) {
             for (var batch : records.batches()) {
                 next = batch.nextOffset();

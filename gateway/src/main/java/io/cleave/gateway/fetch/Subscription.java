@@ -56,7 +56,7 @@ final class Subscription {
     /** Since the collections were made. */
     private int mostTopics;
 
-private boolean readsCommitted;
+    private boolean readsCommitted;
 
     Subscription(Transport transport, Clock clock, FetchMemory memory) {
         this.transport = transport;
@@ -86,14 +86,20 @@ private boolean readsCommitted;
         return cursors.isEmpty() || cursors.keySet().iterator().next().hasName() != byId;
     }
 
-    boolean readsCommitted() { return readsCommitted; }
+    boolean readsCommitted() {
+        return readsCommitted;
+    }
 
-/** Nothing that was fetched under one isolation level may serve the other. */
-void setReadsCommitted(boolean committed) {
-if (committed != readsCommitted) { keepOnly(Set.of()); sessions.clear(); readsCommitted = committed; }
-}
+    /** Nothing that was fetched under one isolation level may serve the other. */
+    void setReadsCommitted(boolean committed) {
+        if (committed != readsCommitted) {
+            keepOnly(Set.of());
+            sessions.clear();
+            readsCommitted = committed;
+        }
+    }
 
-boolean follows(PartitionRef name) {
+    boolean follows(PartitionRef name) {
         return cursors.containsKey(name);
     }
 
@@ -264,7 +270,8 @@ boolean follows(PartitionRef name) {
 
     private void keep(ReaderCursor cursor, PartitionData answer) {
         cursor.retries = 0;
-        cursor.highWatermark = answer.highWatermark(); cursor.stable = answer.lastStableOffset();
+        cursor.highWatermark = answer.highWatermark();
+        cursor.stable = answer.lastStableOffset();
         cursor.lowWatermark = answer.logStartOffset();
         OptionalLong life = CheckTags.lifeIn(answer.unknownTaggedFields());
         answer.unknownTaggedFields().clear();

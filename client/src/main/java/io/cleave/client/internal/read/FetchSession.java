@@ -92,7 +92,6 @@ final class FetchSession {
         FetchRequestData request = ReadCursor.newFetch()
                 .setMaxWaitMs(leftSomeOut ? 0 : MAX_WAIT_MILLIS)
                 .setMinBytes(1)
-                
                 .setSessionId(id)
                 .setSessionEpoch(epoch)
                 .setTopics(named.stream().map(ReadCursor::asked).toList());

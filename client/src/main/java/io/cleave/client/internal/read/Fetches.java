@@ -3,7 +3,6 @@ package io.cleave.client.internal.read;
 import io.cleave.client.ClientListener;
 import java.util.List;
 import java.util.function.Function;
-import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.protocol.ApiMessage;

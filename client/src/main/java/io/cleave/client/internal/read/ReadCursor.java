@@ -1,6 +1,5 @@
 package io.cleave.client.internal.read;
 
-import org.apache.kafka.common.IsolationLevel;
 import io.cleave.client.CleaveException;
 import io.cleave.client.ClientListener;
 import io.cleave.client.ExpiredException;
@@ -13,6 +12,8 @@ import io.cleave.core.ring.TopicId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -50,9 +51,13 @@ public abstract class ReadCursor extends TopicRequest {
     /** What to do after an answer. Only a tail may not have been told where the topic ends. */
     abstract Next reached(long end);
 
-    static FetchRequestData newFetch() { return new FetchRequestData().setMaxBytes(MAX_RESPONSE_BYTES).setIsolationLevel(IsolationLevel.READ_COMMITTED.id()); }
+    static FetchRequestData newFetch() {
+        return new FetchRequestData()
+                .setMaxBytes(MAX_RESPONSE_BYTES)
+                .setIsolationLevel(IsolationLevel.READ_COMMITTED.id());
+    }
 
-FetchTopic asked() {
+    FetchTopic asked() {
         return new FetchTopic()
                 .setTopic(partition.topic())
                 .setPartitions(List.of(new FetchPartition()
@@ -88,7 +93,13 @@ FetchTopic asked() {
         try {
             if (answer.records() instanceof Records records) {
                 AbortedProducers aborted = new AbortedProducers(answer.abortedTransactions());
-for (RecordBatch batch : records.batches()) { batch.ensureValid(); if (!aborted.skips(batch)) { deliverNew(batch); } offset = Math.max(offset, batch.nextOffset()); }
+                for (RecordBatch batch : records.batches()) {
+                    batch.ensureValid();
+                    if (!aborted.skips(batch)) {
+                        deliverNew(batch);
+                    }
+                    offset = Math.max(offset, batch.nextOffset());
+                }
             }
         } catch (RuntimeException e) {
             CleaveException failure = new CleaveException(subject() + ", offset " + offset + ": " + e);
@@ -146,6 +157,8 @@ for (RecordBatch batch : records.batches()) { batch.ensureValid(); if (!aborted.
                         headersOf(record),
                         life));
                 offset++;
-                maySkip = false; } }
+                maySkip = false;
+            }
+        }
     }
 }

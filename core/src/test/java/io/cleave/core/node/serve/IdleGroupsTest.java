@@ -167,7 +167,8 @@ class IdleGroupsTest implements Clock {
     @SuppressWarnings("NullAway") // Groups use only the clock and the random numbers.
     private GroupRequestHandler newHandler() {
         var environment = new NodeEnvironment(null, null, this, new SplittableRandom(1), null, null, null, null);
-        return new GroupRequestHandler(state, environment, AMPLE, new HeldRequests(state, 100), () -> {});
+        return new GroupRequestHandler(
+                state, environment, AMPLE, new HeldRequests(state, 100), null, group -> {}, () -> {});
     }
 
     @Override

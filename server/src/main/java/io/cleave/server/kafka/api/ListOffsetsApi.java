@@ -1,6 +1,5 @@
 package io.cleave.server.kafka.api;
 
-import org.apache.kafka.common.IsolationLevel;
 import io.cleave.core.Clock;
 import io.cleave.core.access.Permission;
 import io.cleave.core.log.LogReader;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
 import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsTopic;
@@ -55,7 +55,11 @@ public final class ListOffsetsApi {
 
     public void handle(KafkaRequest request, Executor thread) {
         ListOffsetsRequestData asked = request.parse(new ListOffsetsRequestData());
-Listing listing = new Listing(request, asked.isolationLevel() == IsolationLevel.READ_COMMITTED.id(), task -> request.on(thread, task)); List<ListOffsetsTopic> topics = asked.topics();
+        Listing listing = new Listing(
+                request,
+                asked.isolationLevel() == IsolationLevel.READ_COMMITTED.id(),
+                task -> request.on(thread, task));
+        List<ListOffsetsTopic> topics = asked.topics();
         Entries.hold(request, topics, ListOffsetsTopic::partitions);
         topics.forEach(listing::add);
         if (listing.questions.stream().anyMatch(Question::isSearch)) {
@@ -66,7 +70,8 @@ Listing listing = new Listing(request, asked.isolationLevel() == IsolationLevel.
     }
 
     private final class Listing {
-        private final KafkaRequest request; private final boolean readsCommitted;
+        private final KafkaRequest request;
+        private final boolean readsCommitted;
         private final Executor thread;
         private final ListOffsetsResponseData response = new ListOffsetsResponseData();
         private final Queue<Question> questions = new ArrayDeque<>();
@@ -76,7 +81,8 @@ Listing listing = new Listing(request, asked.isolationLevel() == IsolationLevel.
 
         private boolean refused;
 
-        Listing(KafkaRequest request, boolean readsCommitted, Executor thread) { this.readsCommitted = readsCommitted;
+        Listing(KafkaRequest request, boolean readsCommitted, Executor thread) {
+            this.readsCommitted = readsCommitted;
             this.request = request;
             this.thread = thread;
         }
@@ -190,7 +196,8 @@ Listing listing = new Listing(request, asked.isolationLevel() == IsolationLevel.
             long timestamp = question.timestamp() >= 0 ? question.timestamp() : Math.max(0, view.maxTimestamp());
             return new TimeSearch(view, logs, timestamp, thread, request::hasLostItsClient)
                     .firstOrHighest()
-                    .thenApply(found -> found.filter(stamp -> stamp.timestamp() >= Math.max(0, question.timestamp()) && stamp.offset() < endOf(view)))
+                    .thenApply(found -> found.filter(stamp ->
+                            stamp.timestamp() >= Math.max(0, question.timestamp()) && stamp.offset() < endOf(view)))
                     .whenCompleteAsync(
                             (stamp, failure) -> {
                                 if (failure != null) {
@@ -204,9 +211,11 @@ Listing listing = new Listing(request, asked.isolationLevel() == IsolationLevel.
                             thread);
         }
 
-        private long endOf(TopicView view) { return readsCommitted ? view.stable() : view.end(); }
+        private long endOf(TopicView view) {
+            return readsCommitted ? view.stable() : view.end();
+        }
 
-private void refuse(ListOffsetsPartitionResponse answer, Errors error) {
+        private void refuse(ListOffsetsPartitionResponse answer, Errors error) {
             refused = true;
             answer.setErrorCode(error.code());
         }

@@ -1,6 +1,5 @@
 package io.cleave.server.kafka.fetch;
 
-import org.apache.kafka.common.IsolationLevel;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.server.kafka.common.TopicIds;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -32,7 +32,8 @@ public final class FetchMessages {
         return data.setDivergingEpoch(DEFAULTS.divergingEpoch())
                 .setCurrentLeader(DEFAULTS.currentLeader())
                 .setSnapshotId(DEFAULTS.snapshotId())
-                .setAbortedTransactions(data.abortedTransactions() == null ? null : List.copyOf(data.abortedTransactions()));
+                .setAbortedTransactions(
+                        data.abortedTransactions() == null ? null : List.copyOf(data.abortedTransactions()));
     }
 
     /** Java's consumer ends its session with a fetch for nothing, and its {@code close} waits for the answer. */
@@ -43,9 +44,11 @@ public final class FetchMessages {
                 : Math.max(0, Math.min(request.maxWaitMs(), MAX_WAIT_MILLIS));
     }
 
-    public static boolean readsCommitted(FetchRequestData request) { return request.isolationLevel() == IsolationLevel.READ_COMMITTED.id(); }
+    public static boolean readsCommitted(FetchRequestData request) {
+        return request.isolationLevel() == IsolationLevel.READ_COMMITTED.id();
+    }
 
-public static boolean usesIds(KafkaRequest request) {
+    public static boolean usesIds(KafkaRequest request) {
         return request.version() >= TopicIds.FIRST_FETCH_BY_ID;
     }
 
