@@ -4,6 +4,7 @@ import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.core.ordering.Entry;
+import io.cleave.core.ring.TransactionRef;
 
 /** One step in a group's stored state. The owner and a replay both apply these, so they can't come out differently. */
 public sealed interface GroupChange {
@@ -18,6 +19,9 @@ public sealed interface GroupChange {
     int REJOIN = 7;
     int ASSIGN = 8;
     int NOTE = 9;
+    int BEGIN = 16;
+    int PUT_PENDING = 17;
+    int END = 18;
 
     void writeTo(ByteWriter out);
 
@@ -29,12 +33,15 @@ public sealed interface GroupChange {
             case ENTER -> new Enter(stateOf(in.int8()), in.int32(), in.string(), in.string(), in.string());
             case PUT_MEMBER -> new PutMember(GroupMember.read(in));
             case REMOVE_MEMBER -> new RemoveMember(in.string());
-            case PUT_OFFSET -> new PutOffset(OffsetKey.read(in), CommittedOffset.read(in), in.varint());
+            case PUT_OFFSET -> PutOffset.readFields(in);
             case REMOVE_OFFSET -> new RemoveOffset(OffsetKey.read(in));
             case AGE -> new Age(in.varint(), in.varint());
             case REJOIN -> new Rejoin(in.string(), GroupMember.read(in));
             case ASSIGN -> new Assign(in.string(), Bytes.wrap(in.sized()));
             case NOTE -> new Note(in.string(), Entry.read(in), in.int8());
+            case BEGIN -> new Begin(TransactionRef.read(in));
+            case PUT_PENDING -> new PutPending(in.int64(), PutOffset.readFields(in));
+            case END -> new End(in.int64(), in.int8() != 0);
             default -> throw new MalformedException("a change to a group of unknown kind " + kind);
         };
     }
@@ -129,15 +136,24 @@ public sealed interface GroupChange {
 
     /** @param atMinute the group's age when it was committed */
     record PutOffset(OffsetKey key, CommittedOffset committed, long atMinute) implements GroupChange {
+        private static PutOffset readFields(ByteReader in) {
+            return new PutOffset(OffsetKey.read(in), CommittedOffset.read(in), in.varint());
+        }
+
         @Override
         public void writeTo(ByteWriter out) {
-            key.writeTo(out.int8(PUT_OFFSET));
+            writeFields(out.int8(PUT_OFFSET));
+        }
+
+        private void writeFields(ByteWriter out) {
+            key.writeTo(out);
             committed.writeTo(out);
             out.varint(atMinute);
         }
 
         @Override
         public void applyTo(Group group) {
+            group.pending().supersede(key);
             group.putOffset(this);
         }
     }
@@ -150,6 +166,7 @@ public sealed interface GroupChange {
 
         @Override
         public void applyTo(Group group) {
+            group.pending().supersede(key);
             group.removeOffset(key);
         }
     }
@@ -187,6 +204,43 @@ public sealed interface GroupChange {
         @Override
         public void applyTo(Group group) {
             group.changeRecords().add(this);
+        }
+    }
+
+    record Begin(TransactionRef transaction) implements GroupChange {
+        @Override
+        public void writeTo(ByteWriter out) {
+            transaction.writeTo(out.int8(BEGIN));
+        }
+
+        @Override
+        public void applyTo(Group group) {
+            group.pending().begin(transaction);
+        }
+    }
+
+    /** An offset that counts only if the producer's open transaction commits. */
+    record PutPending(long producer, PutOffset offset) implements GroupChange {
+        @Override
+        public void writeTo(ByteWriter out) {
+            offset.writeFields(out.int8(PUT_PENDING).int64(producer));
+        }
+
+        @Override
+        public void applyTo(Group group) {
+            group.pending().put(this);
+        }
+    }
+
+    record End(long producer, boolean commits) implements GroupChange {
+        @Override
+        public void writeTo(ByteWriter out) {
+            out.int8(END).int64(producer).int8(commits ? 1 : 0);
+        }
+
+        @Override
+        public void applyTo(Group group) {
+            group.pending().end(producer, commits).forEach(group::putOffset);
         }
     }
 }

@@ -112,9 +112,14 @@ class LogExamplesTest {
     @Test
     void everyKindOfRecordHasAnExample() throws IOException {
         Map<String, byte[]> examples = Examples.readBytes(Examples.current(FILE));
-        // ArchiveExamplesTest, CarrierExamplesTest and TransactorExamplesTest have these.
-        Set<RecordKind> found =
-                EnumSet.of(RecordKind.BLOCK, RecordKind.EXTENTS, RecordKind.MARK, RecordKind.TRANSACTOR);
+        // ArchiveExamplesTest, CarrierExamplesTest and ParticipantExamplesTest have these.
+        Set<RecordKind> found = EnumSet.of(
+                RecordKind.BEGIN,
+                RecordKind.COMMIT,
+                RecordKind.ABORT,
+                RecordKind.BLOCK,
+                RecordKind.EXTENTS,
+                RecordKind.MARK);
         for (byte[] entry : destinationsEntries(examples)) {
             ByteReader in = new ByteReader(entry);
             EntryHeader.read(in);
