@@ -17,6 +17,7 @@ import io.cleave.gateway.forward.RetryPolicy;
 import io.cleave.gateway.forward.VerbatimCall;
 import io.cleave.gateway.group.GroupRouter;
 import io.cleave.gateway.group.TransactionRouter;
+import io.cleave.gateway.produce.AppendRouter;
 import io.cleave.gateway.produce.ImpatientProducers;
 import io.cleave.gateway.produce.PendingProduce;
 import io.cleave.server.kafka.admin.AdminApis;
@@ -270,10 +271,9 @@ final class ClientSession implements ConnectionHandler {
     private void produce(Upstream upstream, KafkaRequest request) {
         hasAppended = true;
         PendingProduce production = PendingProduce.of(this, request, pauses.earliestArrival(request.arrivedAtNanos()));
+        AppendRouter router = production.isTransactional() ? upstream.transactionalAppends : upstream.appends;
         impatient.inTurn(
-                request,
-                production,
-                () -> submit(upstream.appendEngine, request, () -> upstream.appends.add(production)));
+                request, production, () -> submit(upstream.appendEngine, request, () -> router.add(production)));
     }
 
     private void describeCluster(Forwarder forwarder, KafkaRequest request) {
@@ -412,7 +412,12 @@ final class ClientSession implements ConnectionHandler {
             return;
         }
         if (hasAppended) {
-            upstream.appendEngine.submit(() -> upstream.appends.disconnected(this), () -> {});
+            upstream.appendEngine.submit(
+                    () -> {
+                        upstream.appends.disconnected(this);
+                        upstream.transactionalAppends.disconnected(this);
+                    },
+                    () -> {});
         }
         upstream.queryEngine.submit(() -> stopQueries(upstream), () -> {});
         upstreams.release(token, upstream);

@@ -3,6 +3,7 @@ package io.cleave.gateway;
 import io.cleave.client.ClientListener;
 import io.cleave.client.internal.net.ClientLoop;
 import io.cleave.client.internal.net.Login;
+import io.cleave.client.internal.net.Transport;
 import io.cleave.common.Credentials;
 import io.cleave.common.SystemClock;
 import io.cleave.core.access.Scope;
@@ -31,6 +32,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +51,10 @@ final class Upstream implements ClientListener {
     final ClientLoop appendEngine;
     final ClientLoop queryEngine;
     final AppendRouter appends;
+
+    /** An owner may hold these for their coordinator, and answers a connection in order. So they have connections of their own. */
+    final AppendRouter transactionalAppends;
+
     final Deletions deletions;
     final TopicLists lists;
 
@@ -98,8 +104,10 @@ final class Upstream implements ClientListener {
         }
         // Half of what requests that arrive whole may take, so that those are still admitted.
         long crowdedBytes = options.limits().requestBytes() / 4;
-        appends = appendEngine.start(
-                transport -> new AppendRouter(transport, SystemClock.INSTANCE, shared.heldAppendBytes(), crowdedBytes));
+        Function<Transport, AppendRouter> router =
+                transport -> new AppendRouter(transport, SystemClock.INSTANCE, shared.heldAppendBytes(), crowdedBytes);
+        appends = appendEngine.start(router);
+        transactionalAppends = appendEngine.start(router);
         deletions = queryEngine.start(transport -> new Deletions(queryEngine, SystemClock.INSTANCE));
         lists = new TopicLists(newForwarder(), shared.broker(), responses, this::onQueryThread, shared.listThread());
         appendEngine.stepSoon();

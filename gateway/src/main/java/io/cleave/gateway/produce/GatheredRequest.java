@@ -7,6 +7,7 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.gateway.forward.RawMessage;
 import io.cleave.server.kafka.common.TopicIds;
 import io.cleave.server.kafka.common.Unkeyed;
+import io.cleave.server.kafka.produce.TransactionTags;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,9 +55,10 @@ final class GatheredRequest extends ProduceRequestData implements CustomRequest 
     void add(PartitionQueue queue) {
         List<PartitionProduceData> carried = new ArrayList<>(Math.min(queue.batches.size(), MAX_QUEUES));
         for (Batch batch : queue.batches) {
-            carried.add(batch.production.kind.tag(new PartitionProduceData()
+            var entry = new PartitionProduceData()
                     .setIndex(batch.partition.index())
-                    .setRecords(MemoryRecords.readableRecords(batch.records))));
+                    .setRecords(MemoryRecords.readableRecords(batch.records));
+            carried.add(TransactionTags.tag(batch.production.kind.tag(entry), batch.production.transaction));
             bytes += batch.records.remaining() + OVERHEAD_BYTES;
             if (bytes >= FULL_BYTES || queue.goesAlone || batch.production.isImpatient) {
                 break;

@@ -1,6 +1,7 @@
 package io.cleave.gateway.produce;
 
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.ring.ProducerTransaction;
 import io.cleave.core.topic.Append;
 import io.cleave.gateway.forward.RetryPolicy;
 import io.cleave.server.kafka.common.Batches;
@@ -26,6 +27,7 @@ import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceRespo
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponseCollection;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /** One client's Produce request. It is answered when the last of its batches is. */
 public final class PendingProduce {
@@ -47,6 +49,8 @@ public final class PendingProduce {
     /** See {@link ImpatientProducers}. */
     final boolean isImpatient;
 
+    final @Nullable ProducerTransaction transaction;
+
     ProducerKind kind = ProducerKind.OTHER;
 
     private final ProduceResponseData response;
@@ -66,6 +70,7 @@ public final class PendingProduce {
         this.answer = answer;
         arrivedAtNanos = nowNanos;
         isAwaited = asked.acks() != 0;
+        transaction = asked.transaction();
         batches = new ArrayList<>(asked.topics().size());
         response = new ProduceResponseData()
                 .setResponses(new TopicProduceResponseCollection(asked.topics().size() + 1));
@@ -108,6 +113,10 @@ public final class PendingProduce {
                 response -> request.onIoThread(() -> send(request, asked.acks(), response)));
         production.kind = ProducerKind.of(request);
         return production;
+    }
+
+    public boolean isTransactional() {
+        return transaction != null;
     }
 
     private static void send(KafkaRequest request, short acks, ProduceResponseData response) {
