@@ -18,6 +18,7 @@ import io.cleave.core.table.NodeInfo;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
+import io.cleave.core.transaction.TransactionBroker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +114,11 @@ public final class NodeHost extends FollowingHost {
     /** From within one of this host's own tasks. */
     Relaying relaying() {
         return node;
+    }
+
+    /** From within one of this host's own tasks. */
+    TransactionBroker transactors() {
+        return node.transactors();
     }
 
     /** As on SIGTERM: it hands over for as long as that is worth it, exits, and is started again after a while. */
