@@ -113,8 +113,14 @@ class LogExamplesTest {
     void everyKindOfRecordHasAnExample() throws IOException {
         Map<String, byte[]> examples = Examples.readBytes(Examples.current(FILE));
         // ArchiveExamplesTest, ParticipantExamplesTest, CarrierExamplesTest and TransactorExamplesTest have these.
-        Set<RecordKind> found =
-                EnumSet.of(RecordKind.BEGIN, RecordKind.COMMIT, RecordKind.ABORT, RecordKind.BLOCK, RecordKind.EXTENTS, RecordKind.MARK, RecordKind.TRANSACTOR);
+        Set<RecordKind> found = EnumSet.of(
+                RecordKind.BEGIN,
+                RecordKind.COMMIT,
+                RecordKind.ABORT,
+                RecordKind.BLOCK,
+                RecordKind.EXTENTS,
+                RecordKind.MARK,
+                RecordKind.TRANSACTOR);
         for (byte[] entry : destinationsEntries(examples)) {
             ByteReader in = new ByteReader(entry);
             EntryHeader.read(in);

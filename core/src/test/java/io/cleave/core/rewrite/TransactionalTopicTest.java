@@ -1,7 +1,5 @@
 package io.cleave.core.rewrite;
 
-import org.junit.jupiter.api.RepetitionInfo;
-import org.junit.jupiter.api.RepeatedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -38,6 +36,8 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 
 /** One topic's transactions against a model, through rewrites, trims, expiry and replays. */
@@ -69,8 +69,8 @@ class TransactionalTopicTest {
             write(random);
             if (step % 50 == 0) {
                 assertThat(encoded(replayedFrom(checkpoint))).isEqualTo(encoded(topic));
-                checkpoint = checkpoint();
                 topic.deleteBefore(topic.start() + random.nextInt(20));
+                checkpoint = checkpoint();
                 expireBefore(entryOf(topic.start()));
                 assertThat(readCommitted(random)).isEqualTo(committed.subMap(topic.start(), stable()));
             }
