@@ -4,6 +4,7 @@ import io.cleave.common.Tags;
 import io.cleave.core.ring.ProducerTransaction;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
