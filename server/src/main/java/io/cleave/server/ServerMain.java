@@ -162,7 +162,8 @@ public final class ServerMain {
                     () -> asNode.filter(NodeRole::diskHangs).isPresent(),
                     () -> asNode.filter(NodeRole::expiryFails).isPresent(),
                     () -> asNode.map(NodeRole::lossReports).orElse(0),
-                    () -> asNode.map(NodeRole::turnedAway).orElse(TurnedAway.NOBODY));
+                    () -> asNode.map(NodeRole::turnedAway).orElse(TurnedAway.NOBODY),
+                    () -> asNode.map(NodeRole::feedTrouble).orElse(""));
         }
         folders.rolesHaveStarted();
         LOG.info("started as {} in {}", new TreeSet<>(roles), config.dataDir());

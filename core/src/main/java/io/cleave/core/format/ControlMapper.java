@@ -112,6 +112,7 @@ final class ControlMapper {
                 .setRefusesLists(symptoms.turnedAway().lists())
                 .setRefusesConnections(symptoms.turnedAway().connections())
                 .setLossReports(symptoms.lossReports())
+                .setFeedTrouble(symptoms.feedTrouble())
                 .build();
     }
 
@@ -123,7 +124,8 @@ final class ControlMapper {
                 proto.getDiskHangs(),
                 proto.getExpiryFails(),
                 proto.getLossReports(),
-                new TurnedAway(proto.getRefusesLists(), proto.getRefusesConnections()));
+                new TurnedAway(proto.getRefusesLists(), proto.getRefusesConnections()),
+                proto.getFeedTrouble());
     }
 
     private static ControlProto.Heartbeat toProto(Control.Heartbeat heartbeat) {

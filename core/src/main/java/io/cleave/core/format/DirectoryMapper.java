@@ -356,6 +356,8 @@ final class DirectoryMapper {
             case OK -> DirectoryProto.Outcome.OUTCOME_OK;
             case NOT_OWNER -> DirectoryProto.Outcome.OUTCOME_NOT_OWNER;
             case DISK_FULL -> DirectoryProto.Outcome.OUTCOME_DISK_FULL;
+            case IS_FEED -> DirectoryProto.Outcome.OUTCOME_IS_FEED;
+            case FEED_LAGS -> DirectoryProto.Outcome.OUTCOME_FEED_LAGS;
             case NO_MEMBER -> DirectoryProto.Outcome.OUTCOME_NO_MEMBER;
             case KEY_MISSING -> DirectoryProto.Outcome.OUTCOME_KEY_MISSING;
             case TOO_LARGE -> DirectoryProto.Outcome.OUTCOME_TOO_LARGE;
@@ -382,6 +384,8 @@ final class DirectoryMapper {
             case OUTCOME_OK -> Outcome.OK;
             case OUTCOME_NOT_OWNER -> Outcome.NOT_OWNER;
             case OUTCOME_DISK_FULL -> Outcome.DISK_FULL;
+            case OUTCOME_IS_FEED -> Outcome.IS_FEED;
+            case OUTCOME_FEED_LAGS -> Outcome.FEED_LAGS;
             case OUTCOME_NO_MEMBER -> Outcome.NO_MEMBER;
             case OUTCOME_KEY_MISSING -> Outcome.KEY_MISSING;
             case OUTCOME_TOO_LARGE -> Outcome.TOO_LARGE;

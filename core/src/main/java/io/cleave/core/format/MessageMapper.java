@@ -8,6 +8,7 @@ import io.cleave.core.proto.MessageProto;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
+import io.cleave.core.protocol.Fed;
 import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
@@ -36,6 +37,8 @@ final class MessageMapper {
             proto.setRecords(toProto(records));
         } else if (message instanceof Relayed relayed) {
             proto.setRelayed(RelayMapper.toProto(relayed));
+        } else if (message instanceof Fed fed) {
+            proto.setFed(FedMapper.toProto(fed));
         } else if (message instanceof Carried carried) {
             proto.setCarried(CarriedMapper.toProto(carried));
         } else if (message instanceof Transacted transacted) {
@@ -56,6 +59,7 @@ final class MessageMapper {
             case DIRECTORY -> DirectoryMapper.fromProto(proto.getDirectory());
             case RECORDS -> fromProto(proto.getRecords());
             case RELAYED -> RelayMapper.fromProto(proto.getRelayed());
+            case FED -> FedMapper.fromProto(proto.getFed());
             case CARRIED -> CarriedMapper.fromProto(proto.getCarried());
             case TRANSACTED -> TransactedMapper.fromProto(proto.getTransacted());
             case QUOTAS -> QuotaMapper.fromProto(proto.getQuotas());

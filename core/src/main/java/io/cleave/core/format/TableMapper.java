@@ -19,6 +19,7 @@ import io.cleave.core.table.Rounds;
 import io.cleave.core.table.Snapshot;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Tenure;
+import java.util.Optional;
 
 /** The table's contents, to and from {@code table.proto}. */
 public final class TableMapper {
@@ -358,10 +359,15 @@ public final class TableMapper {
         return TableProto.Family.newBuilder()
                 .setPrefix(family.prefix())
                 .setUnlisted(family.unlisted())
+                .setFeedLife(family.feedLife())
+                .setFeedPartitions(family.feedPartitions())
                 .build();
     }
 
     static Family fromProto(TableProto.Family proto) {
-        return new Family(proto.getPrefix(), proto.getUnlisted());
+        return new Family(
+                proto.getPrefix(),
+                proto.getUnlisted(),
+                proto.getFeedLife(), proto.getFeedPartitions());
     }
 }

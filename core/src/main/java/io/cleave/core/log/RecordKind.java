@@ -39,7 +39,9 @@ public enum RecordKind {
     /** Changes to a transactional id, which is written whole among {@link #TOPICS}. */
     TRANSACTOR(20, FormatLevel.FOURTH),
     /** A topic's new mark for one of a carrier's streams. The batch that raised it follows. */
-    MARK(24, FormatLevel.THIRD);
+    MARK(24, FormatLevel.THIRD),
+    /** How far a topic is known to be in its feed. */
+    FED(25, FormatLevel.FOURTH);
 
     private static final @Nullable RecordKind[] BY_CODE = new RecordKind[256];
 

@@ -18,6 +18,7 @@ import io.cleave.core.ordering.Attempt;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
+import io.cleave.core.protocol.Fed;
 import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
@@ -91,6 +92,7 @@ public final class Node implements Broker, GroupBroker, TransactionBroker, Relay
     private boolean toldOfNoDestinations;
     private Incarnation lastOwn = Incarnation.NONE;
     private String lastDeferral = "";
+    private volatile String feedTrouble = "";
 
     public Node(NodeInfo info, NodeSettings settings, NodeEnvironment environment) {
         this.info = info;
@@ -134,6 +136,11 @@ public final class Node implements Broker, GroupBroker, TransactionBroker, Relay
     /** Unlike the rest, any thread may call this. */
     public NodeLatencies latencies() {
         return latencies;
+    }
+
+    /** What holds a feed up here, in words for an operator, or nothing. Any thread may call this too. */
+    public String feedTrouble() {
+        return feedTrouble;
     }
 
     /** Until when the log's next write is put off, so that an append which comes earlier would only join it. */
@@ -248,11 +255,14 @@ public final class Node implements Broker, GroupBroker, TransactionBroker, Relay
 
         } else if (message instanceof Directory.Managed answer && current != null) {
             current.topics.driver.receive(answer);
+        } else if (message instanceof Fed fed && current != null) {
+            current.feeds.receive(from, fed);
         } else if (message instanceof Carried.Errands errands && current != null) {
             current.members.receive(from, errands);
         } else if (message instanceof Carried.Replies replies && current != null) {
             heardOfRing(replies.ringVersion());
             current.carriers.receive(replies);
+            current.feeds.receive(replies);
         } else if (message instanceof Transacted transacted && current != null) {
             heardOfRing(transacted instanceof Transacted.Replies replies ? replies.ringVersion() : NO_RING);
             current.receive(from, transacted);
@@ -492,6 +502,7 @@ public final class Node implements Broker, GroupBroker, TransactionBroker, Relay
 
     private void report(@Nullable Owner current) {
         Address coordinator = table.leader().peer();
+        feedTrouble = current == null ? "" : current.feeds.trouble();
         if (current != null) {
             environment.network().send(coordinator, current.heartbeat(machineBusyPercent));
             current.sweeps.report();

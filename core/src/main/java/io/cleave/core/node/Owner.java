@@ -5,6 +5,7 @@ import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.node.carry.Carriers;
 import io.cleave.core.node.courier.TransactionCouriers;
+import io.cleave.core.node.feed.Feeds;
 import io.cleave.core.node.handover.HandoverDestination;
 import io.cleave.core.node.handover.HandoverSource;
 import io.cleave.core.node.keep.Keeper;
@@ -66,6 +67,7 @@ public final class Owner implements Logs.Listener {
     final ClusterUptime uptime;
     final Carriers carriers;
     final MemberHandler members;
+    final Feeds feeds;
     final TransactionCouriers couriers;
     private final NodeEnvironment environment;
     private final NodeSettings settings;
@@ -99,6 +101,7 @@ public final class Owner implements Logs.Listener {
         TopicStore store = new TopicStore(state, environment, settings.memory(), quotas, checkpointer::cutEntry);
         handler = new RequestHandler(state, environment, settings.memory(), waiting, store, latencies, this::carry);
         carriers = new Carriers(state, environment, handler, store);
+        feeds = new Feeds(state, environment, handler, store);
         uptime = new ClusterUptime(state, environment);
         TopicOrdering ordering = new TopicOrdering(state, store, uptime, environment.clock());
         topics = new TopicOrderHandler(state, environment, handler, store, ordering);
@@ -107,7 +110,10 @@ public final class Owner implements Logs.Listener {
         transactors =
                 new TransactorHandler(state, environment, settings, waiting, couriers.ends, checkpointer::cutEntry);
         trimmer = new TopicTrimmer(state, handler, store, ordering, environment.clock());
-        keeper = new Keeper(state, environment, settings, store, trimmer, carriers::lookAfter);
+        keeper = new Keeper(state, environment, settings, store, trimmer, topic -> {
+            carriers.lookAfter(topic);
+            feeds.lookAfter(topic);
+        });
         sweeps = new SweepReporter(state, environment, keeper::report);
         names = new NameScanner(state, environment, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
@@ -129,6 +135,7 @@ public final class Owner implements Logs.Listener {
         destination.tableChanged();
         source.tableChanged();
         keeper.tableChanged();
+        feeds.tableChanged();
         carriers.tableChanged();
         couriers.tableChanged();
         quotas.tableChanged(table);
@@ -183,6 +190,7 @@ public final class Owner implements Logs.Listener {
         names.step();
         wakeAt = Math.min(wakeAt, keeper.step(now, handler::isStalled));
         wakeAt = Math.min(wakeAt, Math.min(groups.step(), topics.step()));
+        wakeAt = Math.min(wakeAt, feeds.step(now));
         wakeAt = Math.min(wakeAt, transactors.step());
         wakeAt = Math.min(wakeAt, Math.min(follower.step(now), carriers.step(now)));
         wakeAt = Math.min(wakeAt, Math.min(quotas.step(), uptime.step(now)));

@@ -159,6 +159,7 @@ public sealed interface Control extends Message {
      * @param diskHangs whether a write to its own disk has gone unanswered for seconds
      * @param expiryFails whether its passes over old records keep failing
      * @param lossReports how many of its reports that acknowledged records are gone stand
+     * @param feedTrouble what holds a feed up there, in words, or nothing
      */
     record Symptoms(
             boolean cutFromStore,
@@ -167,9 +168,10 @@ public sealed interface Control extends Message {
             boolean diskHangs,
             boolean expiryFails,
             int lossReports,
-            TurnedAway turnedAway)
+            TurnedAway turnedAway,
+            String feedTrouble)
             implements Control {
-        public static final Symptoms NONE = new Symptoms(false, List.of(), 0, false, false, 0, TurnedAway.NOBODY);
+        public static final Symptoms NONE = new Symptoms(false, List.of(), 0, false, false, 0, TurnedAway.NOBODY, "");
     }
 
     /** Repeated by an owner in a cluster whose expiry goes in rounds, or should. It stays true however late it arrives. */

@@ -32,7 +32,10 @@ public final class ItemFlags {
     /** A topic that a carrier writes to. */
     public static final int HAS_MARKS = 0x1000;
 
-    /** A carrier's partition that has been written to. */
+    /** A topic whose family has had a feed. */
+    public static final int HAS_FED_OFFSET = 0x2000;
+
+    /** A carrier's or a feed's partition that has been written to. */
     public static final int HAS_CURSOR = 0x4000;
 
     /** All that format level 1 has. Any other needs level 2. */

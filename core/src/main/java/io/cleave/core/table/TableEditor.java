@@ -177,6 +177,7 @@ final class TableEditor {
 
     private void putFamily(Family family) {
         Invariant.check(formatLevel >= FormatLevel.SECOND, "a family needs format level 2");
+        Invariant.check(family.feed().isEmpty() || formatLevel >= FormatLevel.FOURTH, "a feed needs format level 4");
         dropFamily(family.prefix());
         Invariant.check(families.stream().noneMatch(family::overlaps), "families overlap");
         families = Stream.concat(families.stream(), Stream.of(family))

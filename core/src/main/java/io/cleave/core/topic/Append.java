@@ -144,6 +144,11 @@ public record Append(
                 format.stamped(batch, time));
     }
 
+    /** A batch that a node has made of other topics' records. It has no producer. */
+    public static Append copied(PartitionRef partition, int records, long maxTimestamp, byte[] batch) {
+        return new Append(partition, false, NO_PRODUCER, -1, -1, records, maxTimestamp, ByteBuffer.wrap(batch));
+    }
+
     public long hash() {
         return partition.hash();
     }

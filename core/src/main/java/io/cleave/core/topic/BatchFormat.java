@@ -1,8 +1,10 @@
 package io.cleave.core.topic;
 
+import io.cleave.core.ring.PartitionRef;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,14 @@ public interface BatchFormat {
         }
 
         @Override
+        public FeedBatch newFeedBatch() {
+            throw new UnsupportedOperationException("opaque batches can't be copied to a feed");
+        }
+
+        @Override
+        public void origins(StoredBatch batch, ObjLongConsumer<PartitionRef> each) {}
+
+        @Override
         public ByteBuffer stamped(ByteBuffer batch, long appendTime) {
             return batch;
         }
@@ -62,6 +72,11 @@ public interface BatchFormat {
 
     /** For a batch of that carrier. */
     KeyedParts divide(ByteBuffer batch, String carrier);
+
+    FeedBatch newFeedBatch();
+
+    /** For a {@link FeedBatch}: the member of each record or notice, and its last offset there. */
+    void origins(StoredBatch batch, ObjLongConsumer<PartitionRef> each);
 
     /** A copy whose records all have this time. */
     ByteBuffer stamped(ByteBuffer batch, long appendTime);

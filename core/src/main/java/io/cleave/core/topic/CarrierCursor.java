@@ -4,9 +4,9 @@ import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.bytes.ByteWriter;
 
 /**
- * How far a carrier's partition is known to have been delivered. It may lag, since members recognise repeats.
+ * How far a carrier's partition is known to have been delivered, or a feed's to have been receipted. It may lag, since members recognise repeats.
  *
- * @param stream a random name for its offsets in the members' {@link CarrierMarks}
+ * @param stream a random name for a carrier's offsets in the members' {@link CarrierMarks}
  * @param lossVersion as of the stream's start. A later loss may have offsets used again, so those need another stream.
  */
 public record CarrierCursor(long stream, long lossVersion, long deliveredTo) implements FamilyPart {

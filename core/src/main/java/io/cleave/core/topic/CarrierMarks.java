@@ -6,6 +6,8 @@ import io.cleave.core.log.OwnLog;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.ring.TopicNames;
 import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** For each carrier partition that writes to a topic, the lowest of its offsets that the topic would still take. */
 public final class CarrierMarks implements FamilyPart {
@@ -37,7 +39,8 @@ public final class CarrierMarks implements FamilyPart {
     }
 
     public static long of(Topic topic, long stream) {
-        if (!(topic.family instanceof CarrierMarks marks)) {
+        CarrierMarks marks = in(topic);
+        if (marks == null) {
             return NONE;
         }
         int place = marks.placeOf(stream);
@@ -45,13 +48,18 @@ public final class CarrierMarks implements FamilyPart {
     }
 
     public static boolean areFull(Topic topic) {
-        return topic.family instanceof CarrierMarks marks && marks.pairs.length >= 2 * MAX_STREAMS;
+        CarrierMarks marks = in(topic);
+        return marks != null && marks.pairs.length >= 2 * MAX_STREAMS;
     }
 
     /** The change must be logged too, and the topic put again. */
     public static void set(Topic topic, long stream, long mark) {
-        CarrierMarks marks = topic.family instanceof CarrierMarks known ? known : new CarrierMarks();
-        topic.family = marks;
+        CarrierMarks marks = Objects.requireNonNullElseGet(in(topic), CarrierMarks::new);
+        if (topic.family instanceof FedOffset fed) {
+            fed.marks = marks;
+        } else {
+            topic.family = marks;
+        }
         int place = marks.placeOf(stream);
         if (place == marks.pairs.length) {
             marks.pairs = Arrays.copyOf(marks.pairs, place + 2);
@@ -66,7 +74,15 @@ public final class CarrierMarks implements FamilyPart {
         log.end();
     }
 
-    int heapBytes() {
+    static @Nullable CarrierMarks in(Topic topic) {
+        if (topic.family instanceof FedOffset fed) {
+            return fed.marks;
+        }
+        return topic.family instanceof CarrierMarks marks ? marks : null;
+    }
+
+    @Override
+    public int heapBytes() {
         return BASE_HEAP_BYTES + pairs.length * Long.BYTES;
     }
 

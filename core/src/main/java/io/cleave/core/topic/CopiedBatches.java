@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Copies one topic's batches to the heap: the first, and those after it that fit. */
-final class CopiedBatches implements BatchPass.Receiver {
+public final class CopiedBatches implements BatchPass.Receiver {
     private final List<StoredBatch> batches = new ArrayList<>();
     private long bytesLeft;
     private @Nullable Throwable failure;
@@ -16,7 +16,7 @@ final class CopiedBatches implements BatchPass.Receiver {
         bytesLeft = maxBytes;
     }
 
-    static StoredBatch copy(AppendRecord header, ByteBuffer batch) {
+    public static StoredBatch copy(AppendRecord header, ByteBuffer batch) {
         byte[] bytes = new byte[batch.remaining()];
         batch.get(bytes);
         return new StoredBatch(header.offset(), header.records(), bytes);

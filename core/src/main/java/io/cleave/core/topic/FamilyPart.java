@@ -2,7 +2,11 @@ package io.cleave.core.topic;
 
 import io.cleave.core.bytes.ByteWriter;
 
-/** What a carrier or a member keeps. No topic is both, so all others pay for only one reference. */
-sealed interface FamilyPart permits CarrierCursor, CarrierMarks {
+/** What a carrier, a feed or a member keeps, for which all others pay only one reference. */
+sealed interface FamilyPart permits CarrierCursor, CarrierMarks, FedOffset {
     void writeTo(ByteWriter out);
+
+    default int heapBytes() {
+        return 0;
+    }
 }

@@ -15,6 +15,10 @@ public enum Outcome {
     KEY_MISSING,
     /** The topic is a carrier, and a record's key names none of its members. Nothing was stored. */
     NO_MEMBER,
+    /** The topic is a feed, which takes no records from clients and no further partitions. */
+    IS_FEED,
+    /** The feed of the topic's family is too far behind. This attempt stored nothing. */
+    FEED_LAGS,
     NO_SUCH_TOPIC,
     ALREADY_EXISTS,
     /** The topic's partitions are being created or deleted. That will finish without further orders, so ask again. */

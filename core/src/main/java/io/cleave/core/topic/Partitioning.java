@@ -11,7 +11,7 @@ import io.cleave.core.ring.TopicNames;
  *
  * @param count how many clients are told of. All of these exist. It is 0 while the topic is being created.
  * @param target how many there will be. No partition from this index on exists.
- * @param deleting whether all are being deleted, partition 0 last
+ * @param deleting whether all are being deleted, partition 0 last. Any partition has it while its deletion waits for a feed.
  * @param settingsToCopy the version of the settings that the other partitions are still to be given, or 0
  */
 public record Partitioning(int count, int target, boolean deleting, long settingsToCopy) {

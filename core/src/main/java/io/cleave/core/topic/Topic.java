@@ -159,7 +159,7 @@ public final class Topic implements RingItem {
         int contents = Math.max(MIN_INDEX_HEAP_BYTES, index.heapBytes())
                 + Math.max(1, producers.length) * (HEAP_BYTES_PER_PRODUCER + (hasDigests ? LastBatches.HEAP_BYTES : 0))
                 + settings.heapBytes()
-                + (family instanceof CarrierMarks marks ? marks.heapBytes() : 0)
+                + (family == null ? 0 : family.heapBytes())
                 + (ages == null ? 0 : ages.heapBytes())
                 + (archive == null ? 0 : archive.heapBytes())
                 + (counters == null ? 0 : counters.heapBytes());

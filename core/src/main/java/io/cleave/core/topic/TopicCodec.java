@@ -6,6 +6,7 @@ import static io.cleave.core.ring.ItemFlags.HAS_CHANGES;
 import static io.cleave.core.ring.ItemFlags.HAS_COUNT;
 import static io.cleave.core.ring.ItemFlags.HAS_COUNTERS;
 import static io.cleave.core.ring.ItemFlags.HAS_CURSOR;
+import static io.cleave.core.ring.ItemFlags.HAS_FED_OFFSET;
 import static io.cleave.core.ring.ItemFlags.HAS_FORGOTTEN;
 import static io.cleave.core.ring.ItemFlags.HAS_MARKS;
 import static io.cleave.core.ring.ItemFlags.HAS_SETTINGS;
@@ -35,6 +36,7 @@ public final class TopicCodec {
             | HAS_ARCHIVE
             | HAS_COUNTERS
             | HAS_MARKS
+            | HAS_FED_OFFSET
             | HAS_CURSOR;
 
     private TopicCodec() {}
@@ -72,6 +74,10 @@ public final class TopicCodec {
         } else if ((flags & HAS_CURSOR) != 0) {
             topic.family = CarrierCursor.read(in);
         }
+        if ((flags & HAS_FED_OFFSET) != 0) {
+            FedOffset.read(topic, in);
+            topic.partitioning = in.int8() == 0 ? partitioning : partitioning.beingDeleted();
+        }
         topic.end = in.varint();
         topic.bytesAppended = in.varint();
         topic.maxTimestamp = in.signedVarint();
@@ -94,7 +100,8 @@ public final class TopicCodec {
                 | (topic.settings.partitions() > 0 && formatLevel >= FormatLevel.SECOND ? HAS_COUNT : 0)
                 | (topic.archive != null ? HAS_ARCHIVE : 0)
                 | (topic.counters != null && formatLevel >= FormatLevel.THIRD ? HAS_COUNTERS : 0)
-                | (topic.family instanceof CarrierMarks ? HAS_MARKS : 0)
+                | (CarrierMarks.in(topic) != null ? HAS_MARKS : 0)
+                | (topic.family instanceof FedOffset ? HAS_FED_OFFSET : 0)
                 | (topic.family instanceof CarrierCursor ? HAS_CURSOR : 0)
                 | (topic.hasForgotten() ? HAS_FORGOTTEN : 0);
     }
@@ -130,7 +137,15 @@ public final class TopicCodec {
         if ((flags & HAS_COUNTERS) != 0) {
             topic.counters().writeTo(out);
         }
-        if (topic.family != null) {
+        if (topic.family instanceof FedOffset fed) {
+            if (fed.marks != null) {
+                fed.marks.writeTo(out);
+            }
+            fed.writeTo(out);
+            // Any member's deletion may wait for its feed, and only the first of several partitions stores its
+            // partitioning.
+            out.int8(topic.partitioning.deleting() ? 1 : 0);
+        } else if (topic.family != null) {
             topic.family.writeTo(out);
         }
         out.varint(topic.end)

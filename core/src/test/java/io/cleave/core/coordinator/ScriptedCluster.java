@@ -344,7 +344,7 @@ final class ScriptedCluster implements Clock {
     private void speak(Actor node) {
         if (node.cutFromStore) {
             coordinator.receive(
-                    node.info.peer(), new Control.Symptoms(true, List.of(), 0, false, false, 0, TurnedAway.NOBODY));
+                    node.info.peer(), new Control.Symptoms(true, List.of(), 0, false, false, 0, TurnedAway.NOBODY, ""));
         }
         Member member = table.member(node.info.id());
         if (member == null || member.run() != node.run) {

@@ -1,21 +1,14 @@
 package io.cleave.core.sim;
 
 import static io.cleave.core.sim.World.MS;
-import static io.cleave.core.sim.World.SECOND;
 
-import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.TopicOrder;
-import io.cleave.core.protocol.TopicResult;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Append;
-import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicAction;
-import io.cleave.core.topic.TopicStateResult;
-import io.cleave.core.topic.TopicView;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -23,21 +16,20 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Producers of a carrier and an admin who deletes its members, with a record of what each was told. */
 final class CarrierClients {
     static final int PARTITIONS = 3;
-    private static final int MEMBERS = 12;
+    static final int MEMBERS = 12;
 
     /** Only the members below it are deleted, so the others must have everything. */
     private static final int DELETED_MEMBERS = 3;
 
     private final Cluster cluster;
     private final World world;
+    private final InsistentClient client;
     private final Map<CarriedRecord, Long> sentAt = new HashMap<>();
     private final Map<CarriedRecord, Long> acknowledgedAt = new LinkedHashMap<>();
 
@@ -46,15 +38,15 @@ final class CarrierClients {
 
     private final long[] deletionEndedAt = new long[MEMBERS];
     private boolean isRunning = true;
-    private int unanswered;
 
     CarrierClients(Cluster cluster) {
         this.cluster = cluster;
         world = cluster.world;
+        client = new InsistentClient(cluster);
         TopicOrder creation = TopicOrder.of(TopicAction.CREATE, PartitionRef.named(CarriedRecord.CARRIER), PARTITIONS)
                 .with(new TopicSettings(1, Map.of(TopicSetting.CARRIER, 1L)));
-        order(creation, Set.of(Outcome.ALREADY_EXISTS), result -> {});
-        awaitAnswers();
+        client.order(creation, Set.of(Outcome.ALREADY_EXISTS), result -> {});
+        client.awaitAnswers();
     }
 
     int acknowledged() {
@@ -70,7 +62,7 @@ final class CarrierClients {
 
     void stop() {
         isRunning = false;
-        awaitAnswers();
+        client.awaitAnswers();
     }
 
     /** Reads every member, and compares it with what was acknowledged. */
@@ -99,26 +91,12 @@ final class CarrierClients {
     List<CarriedRecord> read(int member) {
         List<CarriedRecord> held = new ArrayList<>();
         look(member, held::addAll);
-        awaitAnswers();
+        client.awaitAnswers();
         return held;
     }
 
     private void look(int member, Consumer<List<CarriedRecord>> answer) {
-        PartitionRef ref = CarriedRecord.refOf(member);
-        this.<TopicStateResult>insist(
-                ref,
-                (node, heard) ->
-                        node.call(broker -> broker.readState(Broker.NO_RING, node.nanos(), List.of(ref), heard)),
-                result -> result.outcome() == Outcome.OK || result.outcome() == Outcome.NO_SUCH_TOPIC,
-                result -> {
-                    List<CarriedRecord> held = new ArrayList<>();
-                    for (TopicView view = result.view(); view != null && held.size() < view.end(); ) {
-                        view.read(cluster.logs.instant(), held.size(), 1 << 20)
-                                .join()
-                                .forEach(batch -> held.addAll(CarriedRecord.allIn(ByteBuffer.wrap(batch.batch()))));
-                    }
-                    answer.accept(held);
-                });
+        client.readAll(CarriedRecord.refOf(member), CarriedRecord::allIn, answer);
     }
 
     private void produce(int producer, int first, long gap) {
@@ -131,21 +109,17 @@ final class CarrierClients {
         records.forEach(record -> sentAt.put(record, world.now()));
         PartitionRef ref = PartitionRef.named(CarriedRecord.CARRIER, producer % PARTITIONS);
         Append append = new Append(ref, false, producer, 0, first, records.size(), 0, CarriedRecord.batchOf(records));
-        this.<Appended>insist(
-                ref,
-                (node, heard) -> node.call(broker -> broker.append(Broker.NO_RING, List.of(append), heard)),
-                result -> result.outcome() == Outcome.OK,
-                result -> {
-                    records.forEach(record -> acknowledgedAt.put(record, world.now()));
-                    CarriedRecord one = records.get(0);
-                    if (one.member() >= DELETED_MEMBERS && world.chance(0.1)) {
-                        look(
-                                one.member(),
-                                held -> world.require(
-                                        held.contains(one), () -> one + " was acknowledged before it was delivered"));
-                    }
-                    world.after(world.between(MS, gap), () -> produce(producer, first + records.size(), gap));
-                });
+        client.append(append, result -> {
+            records.forEach(record -> acknowledgedAt.put(record, world.now()));
+            CarriedRecord one = records.get(0);
+            if (one.member() >= DELETED_MEMBERS && world.chance(0.1)) {
+                look(
+                        one.member(),
+                        held -> world.require(
+                                held.contains(one), () -> one + " was acknowledged before it was delivered"));
+            }
+            world.after(world.between(MS, gap), () -> produce(producer, first + records.size(), gap));
+        });
     }
 
     private void deleteAMember(long gap) {
@@ -156,59 +130,17 @@ final class CarrierClients {
         PartitionRef ref = CarriedRecord.refOf(member);
         Set<Outcome> decided = Set.of(Outcome.OK, Outcome.NO_SUCH_TOPIC);
         Runnable next = () -> world.after(world.between(MS, gap), () -> deleteAMember(gap));
-        order(TopicOrder.of(TopicAction.CHECK, ref), decided, found -> {
+        client.order(TopicOrder.of(TopicAction.CHECK, ref), decided, found -> {
             if (found.outcome() != Outcome.OK) {
                 next.run();
                 return;
             }
             deletionBeganAt[member] = world.now();
-            order(TopicOrder.of(TopicAction.DELETE, ref.inLife(found.found().life())), decided, result -> {
-                deletionEndedAt[member] = world.now();
-                next.run();
-            });
+            client.order(
+                    TopicOrder.of(TopicAction.DELETE, ref.inLife(found.found().life())), decided, result -> {
+                        deletionEndedAt[member] = world.now();
+                        next.run();
+                    });
         });
-    }
-
-    private void order(TopicOrder order, Set<Outcome> awaited, Consumer<TopicResult> answer) {
-        this.<TopicResult>insist(
-                order.partition(),
-                (node, heard) -> node.call(broker -> broker.manage(List.of(order), heard)),
-                result -> awaited.contains(result.outcome()),
-                answer);
-    }
-
-    /** Asks the present owner again and again, until any attempt has the awaited answer. */
-    private <R> void insist(
-            PartitionRef ref,
-            BiConsumer<NodeHost, Consumer<List<R>>> attempt,
-            Predicate<R> isAwaited,
-            Consumer<R> answer) {
-        unanswered++;
-        new Runnable() {
-            private boolean isAnswered;
-
-            @Override
-            public void run() {
-                if (isAnswered) {
-                    return;
-                }
-                world.after(world.between(10 * MS, 600 * MS), this);
-                attempt.accept(
-                        cluster.hostOf(
-                                cluster.store.table().partitionOf(ref.hash()).owner()),
-                        results -> {
-                            if (!isAnswered && isAwaited.test(results.get(0))) {
-                                isAnswered = true;
-                                unanswered--;
-                                answer.accept(results.get(0));
-                            }
-                        });
-            }
-        }.run();
-    }
-
-    private void awaitAnswers() {
-        cluster.await(
-                "the carrier's clients are answered", () -> unanswered == 0, Cluster.RECOVERY_BOUND + 10 * SECOND);
     }
 }

@@ -1,6 +1,8 @@
 package io.cleave.core.sim;
 
+import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.BatchFormat;
+import io.cleave.core.topic.FeedBatch;
 import io.cleave.core.topic.KeyedParts;
 import io.cleave.core.topic.StoredBatch;
 import java.nio.ByteBuffer;
@@ -8,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 
 /** Batches whose records have keys, in the simplest of formats. Any other {@link Batch} counts as having none. */
@@ -78,6 +81,16 @@ final class KeyedBatches implements BatchFormat {
     @Override
     public KeyedParts divide(ByteBuffer batch, String carrier) {
         return CarriedRecord.divide(batch);
+    }
+
+    @Override
+    public FeedBatch newFeedBatch() {
+        return new FedRecord.Gatherer();
+    }
+
+    @Override
+    public void origins(StoredBatch batch, ObjLongConsumer<PartitionRef> each) {
+        FedRecord.allIn(ByteBuffer.wrap(batch.batch())).forEach(fed -> each.accept(fed.member(), fed.offset()));
     }
 
     @Override

@@ -93,7 +93,7 @@ public final class DemoCommand extends PlainCommand {
         LocalCluster cluster = stage.cluster();
         try (Load load = Load.connect(
                 more, Share.WHOLE, stage.dealtTable(), cluster.endpoints(), Folders.create(folder.resolve("more")))) {
-            load.preload();
+            load.preload(cluster::admin);
             load.start(LabClock.now());
             System.out.printf(
                     """

@@ -18,6 +18,7 @@ public enum Figure {
     WORST_WAIT_MS,
     BYSTANDER_P99_RATIO,
     TAIL_P99_MS,
+    TAIL_WORST_SECOND_P99_MS,
     SPLIT_S,
     /** The longest hand-over, as the destination measured it. */
     SPLIT_PAUSE_MS,

@@ -10,6 +10,7 @@ import io.cleave.lab.history.RunRecord.Happening;
 import io.cleave.lab.history.RunRecord.SplitCommand;
 import io.cleave.lab.workload.Workload;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
@@ -91,9 +92,14 @@ final class Timeline {
     }
 
     double worstSecondP99(Span span) {
+        return worstSecond(span, Row::p99);
+    }
+
+    double worstSecond(Span span, ToDoubleFunction<Row> figure) {
         return rows.stream()
-                .filter(row -> row.second() >= span.first() && row.second() < span.end() && !Double.isNaN(row.p99()))
-                .mapToDouble(Row::p99)
+                .filter(row -> row.second() >= span.first() && row.second() < span.end())
+                .mapToDouble(figure)
+                .filter(value -> !Double.isNaN(value))
                 .max()
                 .orElse(Double.NaN);
     }

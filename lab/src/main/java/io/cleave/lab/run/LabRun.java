@@ -55,7 +55,7 @@ public final class LabRun {
             progress.say("writing the history of %,d topics"
                     .formatted(workload.topics().count()));
             try {
-                load.preload();
+                load.preload(stage.cluster()::admin);
                 return run(load, operator);
             } finally {
                 load.throwIfOutOfSockets();

@@ -183,16 +183,16 @@ public final class PartRun {
                 workload, share, awaitDealt(stage), stage.cluster().endpointsFor(workload.traffic()), historyFolder());
         load = own;
         try {
-            send(own);
+            send(own, stage);
         } finally {
             own.throwIfOutOfSockets();
         }
         return Optional.of(own);
     }
 
-    private void send(Load own) throws InterruptedException {
+    private void send(Load own, RunningCluster stage) throws InterruptedException {
         progress.say("the cluster is up; writing the topics' history");
-        own.preload();
+        own.preload(stage.cluster()::admin);
         progress.say("ready at %d s by the run's clock".formatted((LabClock.now() - clockStart) / LabClock.SECOND));
         if (fresh && LabClock.now() > clockStart) {
             throw new LabException("the topics' history wasn't written until after the clock had started; start later");

@@ -10,9 +10,9 @@ import io.cleave.lab.history.Entry;
 import io.cleave.lab.history.Entry.Fate;
 import io.cleave.lab.history.HistoryWriter;
 import io.cleave.lab.history.LabClock;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Turns what clients are told into entries of the history. It judges nothing. Any thread may use it. */
@@ -74,7 +74,7 @@ final class HistoryRecorder {
     /** For one of many readers of these topics, which the history doesn't tell apart. It begins at the given offsets. */
     RecordHandler furtherTail(Map<String, Long> offsets, Runnable afterEach) {
         RecordHandler noting = handler(Entry.Reader.FURTHER_TAIL, afterEach);
-        Map<String, Long> next = new HashMap<>(offsets);
+        Map<String, Long> next = new ConcurrentHashMap<>(offsets);
         return new RecordHandler() {
             @Override
             public void onRecord(TopicRecord record) {

@@ -7,13 +7,16 @@ import io.cleave.lab.cluster.Endpoints;
 import io.cleave.lab.history.HistoryWriter;
 import io.cleave.lab.history.LabClock;
 import io.cleave.lab.workload.Workload;
+import io.cleave.server.admin.api.AdminClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,7 +97,7 @@ public final class Load implements AutoCloseable {
     }
 
     /** Writes every topic's history, and returns once that is answered. */
-    public void preload() throws InterruptedException {
+    public void preload(Function<Duration, AdminClient> operator) throws InterruptedException {
         if (carrier.isPresent()) {
             CarrierTopic.create(carrier.get(), endpoints);
         }
@@ -108,6 +111,10 @@ public final class Load implements AutoCloseable {
                         "the cluster stopped answering while the topics were preloaded, after %d appends"
                                 .formatted(writers.answered()));
             }
+        }
+        if (carrier.isPresent()) {
+            CarrierTopic.declareFeed(carrier.get(), endpoints, operator.apply(ProgressWait.FOR_ANSWERS));
+            readers.followFeed(carrier.get());
         }
         transactions.prepare();
         readers.follow();

@@ -32,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Everybody who reads while traffic runs: live tails, replays from the first offset, and probes of topics' ends. */
@@ -69,6 +70,8 @@ final class Readers implements AutoCloseable {
     private final List<String> widelyRead;
 
     private final LongAdder widelyReadUpTo = new LongAdder();
+    private final LongAdder fed = new LongAdder();
+    private @Nullable FeedGroup feedGroup;
 
     Readers(Workload workload, TopicPlan plan, Endpoints endpoints, HistoryWriter history, HistoryRecorder recorder) {
         this.workload = workload;
@@ -98,6 +101,21 @@ final class Readers implements AutoCloseable {
         return client;
     }
 
+    /** Makes a group on the feed the tail of every topic, and returns once it has caught up. Call it before {@link #follow}. */
+    void followFeed(String prefix) throws InterruptedException {
+        plan.own(0, plan.total()).forEach(topic -> history.add(new Entry.Followed(topic, 0)));
+        FeedGroup group = new FeedGroup(
+                endpoints.stockSettings(workload.traffic().client(), workload.traffic()),
+                prefix,
+                plan.own(0, plan.total()).mapToObj(plan::nameOf).collect(Collectors.toSet()),
+                recorder.handler(Reader.TAIL, fed::increment));
+        feedGroup = group;
+        long owed = recordsOfAllTopics();
+        if (!ProgressWait.await(() -> group.isFormed() && fed.sum() >= owed, fed::sum, ProgressWait.FOR_ANSWERS)) {
+            throw new IllegalStateException("the feed's group didn't catch up, after %d records".formatted(fed.sum()));
+        }
+    }
+
     /** Follows the tailed topics from where they end now. */
     void follow() throws InterruptedException {
         Map<String, Long> ends = startsOf(tailed);
@@ -106,11 +124,17 @@ final class Readers implements AutoCloseable {
             Map<String, Long> some = new LinkedHashMap<>();
             for (String topic : tailed.subList(first, Math.min(tailed.size(), first + topicsEach))) {
                 long end = Objects.requireNonNull(ends.get(topic));
-                history.add(new Entry.Followed(plan.numberOf(topic), end));
+                if (feedGroup == null) {
+                    history.add(new Entry.Followed(plan.numberOf(topic), end));
+                }
                 tailedUpTo.add(end);
                 some.put(topic, end);
             }
-            startTail(some, recorder.handler(Reader.TAIL, tailedUpTo::increment));
+            startTail(
+                    some,
+                    feedGroup == null
+                            ? recorder.handler(Reader.TAIL, tailedUpTo::increment)
+                            : recorder.furtherTail(some, tailedUpTo::increment));
         }
         startFurtherTails();
         if (workload.traffic().smallGroups() > 0) {
@@ -179,6 +203,12 @@ final class Readers implements AutoCloseable {
         } else {
             stockTails.add(new StockTail(endpoints.stockSettings(client, workload.traffic()), offsets, handler));
         }
+    }
+
+    private long recordsOfAllTopics() throws InterruptedException {
+        return endsOf(plan.own(0, plan.total()).mapToObj(plan::nameOf).toList()).orElse(Map.of()).values().stream()
+                .mapToLong(end -> end)
+                .sum();
     }
 
     private Map<String, Long> startsOf(List<String> topics) throws InterruptedException {
@@ -255,6 +285,10 @@ final class Readers implements AutoCloseable {
                 .sum();
         ProgressWait.await(() -> tailedUpTo.sum() >= owed, tailedUpTo::sum, TAIL_QUIET);
         drainFurtherTails();
+        if (feedGroup != null) {
+            long all = recordsOfAllTopics();
+            ProgressWait.await(() -> fed.sum() >= all, fed::sum, TAIL_QUIET);
+        }
         if (shortLived != null) {
             shortLived.lookAtDeleted();
         }
@@ -272,6 +306,9 @@ final class Readers implements AutoCloseable {
         groups.clear();
         smallGroups.forEach(SmallGroups::close);
         smallGroups.clear();
+        if (feedGroup != null) {
+            feedGroup.close();
+        }
         tailThreads.close();
         otherThreads.close();
     }

@@ -6,7 +6,7 @@ import io.cleave.client.TopicRecord;
 import io.cleave.lab.os.Threads;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -21,26 +21,38 @@ final class StockTail implements AutoCloseable {
 
     /** @param offsets where to begin, by topic */
     StockTail(Map<String, Object> settings, Map<String, Long> offsets, RecordHandler handler) {
+        this(
+                settings,
+                consumer -> {
+                    consumer.assign(offsets.keySet().stream()
+                            .map(topic -> new TopicPartition(topic, 0))
+                            .toList());
+                    offsets.forEach((topic, offset) -> consumer.seek(new TopicPartition(topic, 0), offset));
+                },
+                read -> handler.onRecord(new TopicRecord(read.topic(), read.offset(), read.timestamp(), read.value())),
+                failure -> offsets.keySet().forEach(topic -> handler.onFailure(topic, failure)));
+    }
+
+    StockTail(
+            Map<String, Object> settings,
+            Consumer<KafkaConsumer<byte[], byte[]>> assign,
+            Consumer<ConsumerRecord<byte[], byte[]>> onRecord,
+            Consumer<CleaveException> onFailure) {
         consumer = new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
-        consumer.assign(offsets.keySet().stream()
-                .map(topic -> new TopicPartition(topic, 0))
-                .toList());
-        offsets.forEach((topic, offset) -> consumer.seek(new TopicPartition(topic, 0), offset));
-        thread = Threads.named("stock-client-tail").newThread(() -> follow(offsets.keySet(), handler));
+        assign.accept(consumer);
+        thread = Threads.named("stock-client-tail").newThread(() -> follow(onRecord, onFailure));
         thread.start();
     }
 
-    private void follow(Set<String> topics, RecordHandler handler) {
+    private void follow(Consumer<ConsumerRecord<byte[], byte[]>> onRecord, Consumer<CleaveException> onFailure) {
         try {
             while (true) {
-                for (ConsumerRecord<byte[], byte[]> read : consumer.poll(Duration.ofSeconds(1))) {
-                    handler.onRecord(new TopicRecord(read.topic(), read.offset(), read.timestamp(), read.value()));
-                }
+                consumer.poll(Duration.ofSeconds(1)).forEach(onRecord);
             }
         } catch (WakeupException closing) {
             // That is how a consumer is stopped.
         } catch (RuntimeException e) {
-            topics.forEach(topic -> handler.onFailure(topic, new CleaveException(e.toString())));
+            onFailure.accept(new CleaveException(e.toString()));
         } finally {
             consumer.close(CloseOptions.timeout(Duration.ZERO));
         }

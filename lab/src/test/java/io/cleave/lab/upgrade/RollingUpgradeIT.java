@@ -2,30 +2,25 @@ package io.cleave.lab.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.cleave.cli.Cleave;
 import io.cleave.client.CleaveClient;
-import io.cleave.core.ring.Address;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.table.Phase;
 import io.cleave.lab.client.CheckedWriter;
 import io.cleave.lab.cluster.ClusterSpec;
 import io.cleave.lab.cluster.LocalCluster;
 import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.lab.command.CleaveCommand;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.SplitOrder;
 import io.cleave.server.admin.api.StatusView;
 import io.cleave.server.config.Setting;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -137,7 +132,8 @@ class RollingUpgradeIT {
         assertRefusesToStart(coordinator, "the cluster's table is at format level " + NEXT_LEVEL);
 
         String config = coordinator.folder().configFile().toString();
-        assertThat(run(1, List.of("table", "backup", folder.resolve("backup").toString(), "--config", config)))
+        assertThat(CleaveCommand.run(
+                        1, List.of("table", "backup", folder.resolve("backup").toString(), "--config", config)))
                 .contains("the cluster's table is at format level " + NEXT_LEVEL);
         cluster.awaitServing();
     }
@@ -208,21 +204,7 @@ class RollingUpgradeIT {
     }
 
     private String cleave(int exitCode, String... command) {
-        String admin = cluster.adminAddresses().stream().map(Address::toString).collect(Collectors.joining(","));
-        return run(
-                exitCode,
-                Stream.concat(Stream.of(command), Stream.of("--admin", admin, "--timeout", "60s"))
-                        .toList());
-    }
-
-    private static String run(int exitCode, List<String> arguments) {
-        StringWriter output = new StringWriter();
-        PrintWriter both = new PrintWriter(output, true);
-        int actual = Cleave.commandLine().setOut(both).setErr(both).execute(arguments.toArray(String[]::new));
-        assertThat(actual)
-                .as("the exit code of %s, after:%n%s", arguments, output)
-                .isEqualTo(exitCode);
-        return output.toString();
+        return CleaveCommand.against(cluster, exitCode, command);
     }
 
     private static void await(String what, Callable<Boolean> condition) {

@@ -2,18 +2,30 @@ package io.cleave.server.admin;
 
 import io.cleave.core.coordinator.request.OperatorAnswer;
 import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.coordinator.state.Overview;
+import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TopicNames;
 import io.cleave.core.table.Family;
+import io.cleave.core.table.Member;
+import io.cleave.core.table.Table;
 import io.cleave.server.admin.api.AdminException;
 import io.cleave.server.admin.api.FamilyRemoval;
 import io.cleave.server.admin.api.FamilyView;
 import io.cleave.server.admin.api.Json;
 import io.cleave.server.admin.http.HttpCall;
+import io.cleave.server.kafka.common.TopicIds;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /** Shows, declares and removes families of topics. Every answer lists all of them. */
 final class FamilyApi {
+    private static final int LOOKS_AT_NODES = 50;
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(50);
+
     private final LeaseHolder leaseHolder;
 
     FamilyApi(LeaseHolder leaseHolder) {
@@ -26,9 +38,10 @@ final class FamilyApi {
 
     List<FamilyView> add(HttpCall call) {
         FamilyView order = Json.read(call.body(), FamilyView.class);
-        return ask(
-                new OperatorRequest.AddFamily(new Family(legal(order.prefix()), order.unlisted()), call.caller()),
-                call);
+        Family family = new Family(legal(order.prefix()), order.unlisted(), feedOf(order));
+        List<FamilyView> all = ask(new OperatorRequest.AddFamily(family, call.caller()), call);
+        family.feed().ifPresent(this::awaitNodes);
+        return all;
     }
 
     List<FamilyView> remove(HttpCall call) {
@@ -40,6 +53,47 @@ final class FamilyApi {
         return views(((OperatorAnswer.OfFamilies) leaseHolder.ask(request, call)).families());
     }
 
+    /** An owner that hasn't heard of the feed would let a member be deleted before its records were copied. */
+    private void awaitNodes(Family.Feed feed) {
+        long declaredBy = Long.MAX_VALUE;
+        for (int look = 0; look < LOOKS_AT_NODES; look++) {
+            Overview overview = leaseHolder.overviewAfterChange();
+            Table table = overview.table();
+            if (table.families().stream().anyMatch(family -> family.feed().equals(Optional.of(feed)))) {
+                declaredBy = Math.min(declaredBy, table.version());
+            }
+            long oldest = table.members().stream()
+                    .filter(Member::live)
+                    .map(member -> overview.nodes().get(member.id()))
+                    .mapToLong(report -> report == null ? 0 : report.tableVersion())
+                    .min()
+                    .orElse(table.version());
+            if (oldest >= declaredBy) {
+                return;
+            }
+            LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+        }
+        throw AdminException.unavailable(
+                "the feed is declared, but not every node has heard of it yet; repeat the request");
+    }
+
+    private static Optional<Family.Feed> feedOf(FamilyView order) {
+        if (order.feedId() == null && order.feedPartitions() == 0) {
+            return Optional.empty();
+        }
+        String name = Family.feedName(order.prefix());
+        AdminException refusal = AdminException.invalid("'feedId' must be the id of the topic " + name);
+        try {
+            PartitionRef first = TopicIds.identified(Uuid.fromString(String.valueOf(order.feedId())), 0);
+            if (first.hash() != PartitionRef.named(name).hash()) {
+                throw refusal;
+            }
+            return Optional.of(new Family.Feed(first.life(), order.feedPartitions()));
+        } catch (IllegalArgumentException e) {
+            throw refusal;
+        }
+    }
+
     private static String legal(@Nullable String prefix) {
         if (prefix == null || !TopicNames.isLegal(prefix)) {
             throw AdminException.invalid("give 'prefix', which must be the start of a topic's name, and not empty");
@@ -49,7 +103,13 @@ final class FamilyApi {
 
     private static List<FamilyView> views(List<Family> families) {
         return families.stream()
-                .map(family -> new FamilyView(family.prefix(), family.unlisted()))
+                .map(family -> new FamilyView(
+                        family.prefix(),
+                        family.unlisted(),
+                        family.feed().isEmpty()
+                                ? null
+                                : TopicIds.uuidOf(family.feedPartition(0)).toString(),
+                        family.feedPartitions()))
                 .toList();
     }
 }

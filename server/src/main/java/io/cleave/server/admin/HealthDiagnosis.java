@@ -11,6 +11,7 @@ import io.cleave.server.admin.api.PartitionView.State;
 import io.cleave.server.health.ClusterSymptoms;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -143,6 +144,13 @@ final class HealthDiagnosis {
                 reporting(symptoms, each -> each.turnedAway().connections()),
                 "new clients are refused, since it has all the connections that it may have, and none is idle; put clients behind gateways",
                 problems);
+        reporting(symptoms, each -> !each.feedTrouble().isEmpty()).stream()
+                .collect(Collectors.groupingBy(
+                        node -> symptoms.of(node).feedTrouble(), TreeMap::new, Collectors.toList()))
+                .entrySet()
+                .stream()
+                .limit(NAMED)
+                .forEach(trouble -> name("node", trouble.getValue(), trouble.getKey(), problems));
         if (symptoms.coordinatorsMissing() > 0) {
             problems.add("only %d of %d coordinators are heard, at %s; start the others, or lower coordinator.count"
                     .formatted(

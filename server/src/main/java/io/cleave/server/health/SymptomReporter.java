@@ -26,6 +26,7 @@ public final class SymptomReporter {
     private final BooleanSupplier expiryFails;
     private final IntSupplier lossReports;
     private final Supplier<TurnedAway> turnedAway;
+    private final Supplier<String> feedTrouble;
     private final ReachabilityProbe reachability;
     private final SlowWriteDetector slowWrites = new SlowWriteDetector();
     private Symptoms reported = Symptoms.NONE;
@@ -38,11 +39,13 @@ public final class SymptomReporter {
             BooleanSupplier diskHangs,
             BooleanSupplier expiryFails,
             IntSupplier lossReports,
-            Supplier<TurnedAway> turnedAway) {
+            Supplier<TurnedAway> turnedAway,
+            Supplier<String> feedTrouble) {
         this.diskHangs = diskHangs;
         this.expiryFails = expiryFails;
         this.lossReports = lossReports;
         this.turnedAway = turnedAway;
+        this.feedTrouble = feedTrouble;
         this.process = process;
         this.logWrites = logWrites;
         reachability = new ReachabilityProbe(process.peers().self(), process.peers()::machineAnswers);
@@ -55,12 +58,19 @@ public final class SymptomReporter {
             BooleanSupplier diskHangs,
             BooleanSupplier expiryFails,
             IntSupplier lossReports,
-            Supplier<TurnedAway> turnedAway) {
+            Supplier<TurnedAway> turnedAway,
+            Supplier<String> feedTrouble) {
         process.peers()
                 .repeat(
                         CHECK_INTERVAL,
-                        new SymptomReporter(process, logWrites, diskHangs, expiryFails, lossReports, turnedAway)
-                                ::check);
+                        new SymptomReporter(
+                                        process,
+                                        logWrites,
+                                        diskHangs,
+                                        expiryFails,
+                                        lossReports,
+                                        turnedAway,
+                                        feedTrouble)::check);
     }
 
     private void check() {
@@ -81,7 +91,8 @@ public final class SymptomReporter {
                 diskHangs.getAsBoolean(),
                 expiryFails.getAsBoolean(),
                 lossReports.getAsInt(),
-                turnedAway.get());
+                turnedAway.get(),
+                feedTrouble.get());
         boolean isDue = !now.equals(reported) || (isNewSecond && !now.equals(Symptoms.NONE));
         if (isDue && table.leader().fence() > 0) {
             process.peers().send(table.leader().peer(), now);

@@ -11,6 +11,7 @@ import io.cleave.core.node.warmup.JitWarmup;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
+import io.cleave.core.protocol.Fed;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Quotas;
@@ -144,6 +145,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
         process.peers().on(Handover.class, role::deliver);
         process.peers().on(Quotas.TopicGrants.class, role::deliver);
         process.peers().on(Relayed.class, role::deliverAppends);
+        process.peers().on(Fed.class, role::deliverAppends);
         process.peers().on(Carried.class, role::deliverAppends);
         process.peers().on(Transacted.class, role::deliverAppends);
         process.peers().on(Directory.ListTopics.class, role::deliver);
@@ -212,6 +214,10 @@ public final class NodeRole implements Monitored, AutoCloseable {
 
     public TurnedAway turnedAway() {
         return front.turnedAway();
+    }
+
+    public String feedTrouble() {
+        return node.feedTrouble();
     }
 
     public LatencyTotal logWriteLatencies() {

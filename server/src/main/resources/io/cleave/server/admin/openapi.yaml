@@ -170,7 +170,7 @@ paths:
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/FamilyView"}}}}
         default: {$ref: "#/components/responses/Error"}
     post:
-      summary: Declare a family, whose topics Kafka's request for all topics then leaves out. It needs format level 2
+      summary: Declare a family unlisted, which needs format level 2, or give it a feed, which needs level 4
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/FamilyView"}}}
@@ -601,7 +601,9 @@ components:
       type: object
       properties:
         prefix: {type: string, description: "the start of its members' names"}
-        unlisted: {type: boolean, description: "whether Kafka's request for all topics leaves its members out; it must be true"}
+        unlisted: {type: boolean, description: "whether Kafka's request for all topics leaves its members out; it must be true unless there is a feed"}
+        feedId: {type: string, description: "the id of its feed, as Kafka's tools print it. That topic's name is the prefix and `_all`, and it was created with `feed=true`"}
+        feedPartitions: {type: integer, description: "how many partitions the feed has"}
     FamilyRemoval:
       type: object
       properties:

@@ -27,7 +27,7 @@ class ClusterHealthTest {
 
     @Test
     void aNodeThatReportsALossIsNamed() {
-        Control.Symptoms witness = new Control.Symptoms(false, List.of(), 0, false, false, 1, TurnedAway.NOBODY);
+        Control.Symptoms witness = new Control.Symptoms(false, List.of(), 0, false, false, 1, TurnedAway.NOBODY, "");
 
         assertThat(HealthDiagnosis.ofSymptoms(new ClusterSymptoms(Map.of(2, witness), List.of(), List.of(), 0)))
                 .singleElement()
@@ -37,7 +37,7 @@ class ClusterHealthTest {
 
     @Test
     void aNodeWhoseRecordsDoNotExpireIsNamed() {
-        Control.Symptoms failing = new Control.Symptoms(false, List.of(), 0, false, true, 0, TurnedAway.NOBODY);
+        Control.Symptoms failing = new Control.Symptoms(false, List.of(), 0, false, true, 0, TurnedAway.NOBODY, "");
 
         assertThat(HealthDiagnosis.ofSymptoms(new ClusterSymptoms(Map.of(2, failing), List.of(), List.of(), 0)))
                 .singleElement()

@@ -19,46 +19,70 @@ final class FamilyChanges {
 
     private FamilyChanges() {}
 
-    static OperatorAnswer add(Family family, CommitDraft draft, Table table) {
+    /** It takes nothing from a family that is declared already, so a script that is run again can't stop a feed. */
+    static OperatorAnswer add(Family asked, CommitDraft draft, Table table) {
+        Family family = table.families().stream()
+                .filter(known -> known.prefix().equals(asked.prefix()))
+                .findAny()
+                .map(known -> new Family(
+                        asked.prefix(),
+                        asked.unlisted() || known.unlisted(),
+                        asked.feed().or(known::feed)))
+                .orElse(asked);
         if (!TopicNames.isLegal(family.prefix())) {
             throw RefusedException.invalid("a family's prefix must be the start of a topic's name, and not empty");
         }
-        if (!family.unlisted()) {
+        if (!family.unlisted() && family.feed().isEmpty()) {
             throw RefusedException.invalid(
-                    "a family must be declared unlisted, since it would otherwise change nothing");
+                    "a family must be unlisted or have a feed, since it would otherwise change nothing");
+        }
+        if (family.feed()
+                .filter(feed ->
+                        feed.life() <= 0 || feed.partitions() < 1 || feed.partitions() > TopicNames.MAX_PARTITIONS)
+                .isPresent()) {
+            throw RefusedException.invalid("a feed needs its topic's id and its number of partitions");
         }
         if (table.families().contains(family)) {
             return new OperatorAnswer.OfFamilies(table.families());
         }
-        if (table.formatLevel() < FormatLevel.SECOND) {
+        int level = family.feed().isPresent() ? FormatLevel.FOURTH : FormatLevel.SECOND;
+        if (table.formatLevel() < level) {
             throw RefusedException.conflict(
-                    "families need format level 2; upgrade every process, and then run 'cleave format raise'");
+                    "%s need format level %d; upgrade every process, and then run 'cleave format raise'"
+                            .formatted(family.feed().isPresent() ? "feeds" : "families", level));
         }
-        for (Family other : table.families()) {
+        List<Family> others = others(family.prefix(), table);
+        for (Family other : others) {
             if (other.overlaps(family)) {
                 throw RefusedException.conflict("'%s' overlaps the family '%s', and no topic may be in two"
                         .formatted(family.prefix(), other.prefix()));
             }
         }
-        if (table.families().size() >= MAX_FAMILIES) {
+        if (others.size() >= MAX_FAMILIES) {
             throw RefusedException.conflict(
                     "a cluster has at most " + MAX_FAMILIES + " families; use shorter prefixes");
         }
         draft.add(new Change.PutFamily(family));
-        draft.because("the topics under '" + family.prefix() + "' are an unlisted family");
-        return new OperatorAnswer.OfFamilies(Stream.concat(table.families().stream(), Stream.of(family))
+        draft.because("the topics under '" + family.prefix() + "' are "
+                + (family.unlisted() ? "an unlisted family" : "a family")
+                + (family.feed().isPresent() ? " with a feed" : ""));
+        return new OperatorAnswer.OfFamilies(Stream.concat(others.stream(), Stream.of(family))
                 .sorted(Comparator.comparing(Family::prefix))
                 .toList());
     }
 
     static OperatorAnswer remove(String prefix, CommitDraft draft, Table table) {
-        List<Family> others = table.families().stream()
-                .filter(family -> !family.prefix().equals(prefix))
-                .toList();
+        List<Family> others = others(prefix, table);
         if (others.size() < table.families().size()) {
             draft.add(new Change.DropFamily(prefix));
             draft.because("the topics under '" + prefix + "' are no longer a family");
         }
         return new OperatorAnswer.OfFamilies(others);
+    }
+
+    private static List<Family> others(String prefix, Table table) {
+        return table.families().stream()
+                .filter(family -> !family.prefix().equals(prefix))
+                .toList();
     }
 }

@@ -1,6 +1,7 @@
 package io.cleave.core.node.carry;
 
 import io.cleave.core.node.courier.Courier;
+import io.cleave.core.node.courier.InheritedBatches;
 import io.cleave.core.node.serve.RequestHandler;
 import io.cleave.core.node.serve.TopicStore;
 import io.cleave.core.node.state.NodeEnvironment;
@@ -31,6 +32,8 @@ final class Carrier {
     /** The next owner repeats what was delivered in so long. */
     private static final long CURSOR_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
 
+    private static final long MAX_INHERITED_HEAP_BYTES = 8 << 20;
+
     private record Waiter(Arrival arrival, Appended result, long end) {}
 
     private final Topic topic;
@@ -39,7 +42,7 @@ final class Carrier {
     private final RequestHandler handler;
     private final TopicStore store;
     private final Courier<Carried.Errand, Carried.Reply> courier;
-    private final UndeliveredBatches inherited;
+    private final InheritedBatches<KeyedParts> inherited;
 
     /** In the order of their arrival, in which they pass through the three. */
     private final Queue<Arrival> unasked = new ArrayDeque<>();
@@ -68,7 +71,8 @@ final class Carrier {
         // No loss has this version, so the first step begins a stream.
         cursor = Objects.requireNonNullElse(topic.cursor(), new CarrierCursor(0, -1, topic.end()));
         deliveries = new Deliveries(cursor, courier);
-        inherited = new UndeliveredBatches(topic, deliveries, environment);
+        inherited = new InheritedBatches<>(
+                topic, cursor.deliveredTo(), environment, new UndeliveredBatches(topic.ref(), deliveries, environment));
         cursorDueNanos = environment.clock().nanos() + CURSOR_INTERVAL_NANOS;
     }
 
@@ -94,7 +98,7 @@ final class Carrier {
 
     /** Returns when to be called again. */
     long step(long nowNanos) {
-        long wakeAt = inherited.step(nowNanos);
+        long wakeAt = deliveries.heapBytes() > MAX_INHERITED_HEAP_BYTES ? Long.MAX_VALUE : inherited.step(nowNanos);
         Arrival oldest = asked.isEmpty() ? unasked.peek() : asked.peek();
         if (!isServed() || (oldest != null && nowNanos - oldest.atNanos >= PROMISE_TIMEOUT_NANOS)) {
             refuseUnstored();

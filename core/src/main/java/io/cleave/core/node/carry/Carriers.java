@@ -57,7 +57,9 @@ public final class Carriers {
     /** For any topic that is served here. It finishes an earlier owner's deliveries even if no producer comes. */
     public void lookAfter(Topic topic) {
         CarrierCursor cursor = topic.cursor();
-        if (cursor != null && cursor.deliveredTo() < topic.end()) {
+        if (cursor != null
+                && cursor.deliveredTo() < topic.end()
+                && !topic.settings().isFeed()) {
             workFor(topic);
         }
     }

@@ -54,10 +54,6 @@ final class Deliveries {
         deliveredTo = addedTo;
     }
 
-    long addedTo() {
-        return addedTo;
-    }
-
     long deliveredTo() {
         return deliveredTo;
     }

@@ -16,6 +16,7 @@ import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.AppendRecord;
 import io.cleave.core.topic.CarrierMarks;
+import io.cleave.core.topic.FedOffset;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.transaction.Transactor;
 import io.cleave.core.transaction.TransactorChange;
@@ -136,6 +137,13 @@ public final class Replay {
                 Topic topic = topics.get(record.int64());
                 if (topic != null) {
                     CarrierMarks.set(topic, record.int64(), record.varint());
+                }
+            }
+            case FED -> {
+                Topic topic = topics.get(record.int64());
+                if (topic != null) {
+                    FedOffset.read(topic, record);
+                    topics.put(topic, header.stamp());
                 }
             }
             case TOPICS -> topics.putAll(record, wanted);

@@ -1,7 +1,6 @@
 package io.cleave.core.node.serve;
 
 import io.cleave.core.lifecycle.Tickets;
-import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
@@ -14,9 +13,6 @@ import io.cleave.core.topic.Append;
 import io.cleave.core.topic.CarrierMarks;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.Topic;
-import java.nio.ByteBuffer;
-import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Serves carriers' errands for the topics that they write to. */
@@ -29,6 +25,7 @@ public final class MemberHandler {
     private final RequestHandler handler;
     private final TopicStore store;
     private final Tickets tickets;
+    private final ErrandServer<Carried.Errand, Carried.Reply> errands;
 
     public MemberHandler(
             OwnerState state,
@@ -41,42 +38,34 @@ public final class MemberHandler {
         this.handler = handler;
         this.store = store;
         tickets = orders.tickets;
+        errands = new ErrandServer<>(handler, environment.clock(), Carried.Errand::hash, ASK_AGAIN, this::serve);
     }
 
     public void receive(Address from, Carried.Errands message) {
-        if (handler.isStalled()) {
-            return;
+        errands.receive(
+                message.errands(),
+                replies -> environment
+                        .network()
+                        .send(
+                                from,
+                                new Carried.Replies(message.id(), state.table().ringVersion(), replies)));
+    }
+
+    private Carried.Reply serve(Carried.Errand errand, LocalPartition local) {
+        PartitionRef member = new PartitionRef(errand.member(), 0, errand.hash(), TopicId.ANY_LIFE);
+        Topic topic = store.find(member);
+        if (topic != null && topic.partitioning().deleting()) {
+            return errand.pieces().isEmpty() ? ASK_AGAIN : OK;
         }
-        Consumer<List<Carried.Reply>> answer = replies -> environment
-                .network()
-                .send(from, new Carried.Replies(message.id(), state.table().ringVersion(), replies));
-        handler.submit(
-                new ClientRequest<>(Broker.NO_RING, environment.clock().nanos(), message.errands(), ASK_AGAIN, answer) {
-                    @Override
-                    long hashOf(Carried.Errand errand) {
-                        return errand.hash();
-                    }
-
-                    @Override
-                    Carried.Reply serve(Carried.Errand errand, LocalPartition local) {
-                        PartitionRef member = new PartitionRef(errand.member(), 0, errand.hash(), TopicId.ANY_LIFE);
-                        Topic topic = store.find(member);
-                        if (topic != null && topic.partitioning().deleting()) {
-                            return errand.pieces().isEmpty() ? ASK_AGAIN : OK;
-                        }
-                        return errand.pieces().isEmpty()
-                                ? promise(errand, member, topic, local.servingEpoch())
-                                : take(errand, topic, local);
-                    }
-
-                    @Override
-                    Carried.Reply deposed() {
-                        return ASK_AGAIN;
-                    }
-                });
+        return errand.pieces().isEmpty()
+                ? promise(errand, member, topic, local.servingEpoch())
+                : take(errand, topic, local);
     }
 
     private Carried.Reply promise(Carried.Errand errand, PartitionRef member, @Nullable Topic found, long epoch) {
+        if (state.unfed.holdsBack(member.topic())) {
+            return Carried.Reply.of(Outcome.FEED_LAGS);
+        }
         Outcome obstacle = found == null ? obstacleToCreating(member) : obstacleIn(found, errand);
         if (obstacle != Outcome.OK || (found != null && CarrierMarks.of(found, errand.stream()) != CarrierMarks.NONE)) {
             return Carried.Reply.of(obstacle);
@@ -107,7 +96,7 @@ public final class MemberHandler {
     }
 
     private Outcome obstacleIn(Topic topic, Carried.Errand errand) {
-        if (topic.settings().isCarrier()) {
+        if (!topic.settings().mayBeMember()) {
             return Outcome.NO_MEMBER;
         }
         if (errand.bytes() > topic.settings().maxMessageBytes()) {
@@ -129,18 +118,7 @@ public final class MemberHandler {
             }
             // No entry ends between the mark and its batch.
             CarrierMarks.raise(topic, errand.stream(), piece.offset() + 1, state.log);
-            handler.add(
-                    new Append(
-                            topic.ref(),
-                            false,
-                            Append.NO_PRODUCER,
-                            -1,
-                            -1,
-                            piece.records(),
-                            piece.maxTimestamp(),
-                            ByteBuffer.wrap(piece.batch())),
-                    topic,
-                    local);
+            handler.add(Append.copied(topic.ref(), piece.records(), piece.maxTimestamp(), piece.batch()), topic, local);
         }
         return OK;
     }

@@ -72,8 +72,11 @@ public final class RequestHandler {
             @Override
             Appended serve(Append append, LocalPartition local) {
                 Topic found = store.find(append.partition());
-                if (found == null || !found.settings().isCarrier()) {
+                if (found == null || found.settings().mayBeMember()) {
                     return store(append, found, Outcome.OK, local);
+                }
+                if (found.settings().isFeed()) {
+                    return Appended.without(Outcome.IS_FEED);
                 }
                 carrying.carry(found, append, answerLater());
                 return deposed();
@@ -212,6 +215,9 @@ public final class RequestHandler {
         if (obstacle != Outcome.OK) {
             return Appended.without(obstacle);
         }
+        if (state.unfed.holdsBack(topic.name())) {
+            return Appended.without(Outcome.FEED_LAGS);
+        }
         if (found == null) {
             Outcome admitted = store.admit(append.partition(), 1);
             if (admitted != Outcome.OK) {
@@ -223,7 +229,8 @@ public final class RequestHandler {
     }
 
     /** For a batch that the topic has been found to take. */
-    Appended add(Append append, Topic topic, LocalPartition local) {
+    public Appended add(Append append, Topic topic, LocalPartition local) {
+        state.unfed.appending(topic, append.batch().remaining(), nowNanos);
         long appendTime = topic.settings().stampsAppends() ? nowMillis : Appended.NO_TIME;
         long offset = topic.store(
                 appendTime == Appended.NO_TIME ? append : append.stamped(appendTime, environment.batches()),

@@ -23,6 +23,7 @@ import io.cleave.core.topic.settings.TopicSettings;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -195,6 +196,9 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         if (target <= partitioning.count() || target < partitioning.target()) {
             return Outcome.ALREADY_EXISTS;
         }
+        if (topic.settings().isFeed()) {
+            return Outcome.IS_FEED;
+        }
         Outcome admitted = store.admit(topic.ref(), target - partitioning.target());
         if (admitted == Outcome.OK) {
             if (target > partitioning.target()) {
@@ -213,7 +217,7 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
         if (topic.partition() == 0) {
             tickets.deleted(topic.hash());
         }
-        if (topic.partitioning().target() == 1) {
+        if (topic.partitioning().target() == 1 && !state.unfed.owes(topic)) {
             store.replaceWith(topic.tombstone());
             return Outcome.OK;
         }
@@ -319,6 +323,9 @@ public final class TopicOrderHandler implements PartitionDriver.Owner {
 
     @Override
     public void store(Topic changed) {
-        store.replaceWith(changed);
+        // The driver tries again in its next round.
+        if (!changed.isDeleted() || !state.unfed.owes(Objects.requireNonNull(state.topics.get(changed.hash())))) {
+            store.replaceWith(changed);
+        }
     }
 }

@@ -172,12 +172,17 @@ public final class TopicStore {
         state.log.end();
     }
 
-    /** After the change has been added to the log. */
-    void changed(Topic topic) {
+    /** After a change that no reader can see has been added to the log. */
+    public void restamp(Topic topic) {
         state.topics.put(topic, state.log.stamp());
-        tails.changed(topic);
         if (state.log.isFull()) {
             cutEntry.run();
         }
+    }
+
+    /** After the change has been added to the log. */
+    void changed(Topic topic) {
+        tails.changed(topic);
+        restamp(topic);
     }
 }

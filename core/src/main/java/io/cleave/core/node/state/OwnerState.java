@@ -23,6 +23,7 @@ public final class OwnerState {
     public final LoadSample sample = new LoadSample();
     public final TransferLog transfers;
     public final Tenures tenures = new Tenures(this);
+    public final UnfedMembers unfed = new UnfedMembers(this);
 
     /** By partition id: metadata on its way in. */
     public final Map<Long, Stage> stages = new TreeMap<>();
@@ -90,7 +91,9 @@ public final class OwnerState {
 
     public void follow(Table newer, long nowNanos) {
         log.raiseFormatLevel(newer.formatLevel());
+        long beforeLosses = firstSettingsVersion;
         firstSettingsVersion = Losses.firstSettingsVersion(newer);
+        unfed.follow(newer, firstSettingsVersion != beforeLosses);
         if (newer.partitions() == table.partitions()) {
             table = newer;
             return;

@@ -33,7 +33,7 @@ public record SettingRules(Retention retention, int formatLevel) {
                 .orElseThrow(() -> new InvalidSettingException(
                         "Cleave doesn't honour the setting " + shortened(key) + ". A topic may have " + KNOWN));
         if (!TopicSetting.allAt(formatLevel).contains(setting)) {
-            throw needsLevel(key);
+            throw needsLevel(key, setting.formatLevel());
         }
         return setting;
     }
@@ -82,7 +82,7 @@ public record SettingRules(Retention retention, int formatLevel) {
             default -> value == setting.defaultValue;
         };
         if (!isOfFirstLevel && formatLevel < FormatLevel.THIRD) {
-            throw needsLevel(setting.key() + "=" + shortened(text));
+            throw needsLevel(setting.key() + "=" + shortened(text), FormatLevel.THIRD);
         }
         return value;
     }
@@ -133,9 +133,10 @@ public record SettingRules(Retention retention, int formatLevel) {
                 "%s=%s is refused%s. It must be %s".formatted(setting.key(), shortened(text), reason, allowed));
     }
 
-    private static InvalidSettingException needsLevel(String what) {
+    private static InvalidSettingException needsLevel(String what, int level) {
         return new InvalidSettingException(
-                what + " needs format level 3; upgrade every process, and then run 'cleave format raise 3'");
+                "%s needs format level %d; upgrade every process, and then run 'cleave format raise %2$d'"
+                        .formatted(what, level));
     }
 
     private static String shortened(String text) {

@@ -17,7 +17,7 @@ public record SettingsEdit(Map<TopicSetting, Long> given, Set<TopicSetting> remo
     /** Every setting that isn't given goes back to its default. */
     public static SettingsEdit replacingAll(Map<TopicSetting, Long> given, int formatLevel) {
         Set<TopicSetting> editable = TopicSetting.allAt(formatLevel);
-        editable.remove(TopicSetting.CARRIER);
+        editable.removeAll(TopicSetting.FIXED);
         return new SettingsEdit(given, editable);
     }
 

@@ -40,8 +40,11 @@ public enum TopicSetting {
     COMPRESSION_LZ4_LEVEL("compression.lz4.level", Type.INT, 1, 17, 9),
     COMPRESSION_ZSTD_LEVEL("compression.zstd.level", Type.INT, -131_072, 22, 3),
     REMOTE_STORAGE_ENABLE("remote.storage.enable", Type.BOOLEAN, "false"),
-    /** Cleave's own. It is given only when the topic is created. */
-    CARRIER("carrier", Type.BOOLEAN, "false", "true");
+    CARRIER("carrier", Type.BOOLEAN, "false", "true"),
+    FEED("feed", Type.BOOLEAN, "false", "true");
+
+    /** Cleave's own, which are given only when the topic is created. */
+    public static final List<TopicSetting> FIXED = List.of(CARRIER, FEED);
 
     /** As Kafka names them. A word is stored as its place among the choices, and a double as its bits. */
     public enum Type {
@@ -83,9 +86,16 @@ public enum TopicSetting {
 
     /** Those that every process of a cluster at that level knows. */
     public static Set<TopicSetting> allAt(int formatLevel) {
-        return formatLevel >= FormatLevel.THIRD
-                ? EnumSet.allOf(TopicSetting.class)
-                : EnumSet.range(RETENTION_MS, UNCLEAN_LEADER_ELECTION);
+        Set<TopicSetting> known = EnumSet.allOf(TopicSetting.class);
+        known.removeIf(setting -> setting.formatLevel() > formatLevel);
+        return known;
+    }
+
+    int formatLevel() {
+        if (this == FEED) {
+            return FormatLevel.FOURTH;
+        }
+        return compareTo(UNCLEAN_LEADER_ELECTION) <= 0 ? FormatLevel.FIRST : FormatLevel.THIRD;
     }
 
     public String key() {

@@ -126,6 +126,14 @@ public record TopicSettings(
         return valueOf(TopicSetting.CARRIER) != 0;
     }
 
+    public boolean isFeed() {
+        return valueOf(TopicSetting.FEED) != 0;
+    }
+
+    public boolean mayBeMember() {
+        return values.isEmpty() || (!isCarrier() && !isFeed());
+    }
+
     public boolean stampsAppends() {
         return valueOf(TopicSetting.MESSAGE_TIMESTAMP_TYPE) != 0;
     }

@@ -83,9 +83,11 @@ record AlterConfigsApi(SettingsEditor editor, Supplier<SettingRules> rules) {
 
     private SettingsEdit editOf(KafkaRequest request, Struct entry) throws InvalidSettingException {
         SettingsEdit edit = ConfigMessages.editOf(ConfigMessages.entriesOf(entry), rules.get());
-        if (edit.given().containsKey(TopicSetting.CARRIER) || edit.removed().contains(TopicSetting.CARRIER)) {
-            throw new InvalidSettingException(
-                    "carrier can be given only when a topic is created; leave it out, and it stays as it is");
+        for (TopicSetting fixed : TopicSetting.FIXED) {
+            if (edit.given().containsKey(fixed) || edit.removed().contains(fixed)) {
+                throw new InvalidSettingException(fixed.key()
+                        + " can be given only when a topic is created; leave it out, and it stays as it is");
+            }
         }
         return isIncremental(request)
                 ? edit

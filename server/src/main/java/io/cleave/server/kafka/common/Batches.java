@@ -108,6 +108,31 @@ public final class Batches {
         return batch;
     }
 
+    /** @param contents its key, value and headers */
+    static void writeRecord(ByteBufferOutputStream bytes, int offsetDelta, long timestampDelta, ByteBuffer contents) {
+        int length = 1
+                + ByteUtils.sizeOfVarlong(timestampDelta)
+                + ByteUtils.sizeOfVarint(offsetDelta)
+                + contents.remaining();
+        int needed = ByteUtils.sizeOfVarint(length) + length;
+        // By itself the stream grows by only a tenth at a time.
+        bytes.ensureRemaining(needed > bytes.remaining() ? needed + bytes.position() : needed);
+        ByteBuffer out = bytes.buffer();
+        ByteUtils.writeVarint(length, out);
+        out.put((byte) 0);
+        ByteUtils.writeVarlong(timestampDelta, out);
+        ByteUtils.writeVarint(offsetDelta, out);
+        out.put(contents);
+    }
+
+    /** For a {@link #bare} one that has been given so many records. */
+    static ByteBuffer sealed(ByteBuffer batch, int records, long baseTimestamp, long maxTimestamp) {
+        return sealed(batch.putInt(LAST_OFFSET_DELTA, records - 1)
+                .putLong(BASE_TIMESTAMP, baseTimestamp)
+                .putLong(MAX_TIMESTAMP, maxTimestamp)
+                .putInt(RECORD_COUNT, records));
+    }
+
     /** Puts its length and its checksum right, after a change. */
     public static ByteBuffer sealed(ByteBuffer batch) {
         CRC32C checksum = new CRC32C();

@@ -117,6 +117,7 @@ public final class ConfigMessages {
             case MAX_MESSAGE_BYTES -> "message.max.bytes";
             case REMOTE_STORAGE_ENABLE -> "remote.log.storage.system.enable";
             case CARRIER,
+                    FEED,
                     MIN_INSYNC_REPLICAS,
                     COMPRESSION_TYPE,
                     UNCLEAN_LEADER_ELECTION,

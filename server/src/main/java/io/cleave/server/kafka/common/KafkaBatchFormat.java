@@ -1,12 +1,15 @@
 package io.cleave.server.kafka.common;
 
 import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.BatchFormat;
+import io.cleave.core.topic.FeedBatch;
 import io.cleave.core.topic.KeyedParts;
 import io.cleave.core.topic.StoredBatch;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.Utils;
@@ -62,6 +65,16 @@ public final class KafkaBatchFormat implements BatchFormat {
     @Override
     public KeyedParts divide(ByteBuffer batch, String carrier) {
         return PartBuilder.divide(batch, carrier);
+    }
+
+    @Override
+    public FeedBatch newFeedBatch() {
+        return new KafkaFeedBatch();
+    }
+
+    @Override
+    public void origins(StoredBatch batch, ObjLongConsumer<PartitionRef> each) {
+        KafkaFeedBatch.origins(batch, each);
     }
 
     @Override

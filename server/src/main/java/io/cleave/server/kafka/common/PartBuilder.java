@@ -11,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
-import org.apache.kafka.common.utils.internals.ByteUtils;
 
 /** Gathers the records of a carrier's batch that have one key, as a batch without a producer or compression. */
 final class PartBuilder {
@@ -53,26 +52,13 @@ final class PartBuilder {
     }
 
     private void add(RecordCursor record) {
-        ByteBuffer contents = record.contents();
-        long timestampDelta = record.timestamp() - baseTimestamp;
-        int length = 1 + ByteUtils.sizeOfVarlong(timestampDelta) + ByteUtils.sizeOfVarint(count) + contents.remaining();
-        bytes.ensureRemaining(ByteUtils.sizeOfVarint(length) + length);
-        ByteBuffer out = bytes.buffer();
-        ByteUtils.writeVarint(length, out);
-        out.put((byte) 0);
-        ByteUtils.writeVarlong(timestampDelta, out);
-        ByteUtils.writeVarint(count++, out);
-        out.put(contents);
+        Batches.writeRecord(bytes, count++, record.timestamp() - baseTimestamp, record.contents());
         maxTimestamp = Math.max(maxTimestamp, record.timestamp());
     }
 
     private KeyedParts.Part build() {
         byte[] batch = Arrays.copyOf(bytes.buffer().array(), bytes.position());
-        Batches.sealed(ByteBuffer.wrap(batch)
-                .putInt(Batches.LAST_OFFSET_DELTA, count - 1)
-                .putLong(Batches.BASE_TIMESTAMP, baseTimestamp)
-                .putLong(Batches.MAX_TIMESTAMP, maxTimestamp)
-                .putInt(Batches.RECORD_COUNT, count));
+        Batches.sealed(ByteBuffer.wrap(batch), count, baseTimestamp, maxTimestamp);
         return new KeyedParts.Part(member, count, maxTimestamp, batch);
     }
 }

@@ -59,7 +59,13 @@ public record Refusal(Errors error, String message) {
             new Refusal(Errors.MESSAGE_TOO_LARGE, "the batch is larger than the topic's max.message.bytes");
     private static final Refusal NO_MEMBER = new Refusal(
             Errors.INVALID_RECORD,
-            "the topic is a carrier, so each key must be a topic's name that starts with the carrier's and isn't a carrier's");
+            "the topic is a carrier, so each key must be a topic's name that starts with the carrier's and isn't a carrier's or a feed's");
+    private static final Refusal FEED_LAGS = new Refusal(
+            DISK_FULL.error,
+            "the feed of the topic's family is too far behind; nothing was stored. Appends resume when it has caught up");
+    private static final Refusal IS_FEED = new Refusal(
+            Errors.POLICY_VIOLATION,
+            "the topic is a feed, which takes only copies of its family's records, and no further partitions");
     private static final Refusal KEY_MISSING =
             new Refusal(Errors.INVALID_RECORD, "the topic is compacted, so every record needs a key");
     private static final Refusal ILLEGAL_NAME = new Refusal(Errors.INVALID_TOPIC_EXCEPTION, TopicNames.RULE);
@@ -83,6 +89,8 @@ public record Refusal(Errors error, String message) {
             case UNKNOWN -> UNKNOWN;
             case DISK_FULL -> DISK_FULL;
             case TOO_LARGE -> TOO_LARGE;
+            case IS_FEED -> IS_FEED;
+            case FEED_LAGS -> FEED_LAGS;
             case NO_MEMBER -> NO_MEMBER;
             case KEY_MISSING -> KEY_MISSING;
             case NO_SUCH_TOPIC -> NO_SUCH_TOPIC;

@@ -32,7 +32,7 @@ final class GapReports {
         if (append.producer() == Append.NO_PRODUCER) {
             return outcome;
         }
-        if (outcome == Outcome.NOT_OWNER || outcome == Outcome.DISK_FULL) {
+        if (outcome == Outcome.NOT_OWNER || outcome == Outcome.DISK_FULL || outcome == Outcome.FEED_LAGS) {
             startAfresh(append);
         }
         return outcome == Outcome.OUT_OF_SEQUENCE && !insists(append) ? Outcome.NOT_OWNER : outcome;

@@ -1,0 +1,51 @@
+package io.cleave.core.node.feed;
+
+import io.cleave.core.Futures;
+import io.cleave.core.log.LogReader;
+import io.cleave.core.node.state.NodeEnvironment;
+import io.cleave.core.protocol.Fed;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.BatchPass;
+import io.cleave.core.topic.FeedBatch;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The contents of an offer. They are read and put together off the node's thread. */
+@SuppressWarnings("ArrayRecordComponent")
+record Draft(List<Stretch> stretches, List<Fed.Span> spans, int records, long maxTimestamp, byte[] batch) {
+    static final Draft EMPTY = new Draft(List.of(), List.of(), 0, 0, new byte[0]);
+
+    /** Of members' batches. Their records grow on the way, and should still fit into one batch of the feed. */
+    static final int FULL_BYTES = 768 << 10;
+
+    /** One pass in log order reads them all. */
+    static CompletableFuture<Draft> read(List<Stretch> stretches, NodeEnvironment environment) {
+        LogReader logs = environment.logs();
+        long wallMillis = environment.clock().wallMillis();
+        AtomicLong room = new AtomicLong(2L * FULL_BYTES);
+        return CompletableFuture.completedFuture(stretches)
+                .thenComposeAsync(
+                        all -> Futures.all(all, stretch -> stretch.locate(logs, room)), environment.background())
+                .thenCompose(runs -> BatchPass.read(logs, runs, room.get()))
+                .thenCompose(passed -> Futures.all(stretches, stretch -> stretch.readAroundFailure(logs)))
+                .thenApplyAsync(
+                        done -> of(stretches, environment.batches().newFeedBatch(), wallMillis),
+                        environment.background());
+    }
+
+    private static Draft of(List<Stretch> stretches, FeedBatch batch, long wallMillis) {
+        for (int i = 0; i < stretches.size() && stretches.get(i).copyInto(batch, wallMillis); ) {
+            i++;
+        }
+        List<Fed.Span> spans = stretches.stream()
+                .filter(Stretch::hasAdvanced)
+                .map(Stretch::span)
+                .toList();
+        return new Draft(stretches, spans, batch.records(), batch.maxTimestamp(), batch.build());
+    }
+
+    Fed.Offer offerTo(PartitionRef feed, long lossVersion, long receiptedTo) {
+        return new Fed.Offer(feed.hash(), feed.life(), lossVersion, receiptedTo, spans, records, maxTimestamp, batch);
+    }
+}

@@ -1,0 +1,105 @@
+package io.cleave.core.node.feed;
+
+import io.cleave.core.log.OwnLog;
+import io.cleave.core.node.courier.Courier;
+import io.cleave.core.node.serve.ErrandServer;
+import io.cleave.core.node.state.LocalPartition;
+import io.cleave.core.protocol.Carried;
+import io.cleave.core.protocol.Fed;
+import io.cleave.core.ring.Address;
+import io.cleave.core.topic.CarrierCursor;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.Topic;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** An incarnation's work for the partitions of feeds that it serves. */
+final class FeedPartitions {
+    private static final Courier.Kind<Fed.Receipt, Carried.Reply> RECEIPTS =
+            new Courier.Kind<>(2, Fed.Receipt::hash, receipt -> 0, Fed.Receipts::new, FeedSite.ASK_AGAIN::equals);
+
+    /** Beyond either, offers wait at their senders. */
+    private static final long MAX_HEAP_BYTES = 64 << 20;
+
+    private static final long MAX_LOG_BACKLOG_BYTES = 4 << 20;
+
+    private final FeedSite site;
+    private final Courier<Fed.Receipt, Carried.Reply> courier;
+    private final ErrandServer<Fed.Offer, Carried.Reply> offers;
+
+    /** A partition that has left and come back is another object. */
+    private final Map<Topic, FeedPartition> busy = new LinkedHashMap<>();
+
+    private long heapBytes;
+
+    FeedPartitions(FeedSite site) {
+        this.site = site;
+        courier = new Courier<>(RECEIPTS, site.state(), site.environment());
+        offers = new ErrandServer<>(
+                site.handler(), site.environment().clock(), Fed.Offer::hash, FeedSite.ASK_AGAIN, this::serve);
+    }
+
+    void receive(Address from, Fed.Offers message) {
+        offers.receive(message.errands(), site.answerTo(from, message.id()));
+    }
+
+    void receive(Carried.Replies answer) {
+        courier.receive(answer.id(), answer.replies());
+    }
+
+    /** For any topic that is served here. It sends an earlier owner's receipts even if no offer comes. */
+    void lookAfter(Topic topic) {
+        CarrierCursor cursor = topic.cursor();
+        if (cursor != null
+                && cursor.deliveredTo() < topic.end()
+                && topic.settings().isFeed()) {
+            workFor(topic);
+        }
+    }
+
+    void tableChanged() {
+        courier.tableChanged();
+    }
+
+    /** Returns when to be called again. */
+    long step(long nowNanos) {
+        long wakeAt = Long.MAX_VALUE;
+        heapBytes = 0;
+        if (!busy.isEmpty()) {
+            busy.values().removeIf(partition -> partition.isVoid() || partition.isIdle());
+            for (FeedPartition partition : busy.values()) {
+                wakeAt = Math.min(wakeAt, partition.step(nowNanos));
+                heapBytes += partition.heapBytes();
+            }
+        }
+        return Math.min(wakeAt, courier.step(nowNanos));
+    }
+
+    private Carried.Reply serve(Fed.Offer offer, LocalPartition local) {
+        Topic topic = site.state().served(offer.hash());
+        if (topic == null
+                || topic.ref().life() != offer.life()
+                || !topic.settings().isFeed()) {
+            return Carried.Reply.of(Outcome.NO_SUCH_TOPIC);
+        }
+        OwnLog log = site.state().log;
+        if (offer.lossVersion() != site.lossVersion()
+                || log.isOutOfSpace()
+                || log.backlogBytes() > MAX_LOG_BACKLOG_BYTES
+                || heapBytes > MAX_HEAP_BYTES) {
+            return FeedSite.ASK_AGAIN;
+        }
+        CarrierCursor cursor = topic.cursor();
+        if (cursor == null || cursor.lossVersion() != offer.lossVersion()) {
+            // What it knows of members' offsets from before a loss could make a new record pass for a repeat.
+            topic.moveCursor(new CarrierCursor(0, offer.lossVersion(), topic.end()));
+            site.store().replaceWith(topic);
+            busy.remove(topic);
+        }
+        return workFor(topic).judge(offer, local);
+    }
+
+    private FeedPartition workFor(Topic feed) {
+        return busy.computeIfAbsent(feed, topic -> new FeedPartition(topic, site, courier));
+    }
+}

@@ -1,0 +1,240 @@
+package io.cleave.core.node.feed;
+
+import io.cleave.core.node.courier.Courier;
+import io.cleave.core.node.state.NodeEnvironment;
+import io.cleave.core.node.state.UnfedQueue;
+import io.cleave.core.protocol.Carried;
+import io.cleave.core.protocol.Fed;
+import io.cleave.core.topic.FedOffset;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.Topic;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+
+/** Takes the records of this owner's members to one partition of their feed, with one offer under way at a time. */
+final class Feeder {
+    /** Between the beginnings of two offers. A longer one makes fuller batches, and the feed's readers wait for them. */
+    private static final long INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+
+    private static final long MISSING_FEED_INTERVAL_NANOS =
+            Duration.ofSeconds(1).toNanos();
+    private static final long WORRYING_WAIT_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final int MAX_MEMBERS = 2048;
+
+    /** An unreadable member sits out for so many times as long as its turn took, so that the others have most of the time. */
+    private static final int REST_FACTOR = 4;
+
+    final UnfedQueue queue;
+
+    private final FeedSite site;
+    private final Courier<Fed.Offer, Carried.Reply> courier;
+    private final Feeders feeders;
+    private long offeredBytes;
+    private long beganAtNanos;
+    private long dueAtNanos = Long.MIN_VALUE;
+
+    /** The highest that the feed's partition has told it. */
+    private long receiptedTo;
+
+    private String unreadable = "";
+    private long unreadableUntilNanos = Long.MIN_VALUE;
+    private boolean isAbandoned;
+
+    Feeder(UnfedQueue queue, FeedSite site, Courier<Fed.Offer, Carried.Reply> courier, Feeders feeders) {
+        this.queue = queue;
+        this.site = site;
+        this.courier = courier;
+        this.feeders = feeders;
+    }
+
+    long dueAtNanos() {
+        return dueAtNanos;
+    }
+
+    long offeredBytes() {
+        return offeredBytes;
+    }
+
+    boolean isIdle() {
+        return queue.places().isEmpty() && !queue.feedIsMissing();
+    }
+
+    void abandon() {
+        isAbandoned = true;
+    }
+
+    /** Returns whether an offer is now under way. */
+    boolean begin(long nowNanos) {
+        if (isIdle()) {
+            return false;
+        }
+        beganAtNanos = nowNanos;
+        dueAtNanos = nowNanos + (queue.feedIsMissing() ? MISSING_FEED_INTERVAL_NANOS : INTERVAL_NANOS);
+        List<Stretch> stretches = choose(nowNanos);
+        if (queue.feedIsMissing()) {
+            // No feed takes it, but one that exists says so.
+            send(Draft.EMPTY, -1);
+        } else if (!stretches.isEmpty()) {
+            vouch(known -> read(stretches, known));
+        }
+        return queue.feedIsMissing() || !stretches.isEmpty();
+    }
+
+    Optional<String> trouble(long nowNanos) {
+        if (queue.feedIsMissing()) {
+            return Optional.of(
+                    "the feed %s has been deleted, so nothing is copied to it; run 'cleave family add' with --feed again, or 'cleave family remove'"
+                            .formatted(queue.feed.topic()));
+        }
+        if (nowNanos < unreadableUntilNanos) {
+            return Optional.of(unreadable);
+        }
+        return queue.places().stream()
+                .findFirst()
+                .filter(place -> nowNanos - place.sinceNanos > WORRYING_WAIT_NANOS)
+                .map(place -> "records have waited for over 10 s to be copied to the feed " + queue.feed.label());
+    }
+
+    private List<Stretch> choose(long nowNanos) {
+        List<Stretch> stretches = new ArrayList<>();
+        List<UnfedQueue.Place> passed = new ArrayList<>();
+        offeredBytes = 0;
+        for (UnfedQueue.Place place : queue.places()) {
+            Topic topic = site.state().served(place.hash);
+            FedOffset fed = topic == null ? null : FedOffset.of(topic, queue.feed.life());
+            Stretch stretch = topic == null || fed == null || nowNanos < place.restsUntilNanos
+                    ? null
+                    : new Stretch(place, topic, fed);
+            if (stretch == null || stretch.isEmpty()) {
+                passed.add(place);
+            } else {
+                stretches.add(stretch);
+                offeredBytes += Math.min(stretch.estimatedBytes(), Draft.FULL_BYTES);
+            }
+            if (offeredBytes >= Draft.FULL_BYTES || stretches.size() + passed.size() == MAX_MEMBERS) {
+                break;
+            }
+        }
+        passed.forEach(place -> requeue(place, 0, nowNanos));
+        return stretches;
+    }
+
+    /**
+     * For members that were just found to be served here. The proof shows that their fed offsets take account of every receipt
+     * that it has heard of, and that their records are durable.
+     */
+    private void vouch(LongConsumer proved) {
+        long known = receiptedTo;
+        site.handler().afterConfirmation(site.nanos(), () -> proved.accept(known), () -> {});
+    }
+
+    private void read(List<Stretch> stretches, long known) {
+        NodeEnvironment environment = site.environment();
+        Draft.read(stretches, environment)
+                .whenCompleteAsync(
+                        (draft, failure) -> {
+                            if (failure != null) {
+                                stretches.forEach(stretch -> stretch.failed(failure));
+                                end(stretches);
+                            } else if (draft.records() == 0) {
+                                taken(draft);
+                            } else {
+                                send(draft, known);
+                            }
+                        },
+                        environment.mailbox());
+    }
+
+    private void send(Draft draft, long known) {
+        Fed.Offer offer = draft.offerTo(queue.feed, site.lossVersion(), known);
+        offeredBytes = offer.batch().length;
+        courier.add(new Courier.Trip<>() {
+            @Override
+            public Fed.Offer errand() {
+                return offer;
+            }
+
+            @Override
+            public boolean isWanted() {
+                return !isAbandoned;
+            }
+
+            @Override
+            public boolean accepts(Carried.Reply reply) {
+                answered(draft, reply);
+                return true;
+            }
+        });
+    }
+
+    private void answered(Draft draft, Carried.Reply reply) {
+        receiptedTo = Math.max(receiptedTo, reply.ticket());
+        if (queue.feedIsMissing() && reply.outcome() != Outcome.NO_SUCH_TOPIC) {
+            feeders.sweepAgain();
+        }
+        queue.setFeedIsMissing(reply.outcome() == Outcome.NO_SUCH_TOPIC);
+        List<Stretch> stretches = draft.stretches();
+        if (reply.outcome() == Outcome.OK) {
+            taken(draft);
+        } else if (reply.outcome() == Outcome.NEEDS_TICKET
+                && !stretches.isEmpty()
+                && stretches.stream().allMatch(each -> each.isCurrent(site.state()))) {
+            vouch(known -> send(draft, known));
+        } else {
+            end(queue.feedIsMissing() ? List.of() : stretches);
+        }
+    }
+
+    /** It needn't wait for the feed's receipts to know this. */
+    private void taken(Draft draft) {
+        for (Fed.Span span : isAbandoned ? List.<Fed.Span>of() : draft.spans()) {
+            feeders.take(new Fed.Receipt(span.hash(), span.life(), queue.feed.life(), site.lossVersion(), span.to()));
+        }
+        // A feed that is catching up goes on at once.
+        dueAtNanos =
+                offeredBytes >= Draft.FULL_BYTES / 2 || draft.spans().size() == MAX_MEMBERS ? beganAtNanos : dueAtNanos;
+        end(draft.stretches());
+    }
+
+    private void end(List<Stretch> stretches) {
+        if (isAbandoned) {
+            return;
+        }
+        long now = site.nanos();
+        for (Stretch stretch : stretches) {
+            Throwable failure = stretch.failure();
+            if (failure != null) {
+                setAside(stretch, failure, now);
+            }
+            // One that was crowded out keeps its turn.
+            if (failure != null || stretch.hasAdvanced()) {
+                requeue(stretch.place, stretch.isCurrent(site.state()) ? 0 : stretch.copiedBytes(), now);
+            }
+        }
+        feeders.offerEnded(this);
+    }
+
+    private void setAside(Stretch stretch, Throwable failure, long nowNanos) {
+        boolean hasFailedBefore = stretch.place.restsUntilNanos > beganAtNanos - WORRYING_WAIT_NANOS;
+        stretch.place.restsUntilNanos =
+                nowNanos + (hasFailedBefore ? REST_FACTOR * (nowNanos - beganAtNanos + INTERVAL_NANOS) : 0);
+        if (hasFailedBefore) {
+            unreadableUntilNanos =
+                    stretch.place.restsUntilNanos + 2 * (nowNanos - beganAtNanos) + MISSING_FEED_INTERVAL_NANOS;
+            unreadable = "the feed %s waits for the topic %s, which can't be read: %s"
+                    .formatted(queue.feed.topic(), stretch.member.label(), failure.getMessage());
+        }
+    }
+
+    /** To the back, if the member is still behind. */
+    private void requeue(UnfedQueue.Place place, long fedBytes, long nowNanos) {
+        long bytes = queue.remove(place);
+        Topic topic = site.state().served(place.hash);
+        if (topic != null && site.state().unfed.owes(topic)) {
+            queue.add(place.hash, Math.max(0, bytes - fedBytes), nowNanos).restsUntilNanos = place.restsUntilNanos;
+        }
+    }
+}

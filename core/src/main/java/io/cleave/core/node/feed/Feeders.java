@@ -1,0 +1,200 @@
+package io.cleave.core.node.feed;
+
+import io.cleave.core.Invariant;
+import io.cleave.core.node.courier.Courier;
+import io.cleave.core.node.serve.ErrandServer;
+import io.cleave.core.node.state.ServedSweep;
+import io.cleave.core.node.state.UnfedMembers;
+import io.cleave.core.node.state.UnfedQueue;
+import io.cleave.core.protocol.Carried;
+import io.cleave.core.protocol.Fed;
+import io.cleave.core.ring.Address;
+import io.cleave.core.topic.FedOffset;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.Topic;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** An incarnation's work for the members that it serves: it offers their records to their feeds, and takes the receipts. */
+final class Feeders {
+    private static final Courier.Kind<Fed.Offer, Carried.Reply> OFFERS = new Courier.Kind<>(
+            1, Fed.Offer::hash, offer -> offer.batch().length, Fed.Offers::new, FeedSite.ASK_AGAIN::equals);
+
+    /** No further offer is begun while those under way are of about this size. */
+    private static final long MAX_OFFERED_BYTES = 32 << 20;
+
+    /** The sweep pauses while so many members wait. */
+    private static final int MAX_SWEPT_PLACES = 1 << 16;
+
+    private static final int TOPICS_PER_SWEEP_STEP = 1024;
+    private static final long SWEEP_REST_NANOS = Duration.ofMillis(1).toNanos() / 2;
+    private static final long TROUBLE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final FeedSite site;
+    private final UnfedMembers unfed;
+    private final Courier<Fed.Offer, Carried.Reply> courier;
+    private final ErrandServer<Fed.Receipt, Carried.Reply> receipts;
+    private final ServedSweep<Integer> sweep;
+
+    /** An idle one is kept for what it has heard from its feed. */
+    private final Map<UnfedQueue, Feeder> feeders = new HashMap<>();
+
+    /** In the order of their turns. */
+    private final Set<Feeder> waiting = new LinkedHashSet<>();
+
+    private final Set<Feeder> offering = new LinkedHashSet<>();
+    private int generation;
+    private int sweeps;
+    private long sweepAtNanos = Long.MIN_VALUE;
+    private long troubleDueNanos = Long.MIN_VALUE;
+    private String trouble = "";
+
+    Feeders(FeedSite site) {
+        this.site = site;
+        unfed = site.state().unfed;
+        courier = new Courier<>(OFFERS, site.state(), site.environment());
+        receipts = new ErrandServer<>(
+                site.handler(),
+                site.environment().clock(),
+                Fed.Receipt::hash,
+                FeedSite.ASK_AGAIN,
+                (receipt, local) -> take(receipt));
+        sweep = new ServedSweep<>(site.state(), TOPICS_PER_SWEEP_STEP, topic -> unfed.lookAt(topic, sweepAtNanos));
+    }
+
+    void receive(Address from, Fed.Receipts message) {
+        receipts.receive(message.errands(), site.answerTo(from, message.id()));
+    }
+
+    void receive(Carried.Replies answer) {
+        courier.receive(answer.id(), answer.replies());
+    }
+
+    void tableChanged() {
+        if (generation != unfed.generation()) {
+            generation = unfed.generation();
+            sweeps++;
+            feeders.values().forEach(Feeder::abandon);
+            feeders.clear();
+            waiting.clear();
+            offering.clear();
+            trouble = "";
+        }
+        courier.tableChanged();
+    }
+
+    /** What holds a feed up here, in words for an operator, or nothing. */
+    String trouble() {
+        return trouble;
+    }
+
+    /** Returns when to be called again. */
+    long step(long nowNanos) {
+        if (!unfed.hasFeeds()) {
+            return courier.step(nowNanos);
+        }
+        long wakeAt = stepSweep(nowNanos);
+        for (UnfedQueue queue : unfed.woken) {
+            Feeder feeder = feeders.computeIfAbsent(queue, absent -> new Feeder(queue, site, courier, this));
+            if (!offering.contains(feeder)) {
+                waiting.add(feeder);
+            }
+        }
+        unfed.woken.clear();
+        wakeAt = Math.min(wakeAt, beginOffers(nowNanos));
+        if (nowNanos >= troubleDueNanos) {
+            troubleDueNanos = nowNanos + TROUBLE_INTERVAL_NANOS;
+            trouble = findTrouble(nowNanos);
+        }
+        return Math.min(wakeAt, courier.step(nowNanos));
+    }
+
+    void offerEnded(Feeder feeder) {
+        offering.remove(feeder);
+        waiting.add(feeder);
+    }
+
+    /** A feed that was missing is there after all. */
+    void sweepAgain() {
+        sweeps++;
+    }
+
+    /** For a member that may be served here. */
+    Carried.Reply take(Fed.Receipt receipt) {
+        Topic topic = site.state().served(receipt.hash());
+        FedOffset fed =
+                topic == null || topic.ref().life() != receipt.life() ? null : FedOffset.of(topic, receipt.feedLife());
+        if (topic != null
+                && fed != null
+                && fed.fedTo() < receipt.fedTo()
+                && receipt.lossVersion() >= site.lossVersion()) {
+            if (receipt.lossVersion() > site.lossVersion() || site.state().log.isOutOfSpace()) {
+                return FeedSite.ASK_AGAIN;
+            }
+            Invariant.check(receipt.fedTo() <= topic.end(), "a feed has records that their member lacks");
+            fed.moveTo(receipt.fedTo(), topic, site.state().log);
+            site.store().restamp(topic);
+        }
+        return Carried.Reply.of(Outcome.OK);
+    }
+
+    private long stepSweep(long nowNanos) {
+        if (nowNanos < sweepAtNanos) {
+            return sweepAtNanos;
+        }
+        sweepAtNanos = nowNanos;
+        if (site.state().log.isOutOfSpace()
+                || site.handler().isStalled()
+                || places(waiting) + places(offering) > MAX_SWEPT_PLACES
+                || !sweep.step(sweeps, nowNanos)) {
+            return Long.MAX_VALUE;
+        }
+        sweepAtNanos = site.nanos() + SWEEP_REST_NANOS;
+        return sweepAtNanos;
+    }
+
+    private static int places(Set<Feeder> feeders) {
+        int places = 0;
+        for (Feeder feeder : feeders) {
+            places += feeder.queue.places().size();
+        }
+        return places;
+    }
+
+    private long beginOffers(long nowNanos) {
+        long wakeAt = Long.MAX_VALUE;
+        long bytes = 0;
+        for (Feeder feeder : offering) {
+            bytes += feeder.offeredBytes();
+        }
+        for (Iterator<Feeder> each = waiting.iterator(); each.hasNext() && bytes < MAX_OFFERED_BYTES; ) {
+            Feeder feeder = each.next();
+            if (feeder.dueAtNanos() <= nowNanos && feeder.begin(nowNanos)) {
+                offering.add(feeder);
+                bytes += feeder.offeredBytes();
+                each.remove();
+            } else if (feeder.isIdle()) {
+                each.remove();
+            } else {
+                wakeAt = Math.min(wakeAt, feeder.dueAtNanos());
+            }
+        }
+        return wakeAt;
+    }
+
+    private String findTrouble(long nowNanos) {
+        Stream<String> refusal = unfed.heldBack().stream()
+                .map(family -> "appends under '%s' are refused, since their feed is too far behind"
+                        .formatted(family.prefix()));
+        Stream<String> cause = Stream.concat(offering.stream(), waiting.stream())
+                .flatMap(feeder -> feeder.trouble(nowNanos).stream())
+                .limit(1);
+        return Stream.concat(refusal, cause).collect(Collectors.joining("; "));
+    }
+}

@@ -1,0 +1,176 @@
+package io.cleave.core.node.feed;
+
+import io.cleave.core.log.Expired;
+import io.cleave.core.log.LogReader;
+import io.cleave.core.log.LostEntryException;
+import io.cleave.core.node.state.OwnerState;
+import io.cleave.core.node.state.UnfedQueue;
+import io.cleave.core.protocol.Fed;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.AppendRecord;
+import io.cleave.core.topic.BatchPass;
+import io.cleave.core.topic.CopiedBatches;
+import io.cleave.core.topic.FedOffset;
+import io.cleave.core.topic.FeedBatch;
+import io.cleave.core.topic.KeptView;
+import io.cleave.core.topic.StoredBatch;
+import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicView;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** One member's unfed records on their way into an offer. One thread at a time uses it, and only the node's uses the topic. */
+final class Stretch {
+    private static final int MAX_BATCHES = 4096;
+
+    final UnfedQueue.Place place;
+    final PartitionRef member;
+
+    private final Topic topic;
+    private final FedOffset fed;
+    private final long from;
+    private final long owedFrom;
+
+    /** Trims, a topic's own retention and compaction leave records in the logs, so none of them need wait for the feed. */
+    private final TopicView logged;
+
+    private final KeptView kept;
+    private final List<StoredBatch> batches = new ArrayList<>(1);
+
+    /** What lies before it has gone. */
+    private long readFrom;
+
+    /** Where nothing but the batches is left before. */
+    private long readTo;
+
+    private long to;
+    private long copiedBytes;
+    private @Nullable Throwable failure;
+
+    Stretch(UnfedQueue.Place place, Topic topic, FedOffset fed) {
+        this.place = place;
+        this.topic = topic;
+        this.fed = fed;
+        member = topic.ref();
+        from = fed.fedTo();
+        owedFrom = fed.owedFrom();
+        logged = topic.untrimmedView();
+        kept = topic.keptView();
+        readFrom = from;
+        readTo = from;
+        to = from;
+    }
+
+    boolean isEmpty() {
+        return from >= logged.end();
+    }
+
+    long estimatedBytes() {
+        return logged.estimatedBytesFrom(from);
+    }
+
+    boolean isCurrent(OwnerState state) {
+        return state.served(member.hash()) == topic && fed.fedTo() == from;
+    }
+
+    boolean hasAdvanced() {
+        return to > from;
+    }
+
+    Fed.Span span() {
+        return new Fed.Span(member.hash(), member.life(), from, to);
+    }
+
+    long copiedBytes() {
+        return copiedBytes;
+    }
+
+    @Nullable
+    Throwable failure() {
+        return failure;
+    }
+
+    void failed(Throwable cause) {
+        failure = cause;
+    }
+
+    /** @param room how many more bytes the whole pass may keep */
+    CompletableFuture<BatchPass.Run> locate(LogReader logs, AtomicLong room) {
+        BatchPass.Receiver receiver = new BatchPass.Receiver() {
+            @Override
+            public boolean accept(AppendRecord header, ByteBuffer batch) {
+                int bytes = batch.remaining();
+                batches.add(CopiedBatches.copy(header, batch));
+                return room.addAndGet(-bytes) > 0;
+            }
+
+            @Override
+            public boolean failed(Throwable cause) {
+                failure = batches.isEmpty() ? cause : null;
+                return true;
+            }
+        };
+        double bytesPerRecord = (double) logged.bytesAppended() / logged.end();
+        return logged.locate(
+                        logs,
+                        from,
+                        Math.min(logged.end() - from, 1 + (long) (Draft.FULL_BYTES / bytesPerRecord)),
+                        MAX_BATCHES)
+                .exceptionally(cause -> {
+                    failure = cause;
+                    return List.of();
+                })
+                .thenApply(places -> new BatchPass.Run(places, bytesPerRecord, Draft.FULL_BYTES, receiver));
+    }
+
+    /** Only a failure that is final lets it pass over records. */
+    CompletableFuture<Void> readAroundFailure(LogReader logs) {
+        Throwable cause = failure;
+        if (cause == null || !(Expired.caused(cause) || LostEntryException.caused(cause))) {
+            return CompletableFuture.completedFuture(null);
+        }
+        CompletableFuture<Long> nextLogged =
+                Expired.caused(cause) ? logged.start(logs) : kept.endOfLoss(logs, from, LostEntryException::caused);
+        return nextLogged.thenCompose(next -> readArchiveBefore(next, logs)).handle((done, thrown) -> {
+            failure = thrown != null ? thrown : batches.isEmpty() && readTo <= from ? cause : null;
+            return null;
+        });
+    }
+
+    private CompletableFuture<Void> readArchiveBefore(long nextLogged, LogReader logs) {
+        long first = Math.max(from, kept.deletedBefore());
+        if (first >= Math.min(nextLogged, kept.archive().archivedTo())) {
+            readFrom = Math.max(from, nextLogged);
+            readTo = readFrom;
+            return CompletableFuture.completedFuture(null);
+        }
+        return kept.read(logs, first, (int) Math.min(estimatedBytes(), Draft.FULL_BYTES))
+                .thenAccept(found -> {
+                    batches.addAll(found);
+                    readFrom = first;
+                    readTo = found.isEmpty() ? kept.archive().archivedTo() : first;
+                });
+    }
+
+    /** Returns false if the feed's batch is full. */
+    boolean copyInto(FeedBatch feed, long wallMillis) {
+        long missingFrom = Math.max(from, owedFrom);
+        if (missingFrom < readFrom && !feed.addGap(member, missingFrom, readFrom, wallMillis)) {
+            return false;
+        }
+        to = readTo;
+        for (StoredBatch batch : batches) {
+            to = feed.add(member, batch, to);
+            if (to < batch.offset() + batch.records()) {
+                return false;
+            }
+            copiedBytes += batch.batch().length;
+        }
+        batches.clear();
+        return true;
+    }
+}

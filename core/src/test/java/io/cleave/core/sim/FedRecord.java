@@ -1,0 +1,78 @@
+package io.cleave.core.sim;
+
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.FeedBatch;
+import io.cleave.core.topic.StoredBatch;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** A record of the simulated feed. A notice has {@link #NOTICE} as its producer, and the gap's first offset as its number. */
+record FedRecord(PartitionRef member, long offset, CarriedRecord contents) {
+    static final int NOTICE = -1;
+
+    private static final int BYTES = 4 * Integer.BYTES + 2 * Long.BYTES;
+
+    /** It is soon full, so that members' batches are often cut. */
+    static final class Gatherer implements FeedBatch {
+        private final ByteBuffer bytes = ByteBuffer.allocate(7 * BYTES);
+
+        @Override
+        public long add(PartitionRef member, StoredBatch batch, long from) {
+            long offset = batch.offset();
+            for (CarriedRecord each : CarriedRecord.allIn(ByteBuffer.wrap(batch.batch()))) {
+                if (offset >= from && !put(member, offset, each.producer(), each.number())) {
+                    break;
+                }
+                offset++;
+            }
+            return offset;
+        }
+
+        @Override
+        public boolean addGap(PartitionRef member, long from, long to, long wallMillis) {
+            return put(member, to - 1, NOTICE, (int) from);
+        }
+
+        @Override
+        public int records() {
+            return bytes.position() / BYTES;
+        }
+
+        @Override
+        public long maxTimestamp() {
+            return 0;
+        }
+
+        @Override
+        public byte[] build() {
+            return Arrays.copyOf(bytes.array(), bytes.position());
+        }
+
+        private boolean put(PartitionRef member, long offset, int producer, int number) {
+            if (!bytes.hasRemaining()) {
+                return false;
+            }
+            bytes.putInt(Integer.parseInt(member.topic().substring(CarriedRecord.CARRIER.length())))
+                    .putInt(producer)
+                    .putInt(number)
+                    .putInt(member.index())
+                    .putLong(member.life())
+                    .putLong(offset);
+            return true;
+        }
+    }
+
+    static List<FedRecord> allIn(ByteBuffer batch) {
+        List<FedRecord> records = new ArrayList<>();
+        while (batch.hasRemaining()) {
+            CarriedRecord contents = new CarriedRecord(batch.getInt(), batch.getInt(), batch.getInt());
+            PartitionRef member = CarriedRecord.refOf(contents.member())
+                    .sibling(batch.getInt())
+                    .inLife(batch.getLong());
+            records.add(new FedRecord(member, batch.getLong(), contents));
+        }
+        return records;
+    }
+}

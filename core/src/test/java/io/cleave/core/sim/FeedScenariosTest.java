@@ -1,0 +1,210 @@
+package io.cleave.core.sim;
+
+import static io.cleave.core.sim.World.MS;
+import static io.cleave.core.sim.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.node.Node;
+import io.cleave.core.node.state.Broker;
+import io.cleave.core.protocol.Carried;
+import io.cleave.core.protocol.Fed;
+import io.cleave.core.protocol.Message;
+import io.cleave.core.protocol.TopicOrder;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.TopicAction;
+import io.cleave.core.topic.settings.TopicSetting;
+import io.cleave.core.topic.settings.TopicSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The turns of a feed's life that random faults seldom reach. The member and the feed are on different nodes. */
+class FeedScenariosTest {
+    private static final class Family {
+        final Scenario s;
+        final FeedClients clients;
+        final NodeHost feedsOwner;
+        final NodeHost owner;
+        final PartitionRef member;
+
+        Family(Scenario s) {
+            this.s = s;
+            clients = new FeedClients(s.cluster, 1);
+            feedsOwner = s.ownerOf(FeedClients.FEED.topic());
+            member = IntStream.iterate(0, number -> number + 1)
+                    .mapToObj(CarriedRecord::refOf)
+                    .filter(ref -> s.ownerOf(ref.topic()).id() != feedsOwner.id())
+                    .findFirst()
+                    .orElseThrow();
+            owner = s.ownerOf(member.topic());
+        }
+
+        static void run(Consumer<Family> script) {
+            Scenario.idle(s -> {
+                Family family = new Family(s);
+                family.clients.declareToAll();
+                script.accept(family);
+            });
+        }
+
+        Outcome append() {
+            Append append = new Append(
+                    member,
+                    true,
+                    Append.NO_PRODUCER,
+                    -1,
+                    -1,
+                    1,
+                    0,
+                    CarriedRecord.batchOf(List.of(new CarriedRecord(0, 0, 0))));
+            return s.<List<Appended>>awaitAnswer(answer -> s.ownerOf(member.topic())
+                            .call(broker -> broker.append(Broker.NO_RING, List.of(append), answer)))
+                    .get(0)
+                    .outcome();
+        }
+
+        List<SimulatedNetwork.Packet> hold(Predicate<Message> kind) {
+            List<SimulatedNetwork.Packet> held = new ArrayList<>();
+            s.wire.drop(packet -> kind.test(packet.message()) && held.add(packet));
+            return held;
+        }
+
+        List<FedRecord> feedAfterAWhile() {
+            s.loseNothing();
+            s.world.runFor(3 * SECOND);
+            return clients.read();
+        }
+    }
+
+    @Test
+    void anOfferThatArrivesAgainAfterItHasBeenForgottenIsRefused() {
+        Family.run(f -> {
+            List<SimulatedNetwork.Packet> late = f.hold(Fed.Offers.class::isInstance);
+            f.append();
+            f.s.world.runFor(100 * MS);
+            assertThat(f.feedAfterAWhile()).hasSize(1);
+
+            assertThat(late).isNotEmpty().allSatisfy(f.s.wire::send);
+
+            assertThat(f.feedAfterAWhile()).hasSize(1);
+        });
+    }
+
+    @Test
+    void aDeposedOwnerCannotVouchForWhatItsHeirHasFed() {
+        Family.run(f -> {
+            f.hold(Fed.Offers.class::isInstance);
+            f.append();
+            f.s.world.runFor(100 * MS);
+            f.s.wire.drop(packet ->
+                    packet.from().equals(f.owner.address()) || packet.to().equals(f.owner.address()));
+            f.s.wire.cut(f.owner.address(), SimulatedNetwork.STORE);
+            f.s.wire.cut(f.owner.address(), SimulatedNetwork.LOGS);
+            f.s.world.runFor(6 * SECOND);
+            assertThat(f.clients.read()).hasSize(1);
+
+            f.s.wire.drop(
+                    packet -> packet.to().equals(f.owner.address()) && !(packet.message() instanceof Carried.Replies));
+            f.s.world.runFor(3 * SECOND);
+
+            assertThat(f.clients.read()).hasSize(1);
+        });
+    }
+
+    @Test
+    void aDeletionWaitsForTheFeedThroughAFailover() {
+        Family.run(f -> {
+            f.hold(Fed.Offers.class::isInstance);
+            f.append();
+            assertThat(f.s.delete(f.owner, f.member.topic())).isEqualTo(Outcome.PENDING);
+
+            f.owner.crash();
+            f.s.world.runFor(5 * SECOND);
+
+            assertThat(f.append()).isEqualTo(Outcome.NOT_OWNER);
+            assertThat(f.feedAfterAWhile()).hasSize(1);
+            assertThat(f.s.manage(f.s.ownerOf(f.member.topic()), TopicAction.CHECK, f.member.topic()))
+                    .isEqualTo(Outcome.NO_SUCH_TOPIC);
+        });
+    }
+
+    @Test
+    void aNoticeStandsForWhatExpiredUnfedButNotForWhatWasOlderThanTheFeed() {
+        Scenario.idle(s -> {
+            Family f = new Family(s);
+            f.append();
+            s.cluster.fakeLogs().expiry.start(s.cluster, Duration.ofSeconds(2));
+            s.world.runFor(15 * SECOND);
+            f.clients.declareToAll();
+            stallUntilExpiry(f);
+            f.owner.callNow(node -> assertThat(((Node) node).feedTrouble()).contains("family._all"));
+
+            assertThat(f.feedAfterAWhile())
+                    .extracting(each -> each.contents().producer() == FedRecord.NOTICE
+                            ? "gap " + each.contents().number() + " to " + each.offset()
+                            : "record " + each.offset())
+                    .containsExactly("record 1", "gap 2 to 3", "record 4");
+        });
+    }
+
+    @Test
+    void aKeptMembersRecordsComeFromItsArchive() {
+        Family.run(f -> {
+            f.s.cluster.askForTheGate();
+            f.s.cluster.fakeLogs().expiry.start(f.s.cluster, Duration.ofSeconds(2));
+            f.s.world.runFor(SECOND);
+            f.s.order(
+                    f.owner,
+                    TopicOrder.of(TopicAction.CREATE, f.member)
+                            .with(new TopicSettings(1, Map.of(TopicSetting.RETENTION_MS, -1L))));
+            stallUntilExpiry(f);
+
+            assertThat(f.s.cluster.fakeLogs().expiry.releases()).isPositive();
+            assertThat(f.feedAfterAWhile()).extracting(FedRecord::offset).containsExactly(0L, 1L, 2L, 3L);
+        });
+    }
+
+    @Test
+    void aReceiptFromBeforeALossPassesOverNoRecord() {
+        Family.run(f -> {
+            f.s.ask(new OperatorRequest.AcceptLoss(0, "operator"));
+            f.s.world.runFor(3 * SECOND);
+            f.hold(Fed.Offers.class::isInstance);
+            f.append();
+            f.s.world.runFor(100 * MS);
+            f.append();
+            long life = f.s.order(f.owner, TopicOrder.of(TopicAction.CHECK, f.member))
+                    .found()
+                    .life();
+            var old = new Fed.Receipt(
+                    f.member.hash(), life, f.clients.family.feedPartition(0).life(), 0, 2);
+
+            f.s.wire.send(new SimulatedNetwork.Packet(
+                    f.feedsOwner.address(), f.owner.address(), new Fed.Receipts(1, List.of(old))));
+            f.s.world.runFor(100 * MS);
+
+            assertThat(f.feedAfterAWhile()).hasSize(2);
+        });
+    }
+
+    /** The first record has been read for an offer, two more expire, and the last is new. */
+    private static void stallUntilExpiry(Family f) {
+        f.hold(Fed.Offers.class::isInstance);
+        f.s.world.runFor(SECOND);
+        f.append();
+        f.s.world.runFor(100 * MS);
+        f.append();
+        f.append();
+        f.s.world.runFor(20 * SECOND);
+        f.append();
+    }
+}

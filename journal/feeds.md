@@ -1,0 +1,17 @@
+# Feeds
+
+**The problem.** A group can't commit on 50,000 topics, so nothing could read all of a family and remember its place. A carrier can be read, but it lacks whatever was written straight to a member.
+
+**What was built** is in [the manual](../docs/internals/feeds.md). These options lost on paper, and none of them was built.
+
+| option | why not |
+| --- | --- |
+| The feed's owner asks all owners for records, in rounds. | Each round costs a message to every node, even in an idle cluster. A round also waits for its slowest receipt, and for the cursor's write, before the next may begin. |
+| The feed is virtual, or stores only links. | One offset can't name places in a changing set of logs, and every reader would pay for scattered reads. |
+| The feed stores a mark for every member. | A partition would carry 60,000 marks for a million members, in one item that can't be split. It needs them only for members whose receipts are under way, and can read those back from its own records. |
+| The feed follows the nodes' logs, with a cursor for each. | Reads would be sequential, but a member's order would depend on the lineage of every move, and records from before the declaration would need a second mechanism. |
+| The feed takes the new parts of an offer and drops the rest. | Its owner would have to rebuild batches. Offers overlap only after a fault or a move, so refusing all of one costs little. |
+| Trims and retention wait for the feed. | The records stay in the logs after a trim, so reading past it needs no waiting and no new state. |
+| A gap stops the copying until an operator accepts it. | More records would expire meanwhile, and the reader would still not learn of it. A notice in the feed tells the one who needs to know. |
+| The notice has a null value. | Sinks take that for a deletion of the key's row. |
+| A declared feed can't be deleted. | An owner with an old table would allow it anyway. Naming the feed's life in the table makes its deletion plain to every sender, so nobody waits for it. |

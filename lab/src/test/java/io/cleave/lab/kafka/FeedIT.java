@@ -1,0 +1,189 @@
+package io.cleave.lab.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.cleave.lab.Needs;
+import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.lab.command.CleaveCommand;
+import io.cleave.server.admin.api.AdminClient;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Unchanged consumers read many topics as one. */
+@Timeout(180)
+class FeedIT {
+    private static final int MEMBERS = 100;
+
+    private static Stock stock;
+
+    @BeforeAll
+    static void start(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path folder) {
+        stock = Stock.start(folder);
+    }
+
+    @AfterAll
+    static void stop() {
+        if (stock != null) {
+            stock.close();
+        }
+    }
+
+    @Test
+    void javaAndKcatReadOldAndNewRecordsOnceAndInOrderAfterAMoveAKillAndDeletions() throws Exception {
+        List<String> members =
+                IntStream.range(0, MEMBERS).mapToObj(number -> "all." + number).toList();
+        List<String> rounds = new ArrayList<>();
+        try (var producer = stock.producer(Map.of("compression.type", "lz4"));
+                Admin admin = stock.admin()) {
+            writeRound(producer, members, rounds);
+            assertThat(cleave(0, "family", "add", "all.", "--feed", "4")).contains("all._all");
+            CompletableFuture<Void> faults = CompletableFuture.runAsync(() -> {
+                stock.move("all._all");
+                ServerProcess owner = stock.cluster().nodes().get(stock.ownerOf("all._all"));
+                owner.kill();
+                owner.start();
+            });
+            while (!faults.isDone()) {
+                writeRound(producer, members, rounds);
+            }
+            faults.get();
+            writeRound(producer, members, rounds);
+            admin.deleteTopics(members).all().get();
+        }
+        Map<String, List<String>> expected = members.stream().collect(Collectors.toMap(name -> name, name -> rounds));
+
+        Map<String, List<String>> byJava = new HashMap<>();
+        try (var consumer = stock.consumer(Map.of("group.id", "java", "auto.offset.reset", "earliest"))) {
+            consumer.subscribe(List.of("all._all"));
+            read(consumer, MEMBERS * rounds.size())
+                    .forEach(each -> byJava.computeIfAbsent(each.key(), key -> new ArrayList<>())
+                            .add(each.value()));
+        }
+        assertThat(byJava).isEqualTo(expected);
+        String gateway = stock.cluster().startGateway().address().toString();
+        Process kcat = new ProcessBuilder(
+                        Needs.program("kcat", "kcat"), "-b", gateway, "-C", "-t", "all._all", "-e", "-q", "-K", " ")
+                .start();
+        Map<String, List<String>> byKcat = kcat.inputReader(UTF_8)
+                .lines()
+                .map(line -> line.split(" ", -1))
+                .collect(Collectors.groupingBy(
+                        line -> line[0], Collectors.mapping(line -> line[1], Collectors.toList())));
+        assertThat(byKcat).isEqualTo(expected);
+    }
+
+    @Test
+    void aCopyKeepsAllOfItsRecordAndNothingElseGetsIn() throws Exception {
+        cleave(0, "family", "add", "kept.", "--feed", "1");
+        assertThat(cleave(0, "family", "add", "kept.", "--unlisted")).contains("kept._all");
+        Header trace = new RecordHeader("trace", new byte[] {1, 2});
+        try (var producer = stock.producer(Map.of());
+                Admin admin = stock.admin()) {
+            assertThatThrownBy(() -> producer.send(new ProducerRecord<>("kept._all", "forged"))
+                            .get())
+                    .hasCauseInstanceOf(PolicyViolationException.class)
+                    .hasMessageContaining("feed");
+            assertThatThrownBy(() -> admin.createPartitions(Map.of("kept._all", NewPartitions.increaseTo(2)))
+                            .all()
+                            .get())
+                    .hasCauseInstanceOf(PolicyViolationException.class);
+            admin.createTopics(List.of(new NewTopic("kept.1", 3, (short) 3)))
+                    .all()
+                    .get();
+            producer.send(new ProducerRecord<>("kept.1", 2, 1234L, "own", null, List.of(trace)))
+                    .get();
+        }
+        try (var consumer = stock.consumerOf(List.of("kept._all"))) {
+            ConsumerRecord<String, String> copy = read(consumer, 1).get(0);
+            assertThat(copy.key()).isEqualTo("kept.1");
+            assertThat(copy.value()).isNull();
+            assertThat(copy.timestamp()).isEqualTo(1234);
+            assertThat(copy.headers())
+                    .hasSize(3)
+                    .startsWith(trace, new RecordHeader("cleave.key", "own".getBytes(UTF_8)));
+            assertThat(copy.headers().lastHeader("cleave.origin").value())
+                    .asString(UTF_8)
+                    .matches("2 0 [0-9]+");
+        }
+    }
+
+    @Test
+    void theStatusNamesADeletedFeedAndANewOneStartsAgain() throws Exception {
+        try (var producer = stock.producer(Map.of());
+                Admin admin = stock.admin()) {
+            producer.send(new ProducerRecord<>("taken._all", "ordinary")).get();
+            assertThat(cleave(1, "family", "add", "taken.", "--feed", "1")).contains("isn't a feed");
+            cleave(0, "family", "add", "anew.", "--feed", "1");
+            admin.deleteTopics(List.of("anew._all")).all().get();
+            producer.send(new ProducerRecord<>("anew.1", "first")).get();
+        }
+        AdminClient operator = stock.cluster().admin(Stock.TIMEOUT);
+        Awaitility.await()
+                .atMost(Stock.TIMEOUT)
+                .untilAsserted(() -> assertThat(operator.status().problems())
+                        .anyMatch(problem -> problem.contains("anew._all has been deleted")));
+
+        cleave(0, "family", "add", "anew.", "--feed", "1");
+
+        try (var consumer = stock.consumerOf(List.of("anew._all"))) {
+            assertThat(read(consumer, 1)).extracting(ConsumerRecord::value).containsExactly("first");
+        }
+    }
+
+    private static void writeRound(KafkaProducer<String, String> producer, List<String> members, List<String> rounds)
+            throws Exception {
+        String round = Integer.toString(rounds.size());
+        rounds.add(round);
+        for (var sent : members.stream()
+                .map(member -> producer.send(new ProducerRecord<>(member, round)))
+                .toList()) {
+            sent.get();
+        }
+    }
+
+    private static List<ConsumerRecord<String, String>> read(KafkaConsumer<String, String> consumer, int count) {
+        List<ConsumerRecord<String, String>> records = new ArrayList<>();
+        while (records.size() < count) {
+            assertThat(consumer.poll(Stock.TIMEOUT)).isNotEmpty().allSatisfy(records::add);
+        }
+        return records;
+    }
+
+    private static String cleave(int exitCode, String... command) {
+        return CleaveCommand.against(
+                stock.cluster(),
+                exitCode,
+                Stream.concat(
+                                Stream.of(command),
+                                Stream.of(
+                                        "--bootstrap",
+                                        stock.cluster().kafkaAddresses().get(0).toString()))
+                        .toArray(String[]::new));
+    }
+}
