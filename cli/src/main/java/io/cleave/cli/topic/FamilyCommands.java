@@ -81,7 +81,8 @@ public final class FamilyCommands {
                     .values()
                     .iterator()
                     .next();
-            if (!Boolean.parseBoolean(settings.get(setting).value())) {
+            if (settings.get(setting) == null
+                    || !Boolean.parseBoolean(settings.get(setting).value())) {
                 throw AdminException.invalid("the topic " + name + " exists and isn't a feed; delete it first");
             }
             if (found.partitions().size() != partitions) {

@@ -19,7 +19,6 @@ import io.cleave.core.table.Rounds;
 import io.cleave.core.table.Snapshot;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Tenure;
-import java.util.Optional;
 
 /** The table's contents, to and from {@code table.proto}. */
 public final class TableMapper {
@@ -365,9 +364,6 @@ public final class TableMapper {
     }
 
     static Family fromProto(TableProto.Family proto) {
-        return new Family(
-                proto.getPrefix(),
-                proto.getUnlisted(),
-                proto.getFeedLife(), proto.getFeedPartitions());
+        return new Family(proto.getPrefix(), proto.getUnlisted(), proto.getFeedLife(), proto.getFeedPartitions());
     }
 }

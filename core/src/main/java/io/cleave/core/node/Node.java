@@ -15,10 +15,8 @@ import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.ordering.Attempt;
-import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
-import io.cleave.core.protocol.Fed;
 import io.cleave.core.protocol.Gossip;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
@@ -26,7 +24,6 @@ import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
-import io.cleave.core.protocol.Transacted;
 import io.cleave.core.relay.RelayAdvisor;
 import io.cleave.core.relay.RelayReceiver;
 import io.cleave.core.relay.RelaySender;
@@ -253,29 +250,14 @@ public final class Node implements Broker, GroupBroker, TransactionBroker, Relay
         } else if (message instanceof Relayed.Answers answers) {
             relaySender.receive(answers);
 
-        } else if (message instanceof Directory.Managed answer && current != null) {
-            current.topics.driver.receive(answer);
-        } else if (message instanceof Fed fed && current != null) {
-            current.feeds.receive(from, fed);
-        } else if (message instanceof Carried.Errands errands && current != null) {
-            current.members.receive(from, errands);
-        } else if (message instanceof Carried.Replies replies && current != null) {
-            heardOfRing(replies.ringVersion());
-            current.carriers.receive(replies);
-            current.feeds.receive(replies);
-        } else if (message instanceof Transacted transacted && current != null) {
-            heardOfRing(transacted instanceof Transacted.Replies replies ? replies.ringVersion() : NO_RING);
-            current.receive(from, transacted);
-        } else if (message instanceof Directory.AskUptime question && current != null) {
-            current.uptime.receive(from, question);
-        } else if (message instanceof Directory.Uptime answer && current != null) {
-            current.uptime.receive(answer);
         } else if (message instanceof Directory.ListTopics question) {
             if (current == null) {
                 environment.network().send(from, question.refusal());
             } else {
                 current.names.receive(from, question);
             }
+        } else if (current != null) {
+            OwnersMail.deliver(current, from, message, this::heardOfRing);
         }
     }
 

@@ -20,11 +20,17 @@ public record Family(String prefix, boolean unlisted, long feedLife, int feedPar
     }
 
     public Family(String prefix, boolean unlisted, Optional<Feed> feed) {
-        this(prefix, unlisted, feed.map(Feed::life).orElse(0L), feed.map(Feed::partitions).orElse(0));
+        this(
+                prefix,
+                unlisted,
+                feed.map(Feed::life).orElse(0L),
+                feed.map(Feed::partitions).orElse(0));
     }
 
     public Optional<Feed> feed() {
-        return feedLife == 0 && feedPartitions == 0 ? Optional.empty() : Optional.of(new Feed(feedLife, feedPartitions));
+        return feedLife == 0 && feedPartitions == 0
+                ? Optional.empty()
+                : Optional.of(new Feed(feedLife, feedPartitions));
     }
 
     public static String feedName(String prefix) {
@@ -32,8 +38,7 @@ public record Family(String prefix, boolean unlisted, long feedLife, int feedPar
     }
 
     public PartitionRef feedPartition(int index) {
-        return PartitionRef.named(feedName(prefix), index)
-                .inLife(feedLife);
+        return PartitionRef.named(feedName(prefix), index).inLife(feedLife);
     }
 
     public boolean overlaps(Family other) {

@@ -1,6 +1,5 @@
 package io.cleave.lab.traffic;
 
-import java.util.UUID;
 import io.cleave.client.RecordHandler;
 import io.cleave.client.TopicRecord;
 import io.cleave.core.table.Family;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
