@@ -113,7 +113,8 @@ class LogExamplesTest {
     void everyKindOfRecordHasAnExample() throws IOException {
         Map<String, byte[]> examples = Examples.readBytes(Examples.current(FILE));
         // The features' own tests of examples have these.
-        Set<RecordKind> found = EnumSet.of(RecordKind.BLOCK, RecordKind.EXTENTS, RecordKind.MARK, RecordKind.FED);
+        Set<RecordKind> found = EnumSet.of(
+                RecordKind.BLOCK, RecordKind.EXTENTS, RecordKind.MARK, RecordKind.FED, RecordKind.TRANSACTOR);
         for (byte[] entry : destinationsEntries(examples)) {
             ByteReader in = new ByteReader(entry);
             EntryHeader.read(in);
