@@ -27,7 +27,6 @@ final class CarrierClients {
     /** Only the members below it are deleted, so the others must have everything. */
     private static final int DELETED_MEMBERS = 3;
 
-    private final Cluster cluster;
     private final World world;
     private final InsistentClient client;
     private final Map<CarriedRecord, Long> sentAt = new HashMap<>();
@@ -40,7 +39,6 @@ final class CarrierClients {
     private boolean isRunning = true;
 
     CarrierClients(Cluster cluster) {
-        this.cluster = cluster;
         world = cluster.world;
         client = new InsistentClient(cluster);
         TopicOrder creation = TopicOrder.of(TopicAction.CREATE, PartitionRef.named(CarriedRecord.CARRIER), PARTITIONS)
