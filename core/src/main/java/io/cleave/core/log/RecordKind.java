@@ -45,7 +45,9 @@ public enum RecordKind {
     /** The same for one that was aborted. The topic's index of aborts leads here. */
     ABORT(23, FormatLevel.FOURTH),
     /** A topic's new mark for one of a carrier's streams. The batch that raised it follows. */
-    MARK(24, FormatLevel.THIRD);
+    MARK(24, FormatLevel.THIRD),
+    /** How far a topic is known to be in its feed. */
+    FED(25, FormatLevel.FOURTH);
 
     private static final @Nullable RecordKind[] BY_CODE = new RecordKind[256];
 

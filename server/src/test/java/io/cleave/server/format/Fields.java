@@ -65,7 +65,7 @@ final class Fields {
             }
             for (RecordComponent component : components) {
                 Object part = read(component.getAccessor(), value);
-                if (isSet(part)) {
+                if (part == null) { continue; } if (isSet(part)) {
                     used.add(value.getClass().getName() + "." + component.getName());
                 }
                 add(path + "." + component.getName() + caseOf(part), part);
@@ -89,7 +89,7 @@ final class Fields {
         return "";
     }
 
-    private static Object read(Method accessor, Object owner) {
+    private static @Nullable Object read(Method accessor, Object owner) {
         try {
             accessor.setAccessible(true);
             return accessor.invoke(owner);

@@ -17,6 +17,7 @@ import io.cleave.core.ring.TransactionRef;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.AppendRecord;
 import io.cleave.core.topic.CarrierMarks;
+import io.cleave.core.topic.FedOffset;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicTransactions;
 import io.cleave.core.transaction.Transactor;
@@ -146,7 +147,7 @@ public final class Replay {
             case COMMIT -> withTopic(record.int64(), topic -> TopicTransactions.applyCommit(topic, record.int64()));
             case ABORT ->
                 withTopic(record.int64(), topic -> TopicTransactions.applyAbort(topic, record.int64(), position));
-            case TOPICS -> topics.putAll(record, wanted);
+            case FED -> withTopic(record.int64(), topic -> FedOffset.read(topic, record)); case TOPICS -> topics.putAll(record, wanted);
             case BLOCK, EXTENTS -> {}
             case GROUP -> {
                 Group group = topics.group(record.int64());
