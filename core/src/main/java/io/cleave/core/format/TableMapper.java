@@ -358,10 +358,12 @@ public final class TableMapper {
         return TableProto.Family.newBuilder()
                 .setPrefix(family.prefix())
                 .setUnlisted(family.unlisted())
+                .setFeedLife(family.feedLife())
+                .setFeedPartitions(family.feedPartitions())
                 .build();
     }
 
     static Family fromProto(TableProto.Family proto) {
-        return new Family(proto.getPrefix(), proto.getUnlisted());
+        return new Family(proto.getPrefix(), proto.getUnlisted(), proto.getFeedLife(), proto.getFeedPartitions());
     }
 }

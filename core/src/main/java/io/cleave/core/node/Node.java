@@ -14,7 +14,6 @@ import io.cleave.core.node.serve.RingFetcher;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
-import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Gossip;
@@ -24,7 +23,6 @@ import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
-import io.cleave.core.protocol.Transacted;
 import io.cleave.core.relay.RelayAdvisor;
 import io.cleave.core.relay.RelayReceiver;
 import io.cleave.core.relay.RelaySender;
@@ -87,6 +85,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     private boolean toldOfNoDestinations;
     private Incarnation lastOwn = Incarnation.NONE;
     private String lastDeferral = "";
+    private volatile String feedTrouble = "";
 
     public Node(NodeInfo info, NodeSettings settings, NodeEnvironment environment) {
         this.info = info;
@@ -130,6 +129,11 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     /** Unlike the rest, any thread may call this. */
     public NodeLatencies latencies() {
         return latencies;
+    }
+
+    /** What holds a feed up here, in words for an operator, or nothing. Any thread may call this too. */
+    public String feedTrouble() {
+        return feedTrouble;
     }
 
     /** Until when the log's next write is put off, so that an append which comes earlier would only join it. */
@@ -242,26 +246,14 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         } else if (message instanceof Relayed.Answers answers) {
             relaySender.receive(answers);
 
-        } else if (message instanceof Directory.Managed answer && current != null) {
-            current.topics.driver.receive(answer);
-        } else if (message instanceof Carried.Errands errands && current != null) {
-            current.members.receive(from, errands);
-        } else if (message instanceof Carried.Replies replies && current != null) {
-            heardOfRing(replies.ringVersion());
-            current.carriers.receive(replies);
-        } else if (message instanceof Transacted transacted && current != null) {
-            heardOfRing(transacted instanceof Transacted.Replies replies ? replies.ringVersion() : NO_RING);
-            current.receive(from, transacted);
-        } else if (message instanceof Directory.AskUptime question && current != null) {
-            current.uptime.receive(from, question);
-        } else if (message instanceof Directory.Uptime answer && current != null) {
-            current.uptime.receive(answer);
         } else if (message instanceof Directory.ListTopics question) {
             if (current == null) {
                 environment.network().send(from, question.refusal());
             } else {
                 current.names.receive(from, question);
             }
+        } else if (current != null) {
+            OwnersMail.deliver(current, from, message, this::heardOfRing);
         }
     }
 
@@ -456,6 +448,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
 
     private void report(@Nullable Owner current) {
         Address coordinator = table.leader().peer();
+        feedTrouble = current == null ? "" : current.feeds.trouble();
         if (current != null) {
             environment.network().send(coordinator, current.heartbeat(machineBusyPercent));
             current.sweeps.report();

@@ -5,6 +5,7 @@ import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.node.carry.Carriers;
 import io.cleave.core.node.courier.TransactionCouriers;
+import io.cleave.core.node.feed.Feeds;
 import io.cleave.core.node.handover.HandoverDestination;
 import io.cleave.core.node.handover.HandoverSource;
 import io.cleave.core.node.keep.Keeper;
@@ -69,6 +70,7 @@ public final class Owner implements Logs.Listener {
     final ClusterUptime uptime;
     final Carriers carriers;
     final MemberHandler members;
+    final Feeds feeds;
     final TransactionCouriers couriers;
     private final NodeEnvironment environment;
     private final NodeSettings settings;
@@ -108,6 +110,7 @@ public final class Owner implements Logs.Listener {
         handler = new RequestHandler(
                 state, environment, settings.memory(), waiting, store, latencies, grants, this::carry);
         carriers = new Carriers(state, environment, handler, store);
+        feeds = new Feeds(state, environment, handler, store);
         uptime = new ClusterUptime(state, environment);
         TopicOrdering ordering = new TopicOrdering(state, store, uptime, environment.clock());
         topics = new TopicOrderHandler(state, environment, handler, store, ordering);
@@ -140,6 +143,7 @@ public final class Owner implements Logs.Listener {
         destination.tableChanged();
         source.tableChanged();
         keeper.tableChanged();
+        feeds.tableChanged();
         carriers.tableChanged();
         couriers.tableChanged();
         quotas.tableChanged(table);
@@ -196,6 +200,7 @@ public final class Owner implements Logs.Listener {
         names.step();
         wakeAt = Math.min(wakeAt, keeper.step(now, handler::isStalled));
         wakeAt = Math.min(wakeAt, Math.min(groups.step(), topics.step()));
+        wakeAt = Math.min(wakeAt, feeds.step(now));
         wakeAt = Math.min(wakeAt, transactors.step());
         wakeAt = Math.min(wakeAt, Math.min(follower.step(now), carriers.step(now)));
         wakeAt = Math.min(wakeAt, Math.min(quotas.step(), uptime.step(now)));
@@ -320,7 +325,7 @@ public final class Owner implements Logs.Listener {
     }
 
     private void lookAfter(Topic topic) {
-        carriers.lookAfter(topic);
+        carriers.lookAfter(topic); feeds.lookAfter(topic);
         orphans.lookAt(topic);
     }
 

@@ -20,7 +20,7 @@ public final class ParticipantHandler {
 
     private final OwnerState state;
     private final NodeEnvironment environment;
-    private final RequestHandler handler;
+    private final ErrandServer<Transacted.End, Transacted.Reply> ends;
     private final TopicStore store;
     private final GroupRequestHandler groups;
     private final Grants grants;
@@ -34,38 +34,14 @@ public final class ParticipantHandler {
             Grants grants) {
         this.state = state;
         this.environment = environment;
-        this.handler = handler;
+        
         this.store = store;
         this.groups = groups;
-        this.grants = grants;
+        this.grants = grants; ends = new ErrandServer<>(handler, environment.clock(), Transacted.End::hash, ASK_AGAIN, (end, local) -> { end(end); return OK; });
     }
 
     public void receive(Address from, Transacted.Ends message) {
-        if (handler.isStalled()) {
-            return;
-        }
-        Consumer<List<Transacted.Reply>> answer = replies -> environment
-                .network()
-                .send(from, new Transacted.Replies(message.id(), state.table().ringVersion(), replies));
-        handler.submit(
-                new ClientRequest<>(Broker.NO_RING, environment.clock().nanos(), message.errands(), ASK_AGAIN, answer) {
-                    @Override
-                    long hashOf(Transacted.End end) {
-                        return end.hash();
-                    }
-
-                    @Override
-                    Transacted.Reply serve(Transacted.End end, LocalPartition local) {
-                        end(end);
-                        return OK;
-                    }
-
-                    @Override
-                    Transacted.Reply deposed() {
-                        return ASK_AGAIN;
-                    }
-                });
-    }
+ends.receive(message.errands(), replies -> environment.network().send(from, new Transacted.Replies(message.id(), state.table().ringVersion(), replies))); }
 
     /** For a hash that is served here. It changes nothing unless exactly that transaction is open there. */
     public void end(Transacted.End end) {
