@@ -325,7 +325,8 @@ public final class Owner implements Logs.Listener {
     }
 
     private void lookAfter(Topic topic) {
-        carriers.lookAfter(topic); feeds.lookAfter(topic);
+        carriers.lookAfter(topic);
+        feeds.lookAfter(topic);
         orphans.lookAt(topic);
     }
 

@@ -144,7 +144,10 @@ public final class TopicCodec {
         }
         if ((flags & HAS_COUNTERS) != 0) {
             topic.counters().writeTo(out);
-        } if ((flags & (HAS_TRANSACTIONS | HAS_ABORTS)) != 0) { Objects.requireNonNull(topic.transactions()).writeTo(out); }
+        }
+        if ((flags & (HAS_TRANSACTIONS | HAS_ABORTS)) != 0) {
+            Objects.requireNonNull(topic.transactions()).writeTo(out);
+        }
         if (topic.family instanceof FedOffset fed) {
             if (fed.marks != null) {
                 fed.marks.writeTo(out);

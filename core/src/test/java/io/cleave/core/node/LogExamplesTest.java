@@ -114,7 +114,14 @@ class LogExamplesTest {
         Map<String, byte[]> examples = Examples.readBytes(Examples.current(FILE));
         // The features' own tests of examples have these.
         Set<RecordKind> found = EnumSet.of(
-                RecordKind.BLOCK, RecordKind.EXTENTS, RecordKind.MARK, RecordKind.FED, RecordKind.TRANSACTOR, RecordKind.BEGIN, RecordKind.COMMIT, RecordKind.ABORT);
+                RecordKind.BLOCK,
+                RecordKind.EXTENTS,
+                RecordKind.MARK,
+                RecordKind.FED,
+                RecordKind.TRANSACTOR,
+                RecordKind.BEGIN,
+                RecordKind.COMMIT,
+                RecordKind.ABORT);
         for (byte[] entry : destinationsEntries(examples)) {
             ByteReader in = new ByteReader(entry);
             EntryHeader.read(in);

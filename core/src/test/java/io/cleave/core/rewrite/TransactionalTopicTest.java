@@ -10,12 +10,14 @@ import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.recovery.Replay;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
+import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TransactionRef;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.BatchFormat;
 import io.cleave.core.topic.CompactionState;
+import io.cleave.core.topic.FeedBatch;
 import io.cleave.core.topic.KeyedParts;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.StoredBatch;
@@ -33,6 +35,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -287,6 +290,14 @@ class TransactionalTopicTest {
         public long transactionalProducerOf(StoredBatch batch) {
             return batch.batch().length == 0 ? Append.NO_PRODUCER : batch.batch()[0];
         }
+
+        @Override
+        public FeedBatch newFeedBatch() {
+            return OPAQUE.newFeedBatch();
+        }
+
+        @Override
+        public void origins(StoredBatch batch, ObjLongConsumer<PartitionRef> each) {}
 
         private Optional<BatchFormat.Keyed> keyed(StoredBatch batch) {
             return batch.batch().length == 0 || isMarker(batch)

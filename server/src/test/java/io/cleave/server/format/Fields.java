@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Lists all that a record holds, as one {@code path = value} line for each number, text or flag. */
 final class Fields {
@@ -65,7 +66,10 @@ final class Fields {
             }
             for (RecordComponent component : components) {
                 Object part = read(component.getAccessor(), value);
-                if (part == null) { continue; } if (isSet(part)) {
+                if (part == null) {
+                    continue;
+                }
+                if (isSet(part)) {
                     used.add(value.getClass().getName() + "." + component.getName());
                 }
                 add(path + "." + component.getName() + caseOf(part), part);

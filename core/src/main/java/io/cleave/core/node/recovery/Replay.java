@@ -147,7 +147,8 @@ public final class Replay {
             case COMMIT -> withTopic(record.int64(), topic -> TopicTransactions.applyCommit(topic, record.int64()));
             case ABORT ->
                 withTopic(record.int64(), topic -> TopicTransactions.applyAbort(topic, record.int64(), position));
-            case FED -> withTopic(record.int64(), topic -> FedOffset.read(topic, record)); case TOPICS -> topics.putAll(record, wanted);
+            case FED -> withTopic(record.int64(), topic -> FedOffset.read(topic, record));
+            case TOPICS -> topics.putAll(record, wanted);
             case BLOCK, EXTENTS -> {}
             case GROUP -> {
                 Group group = topics.group(record.int64());

@@ -1,7 +1,5 @@
 package io.cleave.core.node.serve;
 
-import io.cleave.core.node.state.Broker;
-import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Transacted;
@@ -10,8 +8,6 @@ import io.cleave.core.ring.RingItem;
 import io.cleave.core.ring.TransactionRef;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicTransactions;
-import java.util.List;
-import java.util.function.Consumer;
 
 /** Ends transactions in the topics and groups that this incarnation serves. Full disks take that too. */
 public final class ParticipantHandler {
@@ -34,14 +30,26 @@ public final class ParticipantHandler {
             Grants grants) {
         this.state = state;
         this.environment = environment;
-        
+
         this.store = store;
         this.groups = groups;
-        this.grants = grants; ends = new ErrandServer<>(handler, environment.clock(), Transacted.End::hash, ASK_AGAIN, (end, local) -> { end(end); return OK; });
+        this.grants = grants;
+        ends = new ErrandServer<>(handler, environment.clock(), Transacted.End::hash, ASK_AGAIN, (end, local) -> {
+            end(end);
+            return OK;
+        });
     }
 
     public void receive(Address from, Transacted.Ends message) {
-ends.receive(message.errands(), replies -> environment.network().send(from, new Transacted.Replies(message.id(), state.table().ringVersion(), replies))); }
+        ends.receive(
+                message.errands(),
+                replies -> environment
+                        .network()
+                        .send(
+                                from,
+                                new Transacted.Replies(
+                                        message.id(), state.table().ringVersion(), replies)));
+    }
 
     /** For a hash that is served here. It changes nothing unless exactly that transaction is open there. */
     public void end(Transacted.End end) {

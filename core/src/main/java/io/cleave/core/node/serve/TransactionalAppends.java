@@ -56,7 +56,8 @@ record TransactionalAppends(OwnerState state, RequestHandler handler, TopicStore
 
     private Appended storeIn(@Nullable TransactionRef transaction, Append append) {
         Topic found = store.find(append.partition());
-        return found != null && !found.settings().mayBeMember() ? Appended.without(found.settings().isFeed() ? Outcome.IS_FEED : Outcome.TAKES_NO_TRANSACTIONS)
+        return found != null && !found.settings().mayBeMember()
+                ? Appended.without(found.settings().isFeed() ? Outcome.IS_FEED : Outcome.TAKES_NO_TRANSACTIONS)
                 : handler.storeIn(transaction, append, found);
     }
 

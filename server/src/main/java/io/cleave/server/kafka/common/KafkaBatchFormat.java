@@ -1,8 +1,8 @@
 package io.cleave.server.kafka.common;
 
 import io.cleave.core.bytes.ByteWriter;
-import io.cleave.core.topic.Append;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.Append;
 import io.cleave.core.topic.BatchFormat;
 import io.cleave.core.topic.FeedBatch;
 import io.cleave.core.topic.KeyedParts;
