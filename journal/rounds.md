@@ -15,7 +15,7 @@ None of the alternatives here was built. They lost on paper.
 | What numbers a round? | The table's version. | A counter. | A restore skips versions, so no number comes round again. |
 | Where do reports go? | In a message of their own. | In every heartbeat. | A cluster without the gate then sends nothing at all. |
 | What does a change of the retention do? | It suspends the release, and keeps the cut. | Clearing both. | A topic that is secured later must still know what may have gone. |
-| Does shortening the retention turn the gate on? | No. | Yes, to save topics with a longer `retention.ms`. | It is the remedy for full disks, and must work while an heir can't write. Under the gate that heir would stop all expiry. |
+| Does shortening the retention turn the gate on? | Only if [the owners say](polling-owners.md) that a topic's `retention.ms` is longer. | Always. | It is the remedy for full disks, and must work while an heir can't write. Under the gate that heir would stop all expiry. |
 | A default retention for topics | The cluster's retention stays that default, and a new *reclaim age* lies below it. | A second setting that is copied into new topics. | Existing topics and commands keep their meaning, and no topic needs settings. |
 | Kept records fill half of the size limit | Only the limit's wishes are ignored. | No more rounds. | Age must go on expiring. |
 
@@ -37,8 +37,7 @@ three quarters dead, and the disk grew to 1.3 GB for 5 MB of live values. It now
   early. That costs a third more copying at short ages, and about 1% at a week.
 - **A cut was taken for an age.** An owner deleted the archive of a topic that was no longer kept once the cut reached its tail. After the reclaim age was raised, a stale wish made that cut, and young records went.
   Independent testing found it by reading, and `ReclaimSimulationTest` then failed in 6 of 200 seeds.
-- **An owner trimmed by a retention that had been lengthened,** in 3 of 200 seeds, since that commit came only by gossip. Nodes are now told of it with their next heartbeat, stop trimming when they are out of touch, and
-  trim by the default 5 s late. This is a margin in time and not a fence: an owner whose messages from the lease holder are all delayed for longer could still trim records that have reached the old retention.
+- **An owner trimmed by a retention that had been lengthened,** in 3 of 200 seeds, since that commit came only by gossip. A margin of 5 s hid that, until [a poll of the owners](polling-owners.md) took its place.
 
 ## Planted bugs
 

@@ -1,11 +1,9 @@
 # An owner that hears late of a longer retention trims by the old one
 
-Status: partly fixed.
+Status: fixed.
 
-Known issue: While the reclaim age is shorter than the retention, an owner that hears of a longer retention over 5 s late can still delete records as they reach the old one. Lengthen the retention at least a minute before the records that you need would expire.
+**Found by** `ReclaimSimulationTest`, while [rounds](../rounds.md) were built. While the reclaim age is below the retention, owners apply the retention themselves, by their own copy of the table.
 
-**Found by** `ReclaimSimulationTest`, while [rounds](../rounds.md) were built.
+**The first fix** was a margin: owners trimmed only while they were in touch with the lease holder, and 5 s late. An owner that kept getting old answers to its heartbeats still deleted records.
 
-**Fix.** Owners hear of the change with their next heartbeat, trim only while they are in touch with the lease holder, and trim 5 s late.
-
-**Why the rest is open.** That is a margin of time, and not a fence. The change should be confirmed only once owners of the whole ring have reported it. No test shows what is left.
+**Fix.** The retention is lengthened only once [every owner has pledged](../polling-owners.md) not to trim by it until it has seen the commit. The margin is gone. `RetentionChangeTest` shows it.

@@ -52,6 +52,11 @@ public final class RetentionCommands {
                     String reclaimAfter,
             @Option(names = "--dry-run", description = "Only say what would be deleted.") boolean dryRun,
             @Option(names = "--yes", description = "Accept that records are deleted, without being asked.") boolean yes,
+            @Option(
+                            names = "--without-absent-owners",
+                            description =
+                                    "Go ahead though some partition isn't served. Its topics may then lose records that are older than the shorter of the two ages, whatever their own retention.ms.")
+                    boolean withoutAbsentOwners,
             @Mixin Terminal terminal) {
         if (age == null && maxBytes == null && reclaimAfter == null) {
             throw new ConfigException("give --age, --max-size or --reclaim-after");
@@ -59,7 +64,8 @@ public final class RetentionCommands {
         Long ageMs = age == null ? null : terminal.duration(age).toMillis();
         Long reclaimAfterMs = reclaimAfter == null ? null : reclaimAfterMs(reclaimAfter, terminal);
         AdminClient admin = terminal.connect();
-        RetentionView plan = admin.setRetention(new RetentionOrder(ageMs, maxBytes, reclaimAfterMs, false, true));
+        RetentionView plan =
+                admin.setRetention(new RetentionOrder(ageMs, maxBytes, reclaimAfterMs, false, true, false));
         String deletes = String.join("\n", plan.deletes());
         if (dryRun) {
             terminal.show(plan, unused -> deletes.isEmpty() ? "Nothing more would be deleted." : deletes);
@@ -73,8 +79,8 @@ public final class RetentionCommands {
             }
         }
         terminal.show(
-                admin.setRetention(
-                        new RetentionOrder(ageMs, maxBytes, reclaimAfterMs, yes || !deletes.isEmpty(), false)),
+                admin.setRetention(new RetentionOrder(
+                        ageMs, maxBytes, reclaimAfterMs, yes || !deletes.isEmpty(), false, withoutAbsentOwners)),
                 RetentionCommands::describe);
         return ExitCodes.OK;
     }

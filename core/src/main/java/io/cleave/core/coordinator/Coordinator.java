@@ -168,7 +168,7 @@ public final class Coordinator {
         steps = new SplitSteps(settings, time, failureDetector, loads, progress, adoptions);
         surveys = new LoadSurveys(time, network, random);
         formats = new FormatUpgrade(time, FormatLevel.newest());
-        requests = new PendingRequests(time, failureDetector, loads, surveys, formats, membership);
+        requests = new PendingRequests(time, failureDetector, loads, surveys, formats, membership, network);
         rebalancer = new Rebalancer(settings, time, failureDetector, loads);
         shutdowns = new GracefulShutdowns(failureDetector, network);
         policyRunner = new PolicyRunner(clock, time, failureDetector, loads, requests, rebalancer);
@@ -184,7 +184,7 @@ public final class Coordinator {
         followTable(new TableIndex.Edits(List.of(), List.copyOf(index.unsettled())));
     }
 
-    /** Takes Join, Heartbeat, Leaving, InZone, Surveyed, Standby, Revoked, Swept and Symptoms, and ignores the rest. */
+    /** Ignores the messages that aren't meant for a lease holder. */
     public void receive(Address from, Control message) {
         Table table = index.table();
         if (message instanceof Control.Join join) {
@@ -220,6 +220,8 @@ public final class Coordinator {
             formats.heard(from, standby);
         } else if (message instanceof Control.Revoked revoked) {
             revocations.heard(revoked);
+        } else if (message instanceof Control.RetentionPledge pledge) {
+            requests.heard(pledge);
         } else if (message instanceof Control.Swept swept) {
             rounds.heard(swept, table);
         } else if (message instanceof Control.Symptoms symptoms) {
@@ -304,9 +306,9 @@ public final class Coordinator {
                 () -> requests.weigh(draft, index),
                 () -> overfull.relieve(draft, index),
                 () -> adoptions.unstick(draft, index),
-                () -> progress.record(draft),
-                () -> sizes.record(draft, index),
-                () -> rounds.step(draft, index.table()),
+                unlessPolling(() -> progress.record(draft)),
+                unlessPolling(() -> sizes.record(draft, index)),
+                unlessPolling(() -> rounds.step(draft, index.table())),
                 ifNodesChecked(() -> rebalanceUnlessAsked(draft)));
         for (Runnable concern : byUrgency) {
             concern.run();
@@ -395,6 +397,15 @@ public final class Coordinator {
 
     private Runnable ifNodesChecked(Runnable concern) {
         return nodesChecked ? concern : () -> {};
+    }
+
+    /** Any commit makes a poll of the owners begin again. */
+    private Runnable unlessPolling(Runnable concern) {
+        return () -> {
+            if (!requests.isPollingOwners(index.table())) {
+                concern.run();
+            }
+        };
     }
 
     private void admit(CommitDraft draft) {

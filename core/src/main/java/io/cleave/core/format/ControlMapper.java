@@ -31,6 +31,10 @@ final class ControlMapper {
             proto.setNothingToShed(ControlProto.NothingToShed.newBuilder()
                     .setGiver(spent.giver())
                     .setTaker(spent.taker()));
+        } else if (control instanceof Control.RetentionPoll poll) {
+            proto.setRetentionPoll(ControlProto.RetentionPoll.newBuilder().setTableVersion(poll.tableVersion()));
+        } else if (control instanceof Control.RetentionPledge pledge) {
+            proto.setRetentionPledge(RoundsMapper.toProto(pledge));
         } else if (control instanceof Control.InZone placed) {
             proto.setInZone(ControlProto.InZone.newBuilder()
                     .setFrom(TableMapper.toProto(placed.from()))
@@ -82,6 +86,9 @@ final class ControlMapper {
                 new Control.NothingToShed(
                         proto.getNothingToShed().getGiver(),
                         proto.getNothingToShed().getTaker());
+            case RETENTION_POLL ->
+                new Control.RetentionPoll(proto.getRetentionPoll().getTableVersion());
+            case RETENTION_PLEDGE -> RoundsMapper.fromProto(proto.getRetentionPledge());
             case JOIN -> fromProto(proto.getJoin());
             case JOIN_DEFERRED ->
                 new Control.JoinDeferred(proto.getJoinDeferred().getWhy());

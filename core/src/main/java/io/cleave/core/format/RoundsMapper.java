@@ -89,6 +89,19 @@ final class RoundsMapper {
                         List.copyOf(proto.getRemovedLogsList())));
     }
 
+    static ControlProto.RetentionPledge toProto(Control.RetentionPledge pledge) {
+        return ControlProto.RetentionPledge.newBuilder()
+                .setFrom(TableMapper.toProto(pledge.from()))
+                .setTableVersion(pledge.tableVersion())
+                .setLongestOwnMs(pledge.longestOwnMs())
+                .build();
+    }
+
+    static Control.RetentionPledge fromProto(ControlProto.RetentionPledge proto) {
+        return new Control.RetentionPledge(
+                TableMapper.fromProto(proto.getFrom()), proto.getTableVersion(), proto.getLongestOwnMs());
+    }
+
     private static List<TableProto.LogFront> toProto(LogCut cut) {
         return map(
                 cut.fronts(),

@@ -76,7 +76,6 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     private Map<Long, Long> acknowledgedBefore = Map.of();
     private long run;
     private long highestFence;
-    private long toldVersion;
     private long heartbeatNanos = BRISK_HEARTBEAT_NANOS;
     private long nextHeartbeatNanos;
     private long heardFromCoordinatorNanos;
@@ -202,7 +201,6 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         if (message instanceof Control.LookAt look && acceptsFence(from, look.fence())) {
             heardFromCoordinatorNanos = environment.clock().nanos();
             heartbeatNanos = TimeUnit.MILLISECONDS.toNanos(Control.LookAt.heartbeatMsFor(look.nodeTimeoutMs()));
-            toldVersion = look.version();
             if (look.version() > table.version()) {
                 environment.network().send(from, new Gossip.Behind(table.version()));
             }
@@ -214,6 +212,8 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
             environment.events().accept("can't join yet: " + deferred.why());
         } else if (message instanceof Control.NoDestinations answer && current != null) {
             toldOfNoDestinations |= answer.leaver().equals(current.state.self);
+        } else if (message instanceof Control.RetentionPoll poll && current != null) {
+            current.pledger.receive(from, poll);
         } else if (message instanceof Control.Shed order) {
             if (!environment.logs().shed(order.taker(), order.lackingBytes())) {
                 environment.network().send(from, new Control.NothingToShed(info.id(), order.taker()));
@@ -265,9 +265,6 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     /** Does what is due, and returns when it must be called again at the latest. */
     public long tick() {
         Owner current = owner();
-        if (current != null) {
-            current.trimmer.setTableIsCurrent(toldVersion <= table.version() && !isOutOfTouch());
-        }
         long wakeAt = Math.min(relaySender.step(), current == null ? Long.MAX_VALUE : current.step());
         long now = environment.clock().nanos();
         if (current != null) {

@@ -7,6 +7,7 @@ import io.cleave.core.node.carry.Carriers;
 import io.cleave.core.node.handover.HandoverDestination;
 import io.cleave.core.node.handover.HandoverSource;
 import io.cleave.core.node.keep.Keeper;
+import io.cleave.core.node.keep.RetentionPledger;
 import io.cleave.core.node.recovery.Checkpointer;
 import io.cleave.core.node.recovery.LogFollower;
 import io.cleave.core.node.recovery.ReplayCache;
@@ -58,6 +59,7 @@ public final class Owner implements Logs.Listener {
     final LogFollower follower;
     final TopicQuotas quotas;
     final SweepReporter sweeps;
+    final RetentionPledger pledger;
     final LoadReporter loads;
     final ClusterUptime uptime;
     final Carriers carriers;
@@ -101,6 +103,7 @@ public final class Owner implements Logs.Listener {
         trimmer = new TopicTrimmer(state, handler, store, ordering, environment.clock());
         keeper = new Keeper(state, environment, settings, store, trimmer, carriers::lookAfter);
         sweeps = new SweepReporter(state, environment, keeper::report);
+        pledger = new RetentionPledger(state, store.keeping, environment.network(), 4 * settings.chunkTopics());
         names = new NameScanner(state, environment, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
         replayCache = new ReplayCache(environment, this::rangesToReplay, this::roomToInherit);
@@ -162,6 +165,7 @@ public final class Owner implements Logs.Listener {
         long wakeAt = Math.min(destination.step(handler::reconsiderHeld), handler.serveHeld());
         wakeAt = Math.min(wakeAt, stepSurvey());
         names.step();
+        wakeAt = pledger.step() ? now : wakeAt;
         wakeAt = Math.min(wakeAt, keeper.step(now, handler::isStalled));
         wakeAt = Math.min(wakeAt, Math.min(groups.step(), topics.step()));
         wakeAt = Math.min(wakeAt, Math.min(follower.step(now), carriers.step(now)));

@@ -138,6 +138,16 @@ public sealed interface Control extends Message {
     /** The answer to {@link Shed} of a node that has no file left whose ledgers could all go there. */
     record NothingToShed(int giver, int taker) implements Control {}
 
+    /** Tells an owner that the commit after this version may change the cluster's retention. */
+    record RetentionPoll(long tableVersion) implements Control {}
+
+    /**
+     * While its table has this version, the owner neither trims by the cluster's retention nor relies on it for a topic's own.
+     *
+     * @param longestOwnMs the longest {@code retention.ms} among its topics, or 0
+     */
+    record RetentionPledge(Incarnation from, long tableVersion, long longestOwnMs) implements Control {}
+
     /** Tells a leaving node not to wait, because too few would stay to take its partitions. */
     record NoDestinations(Incarnation leaver) implements Control {}
 

@@ -121,7 +121,7 @@ class FormatUpgradeTest implements Clock {
 
     private void raise(int level) {
         CommitDraft draft = new CommitDraft(new TableIndex(table), 0);
-        upgrade.raise(level, draft, table);
+        upgrade.raise(level, () -> {}, draft, table);
         if (!draft.isEmpty()) {
             table = draft.toDecision(0).after();
         }

@@ -430,6 +430,9 @@ final class ScriptedCluster implements Clock {
             nodes.get(to.port()).following = follow.writer();
         } else if (message instanceof Control.Shed order) {
             takerByGiver.put(to.port(), order.taker());
+        } else if (message instanceof Control.RetentionPoll poll) {
+            var pledge = new Control.RetentionPledge(member(to.port()).incarnation(), poll.tableVersion(), 0);
+            inbox.add(() -> coordinator.receive(to, pledge));
         } else if (message instanceof Survey survey) {
             HashRange range = survey.range();
             double load = heatOf.applyAsDouble(table.partitionOf(range.first()));

@@ -32,12 +32,6 @@ class KeptSimulationTest {
         cluster.await("the ring is dealt out", cluster::isAtRest, Cluster.RECOVERY_BOUND);
         FakeExpiry expiry = cluster.fakeLogs().expiry;
         expiry.start(cluster, Duration.ofMillis(world.between(LEAST_RETENTION_MS, 3000)));
-        // Until an owner has heard of a shorter retention, that also applies to the topics that it gives a longer one.
-        long version = cluster.store.table().version();
-        cluster.await(
-                "all know the retention",
-                () -> cluster.nodes.stream().allMatch(node -> node.table().version() >= version),
-                Cluster.RECOVERY_BOUND);
         List<String> names = IntStream.range(0, (int) world.between(1, 8))
                 .mapToObj(i -> "kept/" + seed + "/" + i)
                 .toList();

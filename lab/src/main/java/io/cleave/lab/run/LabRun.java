@@ -43,7 +43,7 @@ public final class LabRun {
             stage.cluster()
                     .admin()
                     .setRetention(new RetentionOrder(
-                            null, null, workload.topics().reclaimAfter().toMillis(), true, false));
+                            null, null, workload.topics().reclaimAfter().toMillis(), true, false, false));
         }
         Operator operator = new Operator(stage.cluster().admin(), stage.history(), Load.hotPartitions(workload, table));
         try (Load load = Load.connect(

@@ -37,7 +37,12 @@ final class RetentionApi {
     RetentionView set(HttpCall call) {
         RetentionOrder order = Json.read(call.body(), RetentionOrder.class);
         var request = new OperatorRequest.SetRetention(
-                order.ageMs(), order.maxBytes(), order.reclaimAfterMs(), order.confirm(), call.caller());
+                order.ageMs(),
+                order.maxBytes(),
+                order.reclaimAfterMs(),
+                order.confirm(),
+                order.withoutAbsentOwners(),
+                call.caller());
         Overview overview = leaseHolder.overview();
         Retention wanted = request.applyTo(overview.table().retention());
         if (!wanted.isValid()) {

@@ -135,6 +135,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
         NodeRole role = new NodeRole(process);
         process.peers().on(Control.LookAt.class, role::deliver);
         process.peers().on(Control.Survey.class, role::deliver);
+        process.peers().on(Control.RetentionPoll.class, role::deliver);
         process.peers().on(Control.NoDestinations.class, role::deliver);
         process.peers().on(Control.JoinDeferred.class, role::deliver);
         process.peers().on(Control.Suspected.class, role::deliver);

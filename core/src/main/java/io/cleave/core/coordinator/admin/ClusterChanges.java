@@ -16,6 +16,7 @@ import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /** The requests that change an open split, a member, the policy or the retention. Repeating one changes nothing more. */
 final class ClusterChanges {
@@ -47,8 +48,6 @@ final class ClusterChanges {
             return change(split, paced, "is paced at " + pace.topicsPerSecond() + " topics a second");
         } else if (request instanceof OperatorRequest.Hold hold) {
             return hold(known(hold.split()), hold.held());
-        } else if (request instanceof OperatorRequest.SetRetention set) {
-            return setRetention(set);
         }
         return request instanceof OperatorRequest.SetPolicy set
                 ? setPolicy(set.policy())
@@ -139,7 +138,8 @@ final class ClusterChanges {
         return new OperatorAnswer.OfPolicy(policy);
     }
 
-    private OperatorAnswer setRetention(OperatorRequest.SetRetention request) {
+    /** @param fence is given the new age before the change is drafted, and throws if that must wait */
+    OperatorAnswer setRetention(OperatorRequest.SetRetention request, LongConsumer fence) {
         Retention before = table.retention();
         Retention after = request.applyTo(before);
         if (!after.isValid()) {
@@ -150,6 +150,7 @@ final class ClusterChanges {
                     "changing the retention from %s to %s deletes records, so it must be confirmed"
                             .formatted(before.describe(), after.describe()));
         }
+        fence.accept(after.ageMs());
         if (after.reclaimAfterMs() != Retention.AUTOMATIC && !table.rounds().gated()) {
             if (table.formatLevel() < FormatLevel.THIRD) {
                 throw RefusedException.conflict(

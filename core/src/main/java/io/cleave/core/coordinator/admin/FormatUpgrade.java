@@ -51,7 +51,8 @@ public final class FormatUpgrade {
         standbys.values().removeIf(last -> time.since(last.heardAtMs()) > STANDBY_TIMEOUT_MS);
     }
 
-    public OperatorAnswer raise(int level, CommitDraft draft, Table table) {
+    /** @param fence runs before the raise is drafted, and throws if that must wait */
+    public OperatorAnswer raise(int level, Runnable fence, CommitDraft draft, Table table) {
         if (level < table.formatLevel()) {
             throw RefusedException.conflict(
                     "the format level is %d and can't be lowered, since data may have been written at it"
@@ -59,6 +60,7 @@ public final class FormatUpgrade {
         }
         if (level > table.formatLevel()) {
             checkAllCanRead(level, table);
+            fence.run();
             draft.add(new Change.RaiseFormatLevel(level));
             draft.because("raised the format level from %d to %d".formatted(table.formatLevel(), level));
         }

@@ -13,7 +13,9 @@ import io.cleave.core.coordinator.state.PartitionLoads;
 import io.cleave.core.coordinator.state.SplitEdits;
 import io.cleave.core.coordinator.state.TableIndex;
 import io.cleave.core.coordinator.state.TermClock;
+import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Control.Surveyed;
+import io.cleave.core.protocol.Network;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Child;
@@ -48,6 +50,9 @@ public final class PendingRequests {
     /** Nodes report their loads once a second, so a new term soon knows all that it is going to. */
     private static final long LOADS_KNOWN_AFTER_MS = 1500;
 
+    /** An operator who does without absent owners still waits this long for the others. */
+    private static final long OWNERS_ABSENT_AFTER_MS = 2000;
+
     private static final class Waiting {
         final OperatorRequest request;
         final Basis basis;
@@ -71,6 +76,7 @@ public final class PendingRequests {
     private final LoadSurveys surveys;
     private final Membership membership;
     private final FormatUpgrade formats;
+    private final OwnerPoll poll;
     private final List<Waiting> queue = new ArrayList<>();
 
     public PendingRequests(
@@ -79,7 +85,9 @@ public final class PendingRequests {
             PartitionLoads loads,
             LoadSurveys surveys,
             FormatUpgrade formats,
-            Membership membership) {
+            Membership membership,
+            Network network) {
+        poll = new OwnerPoll(time, network);
         this.membership = membership;
         this.formats = formats;
         this.time = time;
@@ -90,6 +98,14 @@ public final class PendingRequests {
 
     public boolean isEmpty() {
         return queue.isEmpty();
+    }
+
+    public void heard(Control.RetentionPledge pledge) {
+        poll.heard(pledge);
+    }
+
+    public boolean isPollingOwners(Table table) {
+        return poll.isOpen(table);
     }
 
     public void add(OperatorRequest request, Basis basis, Consumer<OperatorAnswer> reply) {
@@ -118,6 +134,14 @@ public final class PendingRequests {
                 }
             }
         }
+        if (poll.isOpen(index.table()) && queue.stream().noneMatch(PendingRequests::mayPoll)) {
+            poll.releaseOwners(draft);
+        }
+    }
+
+    private static boolean mayPoll(Waiting waiting) {
+        return waiting.request instanceof OperatorRequest.SetRetention
+                || waiting.request instanceof OperatorRequest.RaiseFormatLevel;
     }
 
     private OperatorAnswer decide(Waiting waiting, CommitDraft draft, TableIndex index) {
@@ -172,7 +196,15 @@ public final class PendingRequests {
             return start(start, waiting, draft, index);
         }
         if (waiting.request instanceof OperatorRequest.RaiseFormatLevel raise) {
-            return formats.raise(raise.level(), draft, index.table());
+            long ageMs = index.table().retention().ageMs();
+            return formats.raise(
+                    raise.level(), () -> poll.fence(ageMs, raise.level(), false, draft, index), draft, index.table());
+        }
+        if (waiting.request instanceof OperatorRequest.SetRetention set) {
+            boolean waived = set.withoutAbsentOwners() && time.since(waiting.askedAt) > OWNERS_ABSENT_AFTER_MS;
+            int level = index.table().formatLevel();
+            return new ClusterChanges(draft, index.table())
+                    .setRetention(set, ageMs -> poll.fence(ageMs, level, waived, draft, index));
         }
         if (waiting.request instanceof OperatorRequest.AddFamily add) {
             return FamilyChanges.add(add.family(), draft, index.table());

@@ -54,13 +54,25 @@ public sealed interface OperatorRequest {
      * Changes some parts of the retention. What is null stays as it is.
      *
      * @param confirmed whether the operator accepts that records may be deleted
+     * @param withoutAbsentOwners whether the operator accepts that the topics of owners who don't answer may lose records
      */
     record SetRetention(
             @Nullable Long ageMs,
             @Nullable Long maxBytes,
             @Nullable Long reclaimAfterMs,
             boolean confirmed,
-            String who) implements OperatorRequest {
+            boolean withoutAbsentOwners,
+            String who)
+            implements OperatorRequest {
+        public SetRetention(
+                @Nullable Long ageMs,
+                @Nullable Long maxBytes,
+                @Nullable Long reclaimAfterMs,
+                boolean confirmed,
+                String who) {
+            this(ageMs, maxBytes, reclaimAfterMs, confirmed, false, who);
+        }
+
         public SetRetention(@Nullable Long ageMs, @Nullable Long maxBytes, boolean confirmed, String who) {
             this(ageMs, maxBytes, null, confirmed, who);
         }

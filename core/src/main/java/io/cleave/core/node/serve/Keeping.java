@@ -20,6 +20,7 @@ public final class Keeping {
     private final Set<Long> awaited = new LinkedHashSet<>();
     private boolean wantsGate;
     private long fleetingBytes;
+    private long polledVersion = -1;
 
     Keeping(OwnerState state) {
         this.state = state;
@@ -47,6 +48,15 @@ public final class Keeping {
         return wantsGate && !state.table().rounds().gated();
     }
 
+    /** The next commit may change the cluster's retention, and this owner may hear of it at any later time. */
+    public void expectNewRetention() {
+        polledVersion = state.table().version();
+    }
+
+    public boolean retentionMayHaveChanged() {
+        return polledVersion == state.table().version();
+    }
+
     /** The hashes of the topics for whose securing an edit waits. The caller takes them out. */
     public Set<Long> awaited() {
         return awaited;
@@ -57,6 +67,11 @@ public final class Keeping {
     }
 
     boolean admits(TopicSettings settings) {
+        if (retentionMayHaveChanged()
+                && settings.retentionMs(0) > 0
+                && !state.table().rounds().gated()) {
+            return false;
+        }
         return settings.version() == 0 || !mustKeep(settings) || demandGate();
     }
 

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * topic's whole metadata, so checkpoints, hand-overs and failovers carry it like any other.
  */
 public final class TopicTrimmer {
-    /** An owner that hasn't heard of a longer retention after this time has noticed that it is out of touch. */
-    private static final long NEWS_TAKES_MS = 5000;
 
     private static final int TOPICS_PER_PAGE = 2048;
 
@@ -31,7 +29,6 @@ public final class TopicTrimmer {
     private final TopicStore store;
     private final Clock clock;
     private final TopicOrdering ordering;
-    private boolean tableIsCurrent;
 
     public TopicTrimmer(
             OwnerState state, RequestHandler handler, TopicStore store, TopicOrdering ordering, Clock clock) {
@@ -77,17 +74,13 @@ public final class TopicTrimmer {
         return new PartitionPage(found, through);
     }
 
-    /** An owner that has lost touch with the lease holder may have missed a longer retention. */
-    public void setTableIsCurrent(boolean tableIsCurrent) {
-        this.tableIsCurrent = tableIsCurrent;
-    }
-
     /** For a topic that is served here. On full disks it writes only a kept topic's new start, since nothing else frees space. */
     public void applyRetention(Topic topic, long nowNanos, long wallMillis) {
         long start = topic.start();
         if (mayTrim(topic)
-                && (tableIsCurrent || topic.settings().values().containsKey(TopicSetting.RETENTION_MS))
-                && topic.applyRetention(state.table().retention().ageMs() + NEWS_TAKES_MS, nowNanos, wallMillis)
+                && (!store.keeping.retentionMayHaveChanged()
+                        || topic.settings().values().containsKey(TopicSetting.RETENTION_MS))
+                && topic.applyRetention(state.table().retention().ageMs(), nowNanos, wallMillis)
                 && (!state.log.isOutOfSpace() || topic.start() > start)) {
             store.replaceWith(topic);
         }

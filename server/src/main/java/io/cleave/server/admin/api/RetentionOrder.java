@@ -10,14 +10,16 @@ import org.jspecify.annotations.Nullable;
  * @param reclaimAfterMs the age at which dead bytes are reclaimed; 0 leaves that to the cluster
  * @param confirm must be true if the change could delete records
  * @param dryRun changes nothing, and says what would be deleted
+ * @param withoutAbsentOwners goes ahead even if some partition's owner doesn't answer
  */
 public record RetentionOrder(
         @Nullable Long ageMs,
         @Nullable Long maxBytes,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long reclaimAfterMs,
         boolean confirm,
-        boolean dryRun) {
+        boolean dryRun,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withoutAbsentOwners) {
     public RetentionOrder(@Nullable Long ageMs, @Nullable Long maxBytes, boolean confirm, boolean dryRun) {
-        this(ageMs, maxBytes, null, confirm, dryRun);
+        this(ageMs, maxBytes, null, confirm, dryRun, false);
     }
 }

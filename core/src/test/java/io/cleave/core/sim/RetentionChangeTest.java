@@ -1,0 +1,171 @@
+package io.cleave.core.sim;
+
+import static io.cleave.core.sim.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.coordinator.request.OperatorAnswer;
+import io.cleave.core.coordinator.request.OperatorRequest;
+import io.cleave.core.coordinator.request.OperatorRequest.SetRetention;
+import io.cleave.core.node.state.Broker;
+import io.cleave.core.protocol.Control;
+import io.cleave.core.protocol.Gossip;
+import io.cleave.core.protocol.TopicOrder;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.table.FormatLevel;
+import io.cleave.core.table.Retention;
+import io.cleave.core.topic.Append;
+import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.Outcome;
+import io.cleave.core.topic.TopicStateResult;
+import io.cleave.core.topic.settings.SettingsEdit;
+import io.cleave.core.topic.settings.TopicSetting;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The cluster's retention changes, and the owner of a topic hears of the commit only much later. */
+class RetentionChangeTest {
+    /** A host's live reader takes the topics with even hashes for the traffic's. */
+    private static final PartitionRef TOPIC = IntStream.range(0, 100)
+            .mapToObj(i -> PartitionRef.named("an-hour-" + i))
+            .filter(ref -> ref.hash() % 2 != 0)
+            .findFirst()
+            .orElseThrow();
+
+    private static final long HOUR_MS = 3_600_000;
+
+    @Test
+    void aTopicsLongerRetentionHoldsWhenTheClustersIsShortened() {
+        Scenario.idle(s -> {
+            append(s);
+            assertThat(keepForAnHour(s)).isEqualTo(Outcome.OK);
+            keepNewsFromTheOwner(s);
+            s.cluster.fakeLogs().expiry.start(s.cluster, Duration.ofSeconds(1));
+            assertThat(startAfter(15, s)).isZero();
+        });
+    }
+
+    @Test
+    void anOwnerConfirmsATopicsRetentionOnlyOnceItKnowsTheClusters() {
+        Scenario.idle(s -> {
+            keepNewsFromTheOwner(s);
+            s.cluster.fakeLogs().expiry.start(s.cluster, Duration.ofSeconds(1));
+            append(s);
+            assertThat(keepForAnHour(s)).isEqualTo(Outcome.NOT_OWNER);
+            assertThat(startAfter(15, s)).isOne();
+            assertThat(s.table().rounds().gated())
+                    .as("a gate that no topic needs")
+                    .isFalse();
+
+            s.await("the setting is confirmed", () -> keepForAnHour(s) == Outcome.OK);
+            append(s);
+            assertThat(startAfter(15, s)).isOne();
+        });
+    }
+
+    @Test
+    void aTopicsLongerRetentionHoldsFromTheRaiseToLevelThree() {
+        Scenario.idle(ClusterShape.plain().foundedAt(FormatLevel.SECOND), s -> {
+            append(s);
+            assertThat(keepForAnHour(s)).isEqualTo(Outcome.OK);
+            s.cluster.fakeLogs().expiry.start(s.cluster, Duration.ofSeconds(10));
+            s.world.runFor(4 * SECOND);
+            keepNewsFromTheOwner(s);
+            assertThat(s.ask(new OperatorRequest.RaiseFormatLevel(FormatLevel.THIRD, "operator")))
+                    .isInstanceOf(OperatorAnswer.OfFormatLevel.class);
+            assertThat(startAfter(20, s)).isZero();
+        });
+    }
+
+    @Test
+    void anOwnerDoesNotTrimByARetentionThatHasBeenLengthened() {
+        Scenario.idle(s -> {
+            s.cluster.fakeLogs().expiry.start(s.cluster, Duration.ofSeconds(6));
+            s.ask(new SetRetention(null, null, 1000L, false, "operator"));
+            append(s);
+            s.world.runFor(2 * SECOND);
+            s.cluster.store.observe((before, commit) -> {
+                if (commit.who().equals("late")) {
+                    keepNewsFromTheOwner(s, before.version());
+                }
+            });
+            assertThat(s.ask(new SetRetention(HOUR_MS, null, false, "late")))
+                    .isInstanceOf(OperatorAnswer.OfRetention.class);
+            assertThat(startAfter(30, s)).isZero();
+        });
+    }
+
+    @Test
+    void onlyTheOperatorCanDoWithoutAnOwnersAnswer() {
+        Scenario.idle(s -> {
+            append(s);
+            NodeHost owner = s.ownerOf(TOPIC.topic());
+            s.wire.drop(packet ->
+                    packet.from().equals(owner.address()) && packet.message() instanceof Control.RetentionPledge);
+            assertThat(s.ask(new SetRetention(1000L, null, true, "operator")))
+                    .isInstanceOfSatisfying(
+                            OperatorAnswer.Refused.class,
+                            no -> assertThat(no.message()).contains("node " + owner.id()));
+            assertThat(s.table().retention()).isEqualTo(Retention.DEFAULT);
+            s.await("the owner takes settings again", () -> keepForAnHour(s) == Outcome.OK);
+
+            s.ask(new SetRetention(1000L, null, null, true, true, "operator"));
+            assertThat(s.table().retention().ageMs()).isEqualTo(1000);
+        });
+    }
+
+    private static void keepNewsFromTheOwner(Scenario s) {
+        s.await(
+                "the owner is up to date",
+                () -> s.ownerOf(TOPIC.topic()).table().version() == s.table().version());
+        keepNewsFromTheOwner(s, s.table().version());
+    }
+
+    /** The answers to its heartbeats still come, but they are old ones, so it doesn't notice. */
+    private static void keepNewsFromTheOwner(Scenario s, long knownVersion) {
+        NodeHost owner = s.ownerOf(TOPIC.topic());
+        s.wire.drop(packet -> {
+            if (!packet.to().equals(owner.address())) {
+                return false;
+            }
+            if (packet.message() instanceof Control.LookAt look && look.version() > knownVersion) {
+                var old = new Control.LookAt(look.fence(), knownVersion, look.nodeTimeoutMs());
+                s.wire.send(new SimulatedNetwork.Packet(packet.from(), packet.to(), old));
+                return true;
+            }
+            return packet.message() instanceof Gossip;
+        });
+    }
+
+    private static void append(Scenario s) {
+        var row = new KeptRecords(s.world, TOPIC.topic()).add(0, false);
+        ByteBuffer batch = ByteBuffer.wrap(KeyedBatches.encode(0, List.of(row)));
+        Append append = new Append(TOPIC, true, Append.NO_PRODUCER, 0, -1, 1, row.timestamp(), batch);
+        List<Appended> stored = s.awaitAnswer(answer ->
+                s.ownerOf(TOPIC.topic()).call(broker -> broker.append(Broker.NO_RING, List.of(append), answer)));
+        assertThat(stored.get(0).outcome()).isEqualTo(Outcome.OK);
+    }
+
+    private static Outcome keepForAnHour(Scenario s) {
+        NodeHost owner = s.ownerOf(TOPIC.topic());
+        TopicOrder edit =
+                TopicOrder.toConfigure(TOPIC, new SettingsEdit(Map.of(TopicSetting.RETENTION_MS, HOUR_MS), Set.of()));
+        return s.order(owner, edit.withTicketFrom(s.order(owner, edit))).outcome();
+    }
+
+    private static long startAfter(int seconds, Scenario s) {
+        s.world.runFor(seconds * SECOND);
+        s.loseNothing();
+        NodeHost owner = s.ownerOf(TOPIC.topic());
+        TopicStateResult seen = s.awaitAnswer(answer -> owner.call(broker -> broker.readState(
+                Broker.NO_RING, owner.nanos(), List.of(TOPIC), results -> answer.accept(results.get(0)))));
+        return Objects.requireNonNull(seen.view())
+                .start(s.cluster.fakeLogs().unexpired())
+                .join();
+    }
+}
