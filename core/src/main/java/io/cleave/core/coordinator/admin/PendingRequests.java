@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.admin;
 
+import io.cleave.core.table.Table;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Membership;
 import io.cleave.core.coordinator.request.Basis;
