@@ -4,6 +4,7 @@ import io.cleave.core.log.Logs;
 import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.node.carry.Carriers;
+import io.cleave.core.node.courier.TransactionCouriers;
 import io.cleave.core.node.handover.HandoverDestination;
 import io.cleave.core.node.handover.HandoverSource;
 import io.cleave.core.node.keep.Keeper;
@@ -23,6 +24,7 @@ import io.cleave.core.node.serve.TopicOrderHandler;
 import io.cleave.core.node.serve.TopicOrdering;
 import io.cleave.core.node.serve.TopicStore;
 import io.cleave.core.node.serve.TopicTrimmer;
+import io.cleave.core.node.serve.TransactorHandler;
 import io.cleave.core.node.state.ClusterUptime;
 import io.cleave.core.node.state.LocalPartition;
 import io.cleave.core.node.state.NodeEnvironment;
@@ -30,6 +32,7 @@ import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Handover;
+import io.cleave.core.protocol.Transacted;
 import io.cleave.core.quota.TopicQuotas;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.HashRange;
@@ -54,6 +57,7 @@ public final class Owner implements Logs.Listener {
     public final RequestHandler handler;
     final TopicOrderHandler topics;
     final GroupRequestHandler groups;
+    final TransactorHandler transactors;
     final TopicTrimmer trimmer;
     final NameScanner names;
     final LogFollower follower;
@@ -64,6 +68,7 @@ public final class Owner implements Logs.Listener {
     final ClusterUptime uptime;
     final Carriers carriers;
     final MemberHandler members;
+    final TransactionCouriers couriers;
     private final NodeEnvironment environment;
     private final NodeSettings settings;
     private final Checkpointer checkpointer;
@@ -90,6 +95,7 @@ public final class Owner implements Logs.Listener {
                         totals.logWrites()));
         checkpointer = new Checkpointer(state, environment.clock(), settings);
         HeldRequests waiting = new HeldRequests(state, 4 * settings.chunkTopics());
+        couriers = new TransactionCouriers(state, environment);
         latencies = new AppendLatencies(state, totals.appends());
         quotas = new TopicQuotas(self, state.topics, state::servedRanges, environment.network(), environment.clock());
         TopicStore store = new TopicStore(state, environment, settings.memory(), quotas, checkpointer::cutEntry);
@@ -100,6 +106,8 @@ public final class Owner implements Logs.Listener {
         topics = new TopicOrderHandler(state, environment, handler, store, ordering);
         members = new MemberHandler(state, environment, handler, store, topics);
         groups = new GroupRequestHandler(state, environment, settings.memory(), waiting, checkpointer::cutEntry);
+        transactors =
+                new TransactorHandler(state, environment, settings, waiting, couriers.ends, checkpointer::cutEntry);
         trimmer = new TopicTrimmer(state, handler, store, ordering, environment.clock());
         keeper = new Keeper(state, environment, settings, store, trimmer, carriers::lookAfter);
         sweeps = new SweepReporter(state, environment, keeper::report);
@@ -125,6 +133,7 @@ public final class Owner implements Logs.Listener {
         source.tableChanged();
         keeper.tableChanged();
         carriers.tableChanged();
+        couriers.tableChanged();
         quotas.tableChanged(table);
         handler.reconsiderHeld();
     }
@@ -134,6 +143,16 @@ public final class Owner implements Logs.Listener {
             source.receive(from, pull);
         } else {
             destination.receive((Handover.Chunk) message);
+        }
+    }
+
+    void receive(Address from, Transacted message) {
+        if (message instanceof Transacted.Replies replies) {
+            couriers.receive(replies);
+        } else if (message instanceof Transacted.Enlists enlists) {
+            transactors.receive(from, enlists);
+        } else if (message instanceof Transacted.Inquiries inquiries) {
+            transactors.receive(from, inquiries);
         }
     }
 
@@ -162,14 +181,16 @@ public final class Owner implements Logs.Listener {
     public long step() {
         long now = environment.clock().nanos();
         state.sample.tick(now);
-        long wakeAt = Math.min(destination.step(handler::reconsiderHeld), handler.serveHeld());
+        long wakeAt = Math.min(destination.step(this::adopted), handler.serveHeld());
         wakeAt = Math.min(wakeAt, stepSurvey());
         names.step();
         wakeAt = pledger.step() ? now : wakeAt;
         wakeAt = Math.min(wakeAt, keeper.step(now, handler::isStalled));
         wakeAt = Math.min(wakeAt, Math.min(groups.step(), topics.step()));
+        wakeAt = Math.min(wakeAt, transactors.step());
         wakeAt = Math.min(wakeAt, Math.min(follower.step(now), carriers.step(now)));
         wakeAt = Math.min(wakeAt, Math.min(quotas.step(), uptime.step(now)));
+        wakeAt = Math.min(wakeAt, couriers.step(now));
         if (checkpointer.dueAtNanos() <= now) {
             state.log.writeAfter(now);
         }
@@ -181,6 +202,11 @@ public final class Owner implements Logs.Listener {
             wakeAt = Math.min(wakeAt, checkpointer.dueAtNanos());
         }
         return names.hasWork() ? now : Math.min(wakeAt, state.log.dueAtNanos());
+    }
+
+    private void adopted() {
+        handler.reconsiderHeld();
+        transactors.lookForArrivals();
     }
 
     /** Only a hot owner is surveyed, so its appends get the thread for three times as long as each step has taken. */
@@ -244,6 +270,7 @@ public final class Owner implements Logs.Listener {
             handler.abandonHeld();
             carriers.abandon();
             groups.abandon();
+            transactors.abandon();
             environment.watcher().left(HashRange.ALL);
             environment.watcher().deposed();
         }
