@@ -1,6 +1,5 @@
 package io.cleave.core.coordinator.admin;
 
-import io.cleave.core.table.Table;
 import io.cleave.core.coordinator.membership.FailureDetector;
 import io.cleave.core.coordinator.membership.Membership;
 import io.cleave.core.coordinator.request.Basis;
@@ -25,6 +24,7 @@ import io.cleave.core.table.Partition;
 import io.cleave.core.table.PastOrders;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Split;
+import io.cleave.core.table.Table;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
