@@ -112,8 +112,9 @@ class LogExamplesTest {
     @Test
     void everyKindOfRecordHasAnExample() throws IOException {
         Map<String, byte[]> examples = Examples.readBytes(Examples.current(FILE));
-        // ArchiveExamplesTest and CarrierExamplesTest have these.
-        Set<RecordKind> found = EnumSet.of(RecordKind.BLOCK, RecordKind.EXTENTS, RecordKind.MARK);
+        // ArchiveExamplesTest, CarrierExamplesTest and TransactorExamplesTest have these.
+        Set<RecordKind> found =
+                EnumSet.of(RecordKind.BLOCK, RecordKind.EXTENTS, RecordKind.MARK, RecordKind.TRANSACTOR);
         for (byte[] entry : destinationsEntries(examples)) {
             ByteReader in = new ByteReader(entry);
             EntryHeader.read(in);
