@@ -3,7 +3,7 @@ package io.cleave.gateway;
 import io.cleave.client.ClientListener;
 import io.cleave.client.internal.net.ClientLoop;
 import io.cleave.client.internal.net.Login;
-import io.cleave.client.internal.net.Transport;
+import io.cleave.client.internal.transport.Transport;
 import io.cleave.common.Credentials;
 import io.cleave.common.SystemClock;
 import io.cleave.core.access.Scope;
