@@ -152,7 +152,7 @@ class TransactionalTopicTest {
 
     /** Producer 0's transactions are long, so that many others begin and end within them. */
     private void write(Random random) {
-        long producer = random.nextInt(PRODUCERS + 1) - 1;
+        long producer = random.nextInt(PRODUCERS + 1) - 1L;
         if (open.containsKey(producer) && random.nextInt(producer == 0 ? 25 : 2) == 0) {
             end(producer, random.nextBoolean());
         } else {
