@@ -257,7 +257,9 @@ public final class TransactionCoordinator {
         // The client can't know whether a batch that failed has opened a transaction, or still will.
         boolean abortsNothing = standing == TransactionError.NONE && end.raisesEpoch() && !end.commits();
         if (open == null && !abortsNothing) {
-            if (!end.producer().equals(ProducerEpoch.NONE) && end.producer().equals(transactor.lastEnd.asker())) {
+            boolean mayRepeat = end.producer().equals(transactor.lastEnd.asker())
+                    || (standing == TransactionError.NONE && !end.raisesEpoch());
+            if (mayRepeat && !transactor.lastEnd.equals(LastEnd.NONE)) {
                 return repeat(end);
             }
             return standing == TransactionError.NONE ? TransactionError.INVALID_TXN_STATE : standing;

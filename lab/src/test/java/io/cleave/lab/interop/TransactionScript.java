@@ -92,9 +92,31 @@ enum TransactionScript implements Script.Repeated {
         }
     }
 
+    /** Cleave knows a repeated EndTxn by the epoch that asked for it. Kafka works that out from the request's own protocol. */
     @Override
     public List<Difference> differences() {
-        return List.of();
+        Errors fenced = Errors.PRODUCER_FENCED;
+        return switch (this) {
+            case COMMITTED ->
+                List.of(
+                        Difference.of("*, OLD_COMMIT from LAST_EPOCH", Errors.NONE),
+                        Difference.of("*, OLD_ABORT from LAST_EPOCH", Errors.INVALID_TXN_STATE));
+            case ABORTED ->
+                List.of(
+                        Difference.of("*, OLD_ABORT from LAST_EPOCH", Errors.NONE),
+                        Difference.of("*, OLD_COMMIT from LAST_EPOCH", Errors.INVALID_TXN_STATE));
+            case OLD_COMMITTED ->
+                List.of(
+                        Difference.of("*, COMMIT from LAST_EPOCH", fenced),
+                        Difference.of("*, ABORT from LAST_EPOCH", fenced),
+                        Difference.of("*, COMMIT from PRODUCER", "epoch + 0"));
+            case OLD_ABORTED ->
+                List.of(
+                        Difference.of("*, COMMIT from LAST_EPOCH", fenced),
+                        Difference.of("*, ABORT from LAST_EPOCH", fenced));
+            case TIMED_OUT -> List.of(Difference.of("*, COMMIT from LAST_EPOCH", fenced));
+            default -> List.of();
+        };
     }
 
     private void prepare(Session session, String id, TopicWire topic) throws IOException {

@@ -186,11 +186,16 @@ record TransactionWire(String id, RawClient client) implements AutoCloseable {
     }
 
     private static Errors errorOf(Callable<Short> call) {
-        return settled(() -> new Told(Errors.forCode(call.call()), ProducerEpoch.NONE))
+        Errors error = settled(() -> new Told(Errors.forCode(call.call()), ProducerEpoch.NONE))
                 .error();
+        // Kafka gives an old request either, depending on which other requests it checks at the same time.
+        return error == Errors.TRANSACTION_ABORTABLE ? Errors.INVALID_TXN_STATE : error;
     }
 
     private static Told settled(Callable<Told> call) {
-        return soon().until(call, told -> told.error() != Errors.CONCURRENT_TRANSACTIONS);
+        return soon().until(
+                        call,
+                        told -> told.error() != Errors.CONCURRENT_TRANSACTIONS
+                                && told.error() != Errors.REQUEST_TIMED_OUT);
     }
 }
