@@ -6,6 +6,7 @@ import io.cleave.core.Invariant;
 import io.cleave.gateway.api.DeleteRecordsCall;
 import io.cleave.gateway.api.Deletions;
 import io.cleave.gateway.api.DescribeLogDirsCall;
+import io.cleave.gateway.api.DescribeProducersCall;
 import io.cleave.gateway.api.EndsCall;
 import io.cleave.gateway.api.ListOffsetsCall;
 import io.cleave.gateway.api.SingleBroker;
@@ -227,6 +228,9 @@ final class ClientSession implements ConnectionHandler {
             case ADD_OFFSETS_TO_TXN -> () -> transactions(upstream).addOffsets(request);
             case END_TXN -> () -> transactions(upstream).end(request);
             case TXN_OFFSET_COMMIT -> () -> transactions(upstream).commitOffsets(request);
+            case DESCRIBE_PRODUCERS ->
+                () -> forwarder(upstream)
+                        .inTurn(request, () -> forward(upstream, request, new DescribeProducersCall(request)));
             case LIST_TRANSACTIONS -> () -> transactions(upstream).list(request);
             case DESCRIBE_TRANSACTIONS -> () -> transactions(upstream).describe(request);
             case PRODUCE -> () -> produce(upstream, request);

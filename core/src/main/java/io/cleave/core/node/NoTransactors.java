@@ -1,10 +1,14 @@
 package io.cleave.core.node;
 
 import io.cleave.core.ordering.Attempt;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.KnownProducers;
+import io.cleave.core.topic.Outcome;
 import io.cleave.core.transaction.TransactionBroker;
 import io.cleave.core.transaction.TransactionError;
 import io.cleave.core.transaction.TransactionRequest;
 import io.cleave.core.transaction.TransactorView;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -27,6 +31,11 @@ final class NoTransactors implements TransactionBroker {
         answer.accept(ids.stream()
                 .map(id -> TransactorView.failed(id, TransactionError.NOT_COORDINATOR))
                 .toList());
+    }
+
+    @Override
+    public void describeProducers(List<PartitionRef> partitions, Consumer<List<KnownProducers>> answer) {
+        answer.accept(Collections.nCopies(partitions.size(), KnownProducers.without(Outcome.NOT_OWNER)));
     }
 
     @Override

@@ -77,6 +77,10 @@ final class ProducerState {
         return runs.length;
     }
 
+    int lastSequence() {
+        return (int) (written - 1) & SEQUENCE_MASK;
+    }
+
     long lastWriteSeconds() {
         return lastWriteSeconds;
     }

@@ -2,6 +2,8 @@ package io.cleave.core.transaction;
 
 import io.cleave.core.ordering.Attempt;
 import io.cleave.core.ring.HashRange;
+import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.KnownProducers;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -27,6 +29,9 @@ public interface TransactionBroker {
             Consumer<TransactionRequest.Answer> answer);
 
     void describeTransactions(List<String> ids, Consumer<List<TransactorView>> answer);
+
+    /** Tools find the transactions that are open in a topic by this. */
+    void describeProducers(List<PartitionRef> partitions, Consumer<List<KnownProducers>> answer);
 
     /** The ids that this node serves, or empty while some are on their way to it. */
     void listTransactions(Consumer<Optional<Listing>> answer);

@@ -6,12 +6,14 @@ import static io.cleave.lab.interop.TransactionWire.OLD_END;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.transaction.ProducerEpoch;
+import io.cleave.lab.kafka.Stock;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -193,6 +195,21 @@ enum TransactionScript implements Script.Repeated {
                 this + ", list of the open ones",
                 () -> session.admin.listTransactions(ongoing).all().get().stream()
                         .anyMatch(listed -> listed.transactionalId().equals(wire.id())));
+        TopicPartition written = Stock.partition(session.name("written"));
+        session.ask(
+                this + ", its topic's producer",
+                () ->
+                        session
+                                .admin
+                                .describeProducers(List.of(written))
+                                .partitionResult(written)
+                                .get()
+                                .activeProducers()
+                                .stream()
+                                .filter(each -> each.producerId() == producer.id())
+                                .map(each -> each.lastSequence() + " "
+                                        + each.currentTransactionStartOffset().isPresent())
+                                .toList());
         session.ask(this + ", a missing partition", () -> wire.addPartitions(producer, 1, session.name("other")));
         session.ask(
                 this + ", a partition beside a missing topic",

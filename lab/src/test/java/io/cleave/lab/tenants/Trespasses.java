@@ -24,6 +24,7 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -164,6 +165,11 @@ record Trespasses(String topic, Uuid id, String group, String ownGroup) {
                         new AddOffsetsToTxnRequestData()
                                 .setTransactionalId(ownGroup)
                                 .setGroupId(group));
+            case DESCRIBE_PRODUCERS ->
+                List.of(new DescribeProducersRequestData()
+                        .setTopics(List.of(new DescribeProducersRequestData.TopicRequest()
+                                .setName(topic)
+                                .setPartitionIndexes(List.of(0)))));
             case END_TXN -> List.of(new EndTxnRequestData().setTransactionalId(group));
             case TXN_OFFSET_COMMIT ->
                 List.of(

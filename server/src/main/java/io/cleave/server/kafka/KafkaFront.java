@@ -310,6 +310,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 case ADD_OFFSETS_TO_TXN -> () -> transactions.addOffsets(request);
                 case END_TXN -> () -> transactions.end(request);
                 case TXN_OFFSET_COMMIT -> () -> groups.commitInTransaction(request);
+                case DESCRIBE_PRODUCERS -> () -> transactionAdmin.describeProducers(request, thread);
                 case LIST_TRANSACTIONS -> () -> transactionAdmin.list(request, thread);
                 case DESCRIBE_TRANSACTIONS -> () -> transactionAdmin.describe(request, thread);
                 case FIND_COORDINATOR -> () -> groups.findCoordinator(request);

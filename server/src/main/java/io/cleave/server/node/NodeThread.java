@@ -17,6 +17,7 @@ import io.cleave.core.relay.Relaying;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
+import io.cleave.core.topic.KnownProducers;
 import io.cleave.core.topic.PartitionPage;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicStateResult;
@@ -245,6 +246,11 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     @Override
     public void describeTransactions(List<String> ids, Consumer<List<TransactorView>> answer) {
         postForClient(node -> node.transactors().describeTransactions(ids, answer), 0);
+    }
+
+    @Override
+    public void describeProducers(List<PartitionRef> partitions, Consumer<List<KnownProducers>> answer) {
+        postForClient(node -> node.transactors().describeProducers(partitions, answer), 0);
     }
 
     @Override

@@ -14,8 +14,10 @@ import io.cleave.core.protocol.Transacted.Reply;
 import io.cleave.core.protocol.Transacted.Verdict;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.Participant;
+import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TransactionalIds;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.KnownProducers;
 import io.cleave.core.topic.TopicMemory;
 import io.cleave.core.transaction.Transaction;
 import io.cleave.core.transaction.TransactionBroker;
@@ -44,6 +46,7 @@ public final class TransactorHandler implements TransactionBroker {
     private final OwnerState state;
     private final NodeEnvironment environment;
     private final NodeSettings settings;
+    private final HeldRequests waiting;
     private final Courier<Transacted.End, Reply> ends;
     private final ItemRuntime<Transactor, TransactionCoordinator> runtime;
     private final ItemSweep<TransactionCoordinator> sweep;
@@ -59,6 +62,7 @@ public final class TransactorHandler implements TransactionBroker {
         this.state = state;
         this.environment = environment;
         this.settings = settings;
+        this.waiting = waiting;
         this.ends = ends;
         runtime = new ItemRuntime<>(Transactor.class, rules, state, environment.clock(), waiting, cutEntry);
         // Half of what groups get, so that floods of both leave room for new topics.
@@ -115,6 +119,12 @@ public final class TransactorHandler implements TransactionBroker {
                         coordinator.transactor().name().equals(id) ? coordinator.describe() : notFound(id, true),
                 TransactorHandler::notFound,
                 answer);
+    }
+
+    @Override
+    public void describeProducers(List<PartitionRef> partitions, Consumer<List<KnownProducers>> answer) {
+        long now = environment.clock().nanos();
+        waiting.enter(new ProducersRequest(state.topics, now, partitions, answer), now);
     }
 
     @Override

@@ -27,7 +27,7 @@ import org.apache.kafka.common.message.ListTransactionsResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;
 
-/** ListTransactions and DescribeTransactions. */
+/** ListTransactions, DescribeTransactions and DescribeProducers. */
 public final class TransactionAdminApi {
     /** Kafka has them, and a filter may name them. */
     private static final List<String> STATES_THAT_NO_ID_HAS = List.of("Dead", "PrepareEpochFence");
@@ -68,6 +68,33 @@ public final class TransactionAdminApi {
                 request.memory().awaitTurn(),
                 thread,
                 () -> describeRest(request, ids, permitted, new HashMap<>(), thread));
+    }
+
+    public void describeProducers(KafkaRequest request, Executor thread) {
+        ProducerQuestions questions = ProducerQuestions.parse(request);
+        request.after(
+                request.memory().awaitTurn(), thread, () -> askRest(request, questions, questions.open(), thread));
+    }
+
+    private void askRest(
+            KafkaRequest request, ProducerQuestions all, List<ProducerQuestions.Question> rest, Executor thread) {
+        if (rest.isEmpty() || request.hasLostItsClient()) {
+            request.answer(all.response());
+            return;
+        }
+        var some = rest.subList(0, Math.min(rest.size(), DESCRIPTIONS_AT_ONCE));
+        broker.describeProducers(
+                some.stream().map(ProducerQuestions.Question::partition).toList(),
+                found -> request.on(thread, () -> {
+                    request.memory()
+                            .holdEntries(found.stream()
+                                    .mapToLong(known -> known.producers().size())
+                                    .sum());
+                    for (int i = 0; i < some.size(); i++) {
+                        some.get(i).fillIn(found.get(i));
+                    }
+                    askRest(request, all, rest.subList(some.size(), rest.size()), thread);
+                }));
     }
 
     /** A few at a time, so that a request about many ids takes little of the node's thread at a stretch. */
