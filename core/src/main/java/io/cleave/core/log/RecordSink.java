@@ -12,4 +12,9 @@ public interface RecordSink {
 
     /** @param cause what {@link LogReader#readRecord} would fail with */
     boolean failed(int index, Throwable cause);
+
+    /** Once this is false for a record, it stays so, and the sink may hear nothing of that one. */
+    default boolean stillWants(int index) {
+        return true;
+    }
 }

@@ -54,7 +54,7 @@ public final class SingleReads {
         try {
             for (boolean more = true; more && delivered < positions.size(); more = deliverFirst()) {
                 fillWindow();
-                if (!window.element().isDone()) {
+                if (!window.element().isDone() && sink.stillWants(delivered)) {
                     var unused = window.element().whenComplete((record, failure) -> resume());
                     return;
                 }
@@ -73,6 +73,9 @@ public final class SingleReads {
     }
 
     private CompletableFuture<Optional<byte[]>> read(int index, boolean isNext) {
+ if (!sink.stillWants(index)) {
+return CompletableFuture.completedFuture(Optional.empty());
+}
         return source.apply(positions.get(index)).thenApply(record -> {
             if (heldBytes.getAndAdd(record.length) < MAX_HELD_BYTES || isNext) {
                 return Optional.of(record);
@@ -83,6 +86,11 @@ public final class SingleReads {
     }
 
     private boolean deliverFirst() {
+        if (!sink.stillWants(delivered)) {
+            delivered++;
+            var unused = window.remove().thenAccept(late -> late.ifPresent(bytes -> heldBytes.addAndGet(-bytes.length)));
+            return true;
+        }
         Optional<byte[]> record;
         try {
             record = window.remove().join();

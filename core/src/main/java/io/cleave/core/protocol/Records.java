@@ -3,9 +3,13 @@ package io.cleave.core.protocol;
 import java.util.List;
 import java.util.zip.CRC32C;
 
-/** Reads many records from a node's bookie at once. BookKeeper's own protocol takes a request for each. */
+/** What nodes ask each other in order to read logs. The records themselves go over links of their own. */
 public sealed interface Records extends Message {
-    /** @param records each in the ledger at the same place in {@code ledgers} */
+    /**
+     * From a node of an earlier version. It is answered with no records, and then reads them from the bookies one by one.
+     *
+     * @param records each in the ledger at the same place in {@code ledgers}
+     */
     record Wanted(long id, List<Long> ledgers, List<Long> records) implements Records {}
 
     /** Asks a node that follows a log's chain where that log's entries are, since the store doesn't say. */

@@ -112,6 +112,11 @@ public final class BatchPass implements RecordSink {
     }
 
     @Override
+    public boolean stillWants(int index) {
+        return !owners.get(index).failed;
+    }
+
+    @Override
     public boolean failed(int index, Throwable cause) {
         Progress owner = owners.get(index);
         boolean knows = owner.failed;

@@ -12,8 +12,9 @@ import java.util.Optional;
  * @param clusterId empty if the sender has never been part of a cluster
  * @param from where the sender listens, and its disk
  * @param to whom the sender has dialled, or {@link #ANYBODY} if it has accepted the connection
+ * @param bulk whether the caller wants the connection for bulk reads, and not for messages
  */
-public record Hello(String clusterId, Address from, Address to) {
+public record Hello(String clusterId, Address from, Address to, boolean bulk) {
     public static final Address ANYBODY = new Address("", 0);
     public static final int MAX_BYTES = 2048;
 
@@ -21,6 +22,10 @@ public record Hello(String clusterId, Address from, Address to) {
 
     /** Development builds spoke format 4, and would misread what a hand-over now carries. */
     private static final int FORMAT = 5;
+
+    public Hello(String clusterId, Address from, Address to) {
+        this(clusterId, from, to, false);
+    }
 
     public byte[] toBytes() {
         return new ByteWriter(64)

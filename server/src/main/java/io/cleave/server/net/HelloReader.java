@@ -1,5 +1,6 @@
 package io.cleave.server.net;
 
+import io.netty.handler.timeout.TimeoutException;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.util.IntervalLimiter;
 import io.netty.buffer.ByteBuf;
@@ -49,7 +50,7 @@ public abstract class HelloReader extends ByteToMessageDecoder {
         } else if (cause.getCause() instanceof SSLException failure) {
             // Not its message, which may quote what a stranger sent.
             refuse(context, failure.getClass().getSimpleName() + "; check that both ends have keys from one authority");
-        } else if (cause instanceof IOException) {
+        } else if (cause instanceof IOException || cause instanceof TimeoutException) {
             context.close();
         } else {
             refuse(context, cause.toString());

@@ -32,6 +32,7 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
     private final BiConsumer<Address, Message> deliver;
     private final Consumer<Address> hungUp;
     private @Nullable Hello theirs;
+    private Consumer<Channel> bulkTaker = Channel::close;
 
     private Connection(Supplier<String> clusterId, BiConsumer<Address, Message> deliver, Consumer<Address> hungUp) {
         this.hungUp = hungUp;
@@ -39,13 +40,14 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
         this.deliver = deliver;
     }
 
-    static void install(
+    static Connection install(
             Channel channel,
             Duration idle,
             Backlog arriving,
             Supplier<String> clusterId,
             BiConsumer<Address, Message> deliver,
             Consumer<Address> hungUp) {
+        Connection connection = new Connection(clusterId, deliver, hungUp);
         channel.pipeline()
                 .addLast(new IdleStateHandler(0, 0, idle.toMillis(), TimeUnit.MILLISECONDS) {
                     @Override
@@ -54,12 +56,23 @@ final class Connection extends SimpleChannelInboundHandler<byte[]> {
                     }
                 })
                 .addLast(new FrameReader(channel, arriving))
-                .addLast(new Connection(clusterId, deliver, hungUp));
+                .addLast(connection);
+        return connection;
+    }
+
+    /** Says who gets the channel, without these handlers, if its caller wants it for bulk reads. */
+    void ifBulk(Consumer<Channel> taker) {
+        bulkTaker = taker;
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
-        if (event instanceof Hello hello) {
+        if (event instanceof Hello hello && hello.bulk() && !hello.isStrangerTo(clusterId.get())) {
+            context.pipeline().remove(IdleStateHandler.class);
+            context.pipeline().remove(FrameReader.class);
+            context.pipeline().remove(this);
+            bulkTaker.accept(context.channel());
+        } else if (event instanceof Hello hello) {
             theirs = hello;
         }
     }

@@ -66,6 +66,7 @@ public final class Peers implements Network, AutoCloseable {
     private final Backlog arriving = new Backlog(System::nanoTime);
     private final SocketBuffers buffers = new SocketBuffers();
     private volatile Consumer<Address> onHangUp = peer -> {};
+    private volatile Consumer<Channel> onBulkLink = Channel::close;
 
     public Peers(Address self, ClusterIdentity identity, Optional<Keys> keys) {
         this(self, self, identity, keys);
@@ -171,6 +172,19 @@ public final class Peers implements Network, AutoCloseable {
         withLink(peer, link -> link.whenClosed(() -> onHangUp.accept(peer)));
     }
 
+    /** Gives away each connection that is made by {@link #dialBulkLink}, with nothing but TLS left in its pipeline. */
+    public void onBulkLink(Consumer<Channel> taker) {
+        onBulkLink = taker;
+    }
+
+    /** Connects to a peer on the caller's own thread, for bytes that mustn't share a thread or a queue with messages. */
+    public ChannelFuture dialBulkLink(Address peer, EventLoopGroup on, Consumer<Channel> setUp) {
+        Hello hello = new Hello(identity.clusterId(), Hello.ANYBODY, peer, true);
+        return dialer.clone(on)
+                .handler(initializer(setUp.andThen(channel -> Handshake.call(channel, keys, hello, names))))
+                .connect(peer.host(), peer.port());
+    }
+
     /** Runs a task on the I/O thread until this is closed. Like a handler, it must not block. */
     public void repeat(Duration interval, Runnable task) {
         thread.scheduleWithFixedDelay(FailStop.guarded(task), 0, interval.toMillis(), TimeUnit.MILLISECONDS);
@@ -264,7 +278,7 @@ public final class Peers implements Network, AutoCloseable {
 
     private void accept(Channel channel) {
         Connection.install(
-                channel, RECEIVER_IDLE, arriving, identity::clusterId, this::deliver, peer -> onHangUp.accept(peer));
+                channel, RECEIVER_IDLE, arriving, identity::clusterId, this::deliver, peer -> onHangUp.accept(peer)).ifBulk(link -> onBulkLink.accept(link));
         Runnable answer = () -> Handshake.answer(channel, keys, helloTo(Hello.ANYBODY), pending);
         if (keys.isPresent()) {
             handshakes.install(channel, PendingChannels.sourceOf(channel), answer);

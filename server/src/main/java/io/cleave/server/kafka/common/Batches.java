@@ -48,16 +48,6 @@ public final class Batches {
 
     private Batches() {}
 
-    /** Joins stored batches for a reader. A batch's checksum leaves out its base offset, so that can be written in. */
-    public static MemoryRecords join(List<StoredBatch> batches, int bytes) {
-        ByteBuffer joined = ByteBuffer.allocate(bytes);
-        for (StoredBatch stored : batches) {
-            int start = joined.position();
-            joined.put(stored.batch()).putLong(start, stored.offset()).putInt(start + LEADER_EPOCH, -1);
-        }
-        return MemoryRecords.readableRecords(joined.flip());
-    }
-
     /** Whether it carries a producer's id and sequence, so that an owner recognises a repeat of it. */
     public static boolean isIdempotent(ByteBuffer batch) {
         return batch.limit() >= RECORDS && batch.getLong(PRODUCER) >= 0;

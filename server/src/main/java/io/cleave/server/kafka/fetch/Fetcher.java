@@ -33,6 +33,7 @@ public final class Fetcher {
     private final FetchApi api;
     private final Executor thread;
     private final EventExecutor timer;
+    private final Appetite appetite;
 
     /** Least recently used first. */
     private final Map<Integer, Session> sessions = new LinkedHashMap<>(MAX_SESSIONS, 1, true);
@@ -50,6 +51,7 @@ public final class Fetcher {
         this.timer = timer;
         this.api = api;
         this.thread = thread;
+        appetite = new Appetite(api.limits().fetchBytes());
     }
 
     public void handle(KafkaRequest request) {
@@ -153,7 +155,7 @@ public final class Fetcher {
             }
         });
         Poll poll = new Poll(
-                new PollReport(api, request, session, mode, response), asked, thread, timer, () -> finished(session));
+                new PollReport(api, request, session, mode, response), asked, appetite, thread, timer, () -> finished(session));
         current = poll;
         if (!waiting.isEmpty() || hurriedWhileAuthorizing) {
             poll.hurry();

@@ -1,5 +1,8 @@
 package io.cleave.server.kafka.fetch;
 
+import io.netty.buffer.ByteBufAllocator;
+import io.cleave.server.kafka.memory.MemoryPool;
+import java.util.concurrent.CompletionException;
 import io.cleave.common.SystemClock;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.TopicStateResult;
@@ -23,6 +26,9 @@ final class Poll {
     /** Keeps each turn on the node's thread short. */
     private static final int TOPICS_PER_LOOK = 1024;
 
+    /** The more topics share a pass over the log, the fewer passes their reader needs to catch up. */
+    private static final int TOPICS_WHEN_BEHIND = 8192;
+
     private final FetchApi api;
     private final KafkaRequest request;
     private final Session session;
@@ -33,6 +39,9 @@ final class Poll {
     private final boolean incremental;
     private final FetchMode mode;
     private final int maxBytes;
+    private final int hopedBytes;
+    private final Appetite appetite;
+    private final FetchedBytes fetched = new FetchedBytes(ByteBufAllocator.DEFAULT);
     private final int minBytes;
     private final long waitNanos;
     private final Map<SessionCursor, PollResult> findings = new LinkedHashMap<>();
@@ -47,7 +56,7 @@ final class Poll {
     private boolean tookAllDue;
     private boolean provedOwner;
 
-    Poll(PollReport report, FetchRequestData asked, Executor thread, EventExecutor timer, Runnable finished) {
+    Poll(PollReport report, FetchRequestData asked, Appetite appetite, Executor thread, EventExecutor timer, Runnable finished) {
         this.report = report;
         api = report.api();
         request = report.request();
@@ -58,6 +67,8 @@ final class Poll {
         this.finished = finished;
         incremental = asked.sessionEpoch() > 0;
         maxBytes = Math.max(0, Math.min(asked.maxBytes(), api.limits().fetchBytes()));
+        this.appetite = appetite;
+        hopedBytes = Math.max(0, Math.min(asked.maxBytes(), appetite.bytesFor(request.arrivedAtNanos())));
         minBytes = Math.max(1, Math.min(asked.minBytes(), maxBytes));
         waitNanos = TimeUnit.MILLISECONDS.toNanos(FetchMessages.waitMillis(asked));
         worthAnswering = report.holdsRefusals();
@@ -95,8 +106,12 @@ final class Poll {
         return switch (mode) {
             case LIVE -> true;
             case CHECK -> tookAllDue || taken >= session.size();
-            case STOCK, GATEWAY -> incremental || findings.size() >= session.size();
+            case STOCK, GATEWAY -> (incremental && !isFarBehind()) || findings.size() >= session.size();
         };
+    }
+
+    private boolean isFarBehind() {
+        return hopedBytes > maxBytes && !tookAllDue && taken < TOPICS_WHEN_BEHIND;
     }
 
     private List<SessionCursor> takeDue() {
@@ -174,14 +189,29 @@ final class Poll {
             return;
         }
         long startNanos = System.nanoTime();
-        RecordReader reading = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, backlogs, maxBytes, () -> {
-            RequestMetrics.READS.recordShared(System.nanoTime() - startNanos);
-            answer();
-        });
+        Runnable reading = () -> readReserved(backlogs, startNanos);
         reservedBytes = maxBytes;
-        if (request.memory().shareOf(api.responses()).take(maxBytes, () -> thread.execute(reading::run))) {
+        if (request.memory().shareOf(api.responses()).take(maxBytes, () -> thread.execute(reading))) {
             reading.run();
         }
+    }
+
+    private void readReserved(List<PollResult> backlogs, long startNanos) {
+        MemoryPool pool = request.memory().shareOf(api.responses());
+        if (hopedBytes > maxBytes && pool.isMostlyFree() && pool.tryTake(hopedBytes - maxBytes)) {
+            reservedBytes = hopedBytes;
+        }
+        var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, fetched, reservedBytes)
+                .read(backlogs)
+                .whenComplete((read, failure) -> request.guarded(() -> orFinish(() -> {
+                    if (failure != null) {
+                        throw new CompletionException(failure);
+                    }
+                    long now = System.nanoTime();
+                    RequestMetrics.READS.recordShared(now - startNanos);
+                    appetite.answered(backlogs.stream().mapToInt(PollResult::bytes).sum(), now);
+                    answer();
+                })));
     }
 
     private void answer() {
@@ -202,6 +232,7 @@ final class Poll {
         if (timeout != null) {
             timeout.cancel(false);
         }
+        fetched.close();
         request.memory().shareOf(api.responses()).giveBack(reservedBytes);
         reservedBytes = 0;
         finished.run();

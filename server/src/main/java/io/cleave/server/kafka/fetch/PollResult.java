@@ -1,5 +1,7 @@
 package io.cleave.server.kafka.fetch;
 
+import io.cleave.server.kafka.wire.OffHeapRecords;
+import java.nio.ByteBuffer;
 import io.cleave.core.load.Delivery;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
@@ -23,7 +25,8 @@ final class PollResult {
     private final @Nullable TopicView view;
     private final boolean endProved;
     private Errors error;
-    private MemoryRecords records = MemoryRecords.EMPTY;
+    private @Nullable OffHeapRecords records;
+    private long recordCount;
 
     private volatile long start = UNKNOWN;
 
@@ -90,29 +93,55 @@ final class PollResult {
     }
 
     Delivery delivery() {
-        return new Delivery(cursor.hash(), records.sizeInBytes());
+        return new Delivery(cursor.hash(), bytes());
     }
 
     boolean hasRecords() {
-        return records.sizeInBytes() > 0;
+        return records != null;
     }
 
-    CompletableFuture<List<StoredBatch>> read(LogReader logs, int maxBytes) {
-        TopicView topic = Objects.requireNonNull(view);
-        return topic.read(logs, cursor.offset(), Math.max(1, Math.min(maxBytes, cursor.maxBytes())))
-                .exceptionallyCompose(failure -> !Expired.caused(failure)
-                        ? CompletableFuture.failedFuture(failure)
-                        : topic.start(logs).thenApply(found -> {
-                            start = found;
-                            return List.of();
-                        }));
+    int bytes() {
+        return records == null ? 0 : records.sizeInBytes();
     }
 
-    void give(MemoryRecords read) {
-        records = read;
-        if (start > cursor.offset()) {
-            error = Errors.OFFSET_OUT_OF_RANGE;
+    int maxBytes() {
+        return Math.max(1, cursor.maxBytes());
+    }
+
+    /** Of those that it has been given, or else a guess at the next ones. */
+    double bytesPerRecord() {
+        if (hasRecords()) {
+            return (double) bytes() / Math.max(1, recordCount);
         }
+        return cursor.bytesPerRecord(Objects.requireNonNull(view));
+    }
+
+    double bytesBehind() {
+        return backlog() * bytesPerRecord();
+    }
+
+    void keep(long offset, int count, ByteBuffer batch, FetchedBytes memory) {
+        if (records == null) {
+            records = new OffHeapRecords();
+        }
+        memory.add(offset, batch, records);
+        recordCount += count;
+    }
+
+    /** For a topic whose read has met an expired record. What lies before that doesn't count. */
+    CompletableFuture<Void> findStart(LogReader logs) {
+        return Objects.requireNonNull(view).start(logs).handle((found, failure) -> {
+            if (failure != null) {
+                unreadable();
+            } else {
+                start = found;
+                if (found > cursor.offset()) {
+                    records = null;
+                    error = Errors.OFFSET_OUT_OF_RANGE;
+                }
+            }
+            return null;
+        });
     }
 
     /** A reader that is behind the start has been given it by its read. */
@@ -123,8 +152,11 @@ final class PollResult {
         }
     }
 
+    /** Its reader first gets the records that could be read. */
     void unreadable() {
-        error = Errors.KAFKA_STORAGE_ERROR;
+        if (!hasRecords()) {
+            error = Errors.KAFKA_STORAGE_ERROR;
+        }
     }
 
     PartitionData describe(short version) {
@@ -144,6 +176,6 @@ final class PollResult {
                 .setHighWatermark(end)
                 .setLastStableOffset(end)
                 .setLogStartOffset(start)
-                .setRecords(records);
+                .setRecords(records == null ? MemoryRecords.EMPTY : records);
     }
 }

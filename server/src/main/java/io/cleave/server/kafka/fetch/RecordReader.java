@@ -1,144 +1,220 @@
 package io.cleave.server.kafka.fetch;
 
 import io.cleave.core.Clock;
+import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
+import io.cleave.core.topic.AppendRecord;
+import io.cleave.core.topic.BatchPass;
+import io.cleave.core.topic.BatchPlace;
 import io.cleave.core.topic.StoredBatch;
-import io.cleave.server.kafka.common.Batches;
+import io.cleave.core.topic.TopicView;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /**
- * Reads records for a poll's topics until its response is nearly full. Nobody knows how large a topic's batches are
- * until they have been read, so reads go out in waves, each planned by the sizes seen so far. A topic's share of a wave
- * follows its backlog, or a busy topic among many quiet ones would never catch up.
+ * Reads records for a poll's topics until its response is full. It looks up where each topic's {@link Shares share} lies, and
+ * reads all of them in one pass in log order. That favours the topics that are furthest behind, so others have a {@link Turn}
+ * of their own.
  */
 final class RecordReader {
+    /** In the order in which they are read. */
+    enum Turn {
+        /** Its reader keeps up with it, or has had nothing of it for too long. */
+        URGENT,
+        BEHIND,
+        /** Its last read failed, and another may take seconds to fail too. */
+        DOUBTFUL
+    }
+
     private static final int FIRST_WAVE = 16;
-    private static final int LARGEST_WAVE = 512;
-    private static final int FIRST_GUESS_RECORD_BYTES = 512;
+    private static final int LARGEST_WAVE = 4096;
 
     /** On slow storage a response is cut short after about this long, or its reader would take the node for dead. */
     private static final long TIME_BUDGET_NANOS = Duration.ofSeconds(2).toNanos();
 
+    /** Reads that were made together fail together, so hearing of this many takes no longer than of one. */
+    private static final int LATE_FAILURES = 8;
+
+    /** Of topics that can only be read onto the heap. Each brings a whole batch, however small its share. */
+    private static final int LARGEST_COPYING_WAVE = 64;
+
+    private static final CompletableFuture<Void> DONE = CompletableFuture.completedFuture(null);
+
     private final LogReader logs;
     private final Clock clock;
     private final Executor thread;
-    private final List<PollResult> backlogs;
+    private final FetchedBytes memory;
     private final int maxBytes;
-    private final Runnable done;
+    private final long startedAtNanos;
+    private final List<PollResult> expired = new ArrayList<>();
 
-    private long startedAtNanos;
-    private int next;
-    private int bytesLeft;
-    private int largestBatchBytes = 1;
-    private long recordsKept;
+    private int limitBytes;
+    private int keptBytes;
+    private long wastedBytes;
+    private int lateFailures;
     private boolean full;
 
-    RecordReader(LogReader logs, Clock clock, Executor thread, List<PollResult> backlogs, int maxBytes, Runnable done) {
+    RecordReader(LogReader logs, Clock clock, Executor thread, FetchedBytes memory, int maxBytes) {
         this.logs = logs;
         this.clock = clock;
         this.thread = thread;
-        this.backlogs = backlogs;
+        this.memory = memory;
         this.maxBytes = maxBytes;
-        this.bytesLeft = maxBytes;
-        this.done = done;
+        startedAtNanos = clock.nanos();
     }
 
-    void run() {
-        if (next == 0) {
-            startedAtNanos = clock.nanos();
+    /** Completes on the given thread, or at once. A topic that can't be read gets its own error. */
+    CompletableFuture<Void> read(List<PollResult> backlogs) {
+        Map<Turn, List<PollResult>> turns = new EnumMap<>(Turn.class);
+        for (PollResult topic : backlogs) {
+            turns.computeIfAbsent(topic.cursor().turn(startedAtNanos), absent -> new ArrayList<>()).add(topic);
         }
-        while (next < backlogs.size() && !full && (next == 0 || topicsThatFitInTime() > 0)) {
-            List<PollResult> wave = nextWave();
-            long expected = wave.stream().mapToLong(this::expectedBytes).sum();
-            List<CompletableFuture<List<StoredBatch>>> reads = new ArrayList<>(wave.size());
-            AtomicLong room = new AtomicLong(bytesLeft);
-            for (PollResult finding : wave) {
-                boolean isFirst = reads.isEmpty();
-                reads.add(finding.read(logs, (int) (bytesLeft * expectedBytes(finding) / expected))
-                        .thenApply(batches -> takeRoom(room, batches) || isFirst ? batches : List.of()));
-            }
-            CompletableFuture<Void> all = CompletableFuture.allOf(reads.toArray(CompletableFuture[]::new));
-            if (!all.isDone()) {
-                all.whenComplete((ignored, failure) -> thread.execute(() -> {
-                    collect(wave, reads);
-                    run();
-                }));
-                return;
-            }
-            collect(wave, reads);
+        CompletableFuture<Void> all = DONE;
+        for (Map.Entry<Turn, List<PollResult>> turn : turns.entrySet()) {
+            boolean leavesRoom = turn.getKey() == Turn.URGENT && turns.containsKey(Turn.BEHIND);
+            all = all.thenCompose(before -> takeTurn(turn.getValue(), leavesRoom ? maxBytes / 2 : maxBytes));
         }
-        done.run();
+        return all.thenCompose(read -> after(allOf(expired.stream().map(topic -> topic.findStart(logs)).toList()), () -> DONE));
     }
 
-    /** Each read brings a whole batch, however wrong the guess was. What can't be sent is let go as it arrives. */
-    private static boolean takeRoom(AtomicLong room, List<StoredBatch> batches) {
-        long bytes = 0;
-        for (StoredBatch stored : batches) {
-            bytes += stored.batch().length;
-        }
-        return room.getAndAdd(-bytes) >= 0;
+    private CompletableFuture<Void> takeTurn(List<PollResult> topics, int limit) {
+        limitBytes = limit;
+        full = keptBytes > 0 && (keptBytes >= limit || isLate());
+        return full ? DONE : locate(topics, new Shares(topics, limit - keptBytes), new ArrayList<>());
     }
 
-    /** It leaves a third of the room spare, so that a low guess seldom cuts a topic short of its end. */
-    private List<PollResult> nextWave() {
-        int first = next;
-        int most = first == 0 ? FIRST_WAVE : Math.min(topicsThatFitInTime(), bytesLeft / largestBatchBytes);
-        long expected = expectedBytes(backlogs.get(next++));
-        for (; next < backlogs.size() && next - first < most; next++) {
-            expected += expectedBytes(backlogs.get(next));
-            if (expected > bytesLeft * 2L / 3) {
-                break;
-            }
+    private CompletableFuture<Void> locate(List<PollResult> topics, Shares shares, List<CompletableFuture<List<BatchPlace>>> places) {
+        int from = places.size();
+        int wave = Math.min(topics.size() - from, from == 0 ? FIRST_WAVE : topicsThatFitInTime(from));
+        if (wave <= 0) {
+            return readLocated(topics, shares, places);
         }
-        return backlogs.subList(first, next);
+        for (PollResult topic : topics.subList(from, from + wave)) {
+            places.add(viewOf(topic).locate(logs, topic.cursor().offset(), shares.recordsToLocate(topic), shares.batchesToLocate(topic)));
+        }
+        return after(allOf(places.subList(from, from + wave)), () -> locate(topics, shares, places));
     }
 
-    /** At the pace so far, and no more than a wave may have. */
-    private int topicsThatFitInTime() {
+    /** At the pace so far, leaving half of the time for their batches. */
+    private int topicsThatFitInTime(int located) {
         long spent = Math.max(1, clock.nanos() - startedAtNanos);
-        return (int) Math.min(LARGEST_WAVE, next * (TIME_BUDGET_NANOS - spent) / spent);
+        return (int) Math.min(LARGEST_WAVE, located * (TIME_BUDGET_NANOS / 2 - spent) / spent);
     }
 
-    private long expectedBytes(PollResult finding) {
-        long recordBytes = recordsKept == 0 ? FIRST_GUESS_RECORD_BYTES : (maxBytes - bytesLeft) / recordsKept;
-        return Math.max(
-                1, Math.min(finding.backlog() * recordBytes, finding.cursor().maxBytes()));
+    private CompletableFuture<Void> readLocated(List<PollResult> topics, Shares shares, List<CompletableFuture<List<BatchPlace>>> places) {
+        List<BatchPass.Run> runs = new ArrayList<>(places.size());
+        List<Taker> copied = new ArrayList<>();
+        for (int i = 0; i < places.size(); i++) {
+            PollResult topic = topics.get(i);
+            Taker taker = new Taker(topic);
+            var unused = places.get(i).whenComplete((found, failure) -> {
+                if (failure != null) {
+                    taker.failed(failure);
+                } else if (found.isEmpty()) {
+                    copied.add(taker);
+                } else {
+                    runs.add(new BatchPass.Run(found, topic.bytesPerRecord(), topic.maxBytes(), taker));
+                }
+            });
+        }
+        return copy(copied, shares, FIRST_WAVE).thenCompose(done -> {
+            CompletableFuture<Void> pass = full ? DONE : BatchPass.read(logs, runs, limitBytes - keptBytes);
+            return after(pass, () -> pass);
+        });
     }
 
-    private void collect(List<PollResult> wave, List<CompletableFuture<List<StoredBatch>>> reads) {
-        for (int i = 0; i < wave.size(); i++) {
-            if (reads.get(i).isCompletedExceptionally()) {
-                wave.get(i).unreadable();
-                // Another wave would probably wait just as long, and fail as well.
-                full = true;
-            } else {
-                keepWhatFits(wave.get(i), reads.get(i).join());
+    private CompletableFuture<Void> copy(List<Taker> takers, Shares shares, int most) {
+        if (takers.isEmpty() || full) {
+            return DONE;
+        }
+        int wave = Math.min(most, takers.size());
+        return after(
+                allOf(takers.subList(0, wave).stream().map(taker -> taker.copy((int) shares.bytesOf(taker.topic))).toList()),
+                () -> copy(takers.subList(wave, takers.size()), shares, LARGEST_COPYING_WAVE));
+    }
+
+    private boolean isLate() {
+        return clock.nanos() - startedAtNanos > TIME_BUDGET_NANOS;
+    }
+
+    /** However the first ends. */
+    private CompletableFuture<Void> after(CompletableFuture<?> first, Supplier<CompletableFuture<Void>> next) {
+        return first.isDone() ? next.get() : first.handle((result, failure) -> true).thenComposeAsync(ended -> next.get(), thread);
+    }
+
+    private static CompletableFuture<Void> allOf(List<? extends CompletableFuture<?>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new));
+    }
+
+    private static TopicView viewOf(PollResult topic) {
+        return Objects.requireNonNull(topic.view());
+    }
+
+    /** Keeps one topic's batches until one doesn't fit. Those of several topics may come at once, so it locks their reader. */
+    private final class Taker implements BatchPass.Receiver {
+        private final PollResult topic;
+        private boolean closed;
+
+        Taker(PollResult topic) {
+            this.topic = topic;
+        }
+
+        CompletableFuture<Boolean> copy(int bytes) {
+            return viewOf(topic).read(logs, topic.cursor().offset(), bytes)
+                    .thenApply(batches -> {
+                        for (StoredBatch stored : batches) {
+                            keep(stored.offset(), stored.records(), ByteBuffer.wrap(stored.batch()));
+                        }
+                        return true;
+                    })
+                    .exceptionally(this::failed);
+        }
+
+        @Override
+        public boolean accept(AppendRecord header, ByteBuffer batch) {
+            return keep(header.offset(), header.records(), batch);
+        }
+
+        @Override
+        public boolean failed(Throwable cause) {
+            synchronized (RecordReader.this) {
+                closed = true;
+                if (Expired.caused(cause)) {
+                    expired.add(topic);
+                } else {
+                    topic.unreadable();
+                    full |= isLate() && ++lateFailures >= LATE_FAILURES;
+                }
+                return !full;
             }
         }
-        full |= bytesLeft <= maxBytes / 4;
-    }
 
-    /** A response's first batch is sent whatever its size, or a reader could be stuck in front of it. */
-    private void keepWhatFits(PollResult finding, List<StoredBatch> batches) {
-        int count = 0;
-        int bytes = 0;
-        for (StoredBatch stored : batches) {
-            int size = stored.batch().length;
-            largestBatchBytes = Math.max(largestBatchBytes, size);
-            if (recordsKept > 0 && bytes + size > bytesLeft) {
-                full = true;
-                break;
+        /** A response's first batch is sent whatever its size, or a reader could be stuck in front of it. */
+        private boolean keep(long offset, int records, ByteBuffer batch) {
+            synchronized (RecordReader.this) {
+                int size = batch.remaining();
+                closed |= topic.hasRecords() && topic.bytes() + size > topic.maxBytes();
+                if (closed) {
+                    wastedBytes += size;
+                    full |= wastedBytes > keptBytes;
+                } else if (keptBytes > 0 && keptBytes + size > limitBytes) {
+                    closed = true;
+                    full = true;
+                } else {
+                    keptBytes += size;
+                    topic.keep(offset, records, batch, memory);
+                    full |= isLate();
+                }
+                return !full;
             }
-            recordsKept += stored.records();
-            count++;
-            bytes += size;
         }
-        bytesLeft -= bytes;
-        finding.give(Batches.join(batches.subList(0, count), bytes));
     }
 }

@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.fetch;
 
+import java.time.Duration;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
@@ -10,6 +11,12 @@ import org.jspecify.annotations.Nullable;
 /** One session's place in one partition of a topic. All but {@link #signal}, {@link #show} and {@link #dismiss} belongs to the session's thread. */
 final class SessionCursor {
     private static final long UNREPORTED = -1;
+
+    /** How long a topic may be passed over for others that are further behind. */
+    private static final long PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** The same, if its last read failed. */
+    private static final long RETRY_NANOS = Duration.ofSeconds(30).toNanos();
 
     private final Session session;
     private final PartitionRef partition;
@@ -29,6 +36,10 @@ final class SessionCursor {
     private @Nullable TopicView unread;
     private boolean queued;
     private boolean forgotten;
+    private boolean failed;
+    private boolean passedOver;
+    private long passedOverAtNanos;
+    private float lastBytesPerRecord;
 
     SessionCursor(Session session, PartitionRef partition) {
         this.session = session;
@@ -152,6 +163,26 @@ final class SessionCursor {
         return offset == reportedEnd ? view.bytesAppended() - bytesAtReportedEnd : view.estimatedBytesFrom(offset);
     }
 
+    /** A guess at the size of the next records, of which there must be some. */
+    double bytesPerRecord(TopicView view) {
+        return offset != reportedEnd && lastBytesPerRecord > 0
+                ? lastBytesPerRecord
+                : (double) Math.max(1, bytesBehind(view)) / (double) (view.end() - offset);
+    }
+
+    /** For a topic with a backlog that is about to be read. */
+    RecordReader.Turn turn(long nowNanos) {
+        if (!passedOver) {
+            passedOver = true;
+            passedOverAtNanos = nowNanos;
+        }
+        long waited = nowNanos - passedOverAtNanos;
+        if (failed) {
+            return waited < RETRY_NANOS ? RecordReader.Turn.DOUBTFUL : RecordReader.Turn.URGENT;
+        }
+        return offset == reportedEnd || waited > PATIENCE_NANOS ? RecordReader.Turn.URGENT : RecordReader.Turn.BEHIND;
+    }
+
     /** Whether the client would learn anything from this. A live reader has no use for the end of a quiet topic. */
     boolean isNews(PollResult finding) {
         return finding.error() != Errors.NONE
@@ -181,6 +212,11 @@ final class SessionCursor {
         reportedEnd = finding.error() == Errors.NONE ? finding.end() : UNREPORTED;
         TopicView view = finding.view();
         owesReport = false;
+        if (finding.hasRecords() || !finding.hasBacklog()) {
+            passedOver = false;
+            failed = finding.error() == Errors.KAFKA_STORAGE_ERROR;
+            lastBytesPerRecord = finding.hasRecords() ? (float) finding.bytesPerRecord() : 0;
+        }
         reportedDeletedBefore = view == null ? 0 : view.deletedBefore();
         bytesAtReportedEnd = view == null ? 0 : view.bytesAppended();
         unread = isLive() && finding.hasBacklog() ? finding.view() : null;

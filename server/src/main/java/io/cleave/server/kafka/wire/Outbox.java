@@ -67,14 +67,14 @@ final class Outbox {
     }
 
     /** From any thread. Throws {@link MalformedException} if there is no memory for a response so large. */
-    ByteBuf allocate(Slot slot, int bytes) {
+    ByteBuf allocate(Slot slot, int bytes, int newBytes) {
         if (bytes > LargeResponses.SMALL_BYTES) {
             if (!account(slot).take(bytes)) {
                 throw new MalformedException("too many large responses are waiting for their clients to read them");
             }
             slot.largeBytes = bytes;
         }
-        return allocateInTurn(bytes);
+        return allocateInTurn(newBytes);
     }
 
     /** For a response that has waited for the budget, and may be larger than all of it. */

@@ -75,7 +75,7 @@ record Responder(Connection connection, Slot slot, Api api, short version, int c
         }
         try {
             return Responses.encode(
-                    bytes -> connection.outbox().allocate(slot, bytes), correlationId, response, layout);
+                    (totalBytes, newBytes) -> connection.outbox().allocate(slot, totalBytes, newBytes), correlationId, response, layout);
         } catch (MalformedException tooLarge) {
             connection.hangUp(api.key().name + " v" + version + " failed: " + tooLarge.getMessage());
             return Unpooled.EMPTY_BUFFER;

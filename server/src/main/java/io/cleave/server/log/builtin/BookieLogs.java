@@ -1,5 +1,9 @@
 package io.cleave.server.log.builtin;
 
+import io.cleave.core.log.RecordPosition;
+import io.cleave.core.log.RecordRequest;
+import io.cleave.core.log.RecordSink;
+import io.cleave.server.peer.Peers;
 import com.google.common.collect.Sets;
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.KnownStarts;
@@ -79,6 +83,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private final Bookies writing;
     private final Bookies reading;
     private final EntryReader reader;
+    private final LogReads reads;
     private final LogCloser closer;
     private final LatencyTotal writeLatency = new LatencyTotal();
     private final LogStarts starts;
@@ -91,8 +96,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private volatile @Nullable Scrubber scrubber;
     private volatile Scheduler.Task damageReporter = () -> {};
     private volatile @Nullable ChainFollower follower;
-    private volatile @Nullable BulkReader bulkReader;
-    private volatile @Nullable RecordServer recordServer;
+    
     private Set<Long> preparedLogs = Set.of();
 
     public BookieLogs(Config config, StoreSession store, Supplier<Table> tables) {
@@ -126,6 +130,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         budget = LogResources.of(config);
         starts = new LogStarts(chains, scheduler);
         reader = new EntryReader(chains, reading, budget.readsInFlight());
+        reads = new LogReads(chains, reader, () -> newestWriter, budget);
         closer = new LogCloser(chains, tables, reading);
         everyChain = new WatchedChains(chains);
         census = new CopyCensus(everyChain, tables, scheduler::compute);
@@ -168,15 +173,22 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     @Override
     public CompletableFuture<byte[]> readEntry(long logId, long entry) {
-        return read(logId, entry);
+        return reads.entry(logId, entry);
     }
 
     @Override
     public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
-        if (position < 0 || position > EntryIds.MAX_ENTRY_BYTES) {
-            return CompletableFuture.failedFuture(new IllegalArgumentException("no entry has a position " + position));
-        }
-        return read(logId, EntryIds.record(entry, position));
+        return reads.record(new RecordPosition(logId, entry, position));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readIndexNode(RecordPosition position) {
+        return reads.indexNode(position);
+    }
+
+    @Override
+    public CompletableFuture<Void> readRecords(RecordRequest request, RecordSink sink) {
+        return reads.records(request, sink);
     }
 
     @Override
@@ -194,26 +206,21 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         starts.learn(known);
     }
 
-    /** From now on records are read in bulk and chains borrowed, and this node serves others so. Returns where their messages go. */
-    public BiConsumer<Address, Records> startBulkReads(BookieHost bookie, Network network) {
-        RecordServer server = new RecordServer(bookie.records(), network, budget);
-        BulkReader client = new BulkReader(chains, tables, network, reader, reading.loop());
-        recordServer = server;
-        bulkReader = client;
-        chains.borrowed().connect(network, tables);
-        return (from, message) -> {
+    /** From now on records are read in bulk and chains borrowed, and this node serves others so.  */
+    public void startBulkReads(BookieHost bookie, Peers peers) {
+        reads.startBulk(config.number(Setting.NODE_ID), bookie.records(), peers, tables, reading.loop());
+        chains.borrowed().connect(peers, tables);
+        peers.on(Records.class, (from, message) -> {
             if (message instanceof Records.Wanted wanted) {
-                server.receive(from, wanted);
+                peers.send(from, Records.Found.of(wanted.id(), List.of()));
             } else if (message instanceof Records.ChainWanted wanted) {
                 ChainFollower following = follower;
                 chains.borrowed()
                         .lend(from, wanted.logId(), following == null ? 0 : following.currentAt(wanted.logId()));
             } else if (message instanceof Records.ChainFound found) {
                 chains.borrowed().receive(found);
-            } else {
-                client.receive((Records.Found) message);
             }
-        };
+        });
     }
 
     /** For a node. A small one shares its machine with many others, and takes memory only as it needs it. */
@@ -234,10 +241,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     /** Readers who follow their topics to this node may be a few records behind, and those are in the source's log. */
     public synchronized void prepareForReaders(Table table) {
-        BulkReader bulk = bulkReader;
-        if (bulk == null) {
-            return;
-        }
+        
         int self = config.number(Setting.NODE_ID);
         Set<Long> sources = new HashSet<>();
         for (Split split : table.openSplits()) {
@@ -245,7 +249,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
                 sources.add(split.source().logId());
             }
         }
-        Sets.difference(sources, preparedLogs).forEach(bulk::prepare);
+        Sets.difference(sources, preparedLogs).forEach(reads::prepare);
         preparedLogs = sources;
     }
 
@@ -394,10 +398,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         if (writer != null) {
             writer.abandon();
         }
-        RecordServer serving = recordServer;
-        if (serving != null) {
-            serving.close();
-        }
+        reads.close();
         writing.close();
         reading.close();
     }
@@ -426,17 +427,4 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         return (long) Math.max(1, config.number(Setting.REPAIR_RATE)) << 20;
     }
 
-    private CompletableFuture<byte[]> read(long logId, long id) {
-        LogWriter writer = newestWriter;
-        byte[] recent = writer != null
-                        && writer.logId() == logId
-                        && EntryIds.entryOf(id) >= chains.remembered(logId).firstKept()
-                ? writer.tail().read(id)
-                : null;
-        if (recent != null) {
-            return CompletableFuture.completedFuture(recent);
-        }
-        BulkReader bulk = bulkReader;
-        return bulk != null && EntryIds.isRecord(id) ? bulk.read(logId, id) : reader.read(logId, id);
-    }
 }

@@ -129,7 +129,7 @@ public final class BuiltinEngine implements LogEngine {
 
         @Override
         public void start(Peers peers, TableFeed tables) {
-            peers.on(Records.class, logs.startBulkReads(bookie, peers));
+            logs.startBulkReads(bookie, peers);
             tables.onChange(logs::prepareForReaders);
             logs.startFollowingChains();
             tables.onChange(table -> logs.tableChanged());

@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.fetch;
 
+import io.netty.buffer.ByteBufAllocator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.Clock;
@@ -26,6 +27,7 @@ class RecordReaderTest implements Clock, Logs.Listener {
     private final MemoryLogs logs = new MemoryLogs();
     private final OwnLog log = new OwnLog(1, logs.open(1, this), this, Duration.ZERO);
     private final Session session = new Session(1, true, new Watches(), Runnable::run);
+    private final FetchedBytes memory = new FetchedBytes(ByteBufAllocator.DEFAULT);
     private long nanos;
     private long nanosPerLook;
 
@@ -94,7 +96,7 @@ class RecordReaderTest implements Clock, Logs.Listener {
         };
         long before = liveHeapBytes();
 
-        new RecordReader(slowAtTheEnd, this, Runnable::run, findings, 2 << 20, () -> {}).run();
+        var unused = new RecordReader(slowAtTheEnd, this, Runnable::run, memory, 2 << 20).read(findings);
 
         assertThat(reads).hasValue(findings.size());
         assertThat(liveHeapBytes() - before).isLessThan(120L * large);
@@ -124,9 +126,7 @@ class RecordReaderTest implements Clock, Logs.Listener {
     }
 
     private void read(List<PollResult> findings, int maxBytes) {
-        AtomicBoolean done = new AtomicBoolean();
-        new RecordReader(logs, this, Runnable::run, findings, maxBytes, () -> done.set(true)).run();
-        assertThat(done).isTrue();
+        assertThat(new RecordReader(logs, this, Runnable::run, memory, maxBytes).read(findings)).isCompleted();
     }
 
     private static int bytesOf(PollResult finding) {

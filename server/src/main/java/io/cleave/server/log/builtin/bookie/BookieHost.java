@@ -23,12 +23,12 @@ public final class BookieHost implements LocalBookie, AutoCloseable {
     private final BookieFolder folder;
     private final DistrustingBookie bookie;
     private final EntryStore store;
-    private final RecordCutter records;
+    private final LocalRecords records;
     private final BookiePort server;
     private final Scheduler.Task fileWatcher;
 
     private BookieHost(
-            BookieFolder folder, EntryStore store, RecordCutter records, DistrustingBookie bookie, BookiePort server) {
+            BookieFolder folder, EntryStore store, LocalRecords records, DistrustingBookie bookie, BookiePort server) {
         this.store = store;
         this.records = records;
         this.folder = folder;
@@ -120,7 +120,7 @@ public final class BookieHost implements LocalBookie, AutoCloseable {
         return store.syncLatency();
     }
 
-    public RecordCutter records() {
+    public LocalRecords records() {
         return records;
     }
 
@@ -141,6 +141,7 @@ public final class BookieHost implements LocalBookie, AutoCloseable {
     @Override
     public void close() {
         server.close();
+        records.close();
         fileWatcher.stop();
         try (folder) {
             store.close();
@@ -160,7 +161,7 @@ public final class BookieHost implements LocalBookie, AutoCloseable {
             DistrustingBookie bookie = new DistrustingBookie(store, folder.space(), records);
             BookiePort server = new BookiePort(
                     config.address(Setting.BOOKIE_PORT), bookie, hello, config.keys(), budget, allocator);
-            return new BookieHost(folder, store, records, bookie, server);
+            return new BookieHost(folder, store, new LocalRecords(store, records, budget), bookie, server);
         } catch (Exception e) {
             store.close();
             throw e;

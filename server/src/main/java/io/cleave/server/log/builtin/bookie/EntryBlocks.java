@@ -41,6 +41,10 @@ final class EntryBlocks {
         Arrays.setAll(checksums, block -> checksum(payload.nioBuffer(block * BLOCK_BYTES, sizeOf(block))));
     }
 
+    int length() {
+        return length;
+    }
+
     /** Its path is its own, and is kept both as bytes and as text. */
     int heapBytes() {
         return OVERHEAD_BYTES + 2 * place.file().toString().length() + Integer.BYTES * checksums.length;

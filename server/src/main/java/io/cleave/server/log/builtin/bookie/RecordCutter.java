@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.bookie;
 
+import io.cleave.server.log.builtin.disk.FileLocation;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.cleave.core.protocol.Records;
@@ -22,67 +23,63 @@ import org.jspecify.annotations.Nullable;
  * checks all of it. Later ones read only the {@link EntryBlocks blocks} that they need.
  */
 final class RecordCutter implements RecordSource {
-    private record Key(long ledgerId, long entry) {}
+    
 
     private final EntryStore store;
-    private final Cache<Key, EntryBlocks> checked;
+    private final Cache<EntryKey, EntryBlocks> checked;
 
     RecordCutter(EntryStore store, long heapBytes) {
         this.store = store;
         checked = CacheBuilder.newBuilder()
                 .maximumWeight(heapBytes)
-                .<Key, EntryBlocks>weigher((key, blocks) -> blocks.heapBytes())
+                .<EntryKey, EntryBlocks>weigher((key, blocks) -> blocks.heapBytes())
                 .build();
     }
 
     @Override
     public Optional<ByteBuf> cut(long ledgerId, long recordId) throws IOException {
+        EntryKey key = new EntryKey(ledgerId, EntryIds.entryOf(recordId));
         try (ReadAheadBuffer readAhead = store.beginVisit()) {
-            return cut(readAhead, ledgerId, recordId)
+            return Optional.ofNullable(cut(readAhead, key, null, EntryIds.positionOf(recordId)))
                     .map(record -> Envelope.stored(ledgerId).wrapFlat(recordId, record));
         }
     }
 
     /**
-     * The first of the wanted records, until they make that many bytes. One that can't be had is empty, and whoever wants
-     * to know why must ask for it alone.
+     * Null if the bookie lacks the entry. The caller releases it, before the thread's next cut.
+     *
+     * @param known where the entry lies, if the caller has asked the index already
      */
-    List<byte[]> cutMany(Records.Wanted wanted, int enoughBytes) {
-        List<byte[]> found = new ArrayList<>();
-        try (ReadAheadBuffer readAhead = store.beginVisit()) {
-            for (int i = 0, bytes = 0; i < wanted.records().size() && bytes < enoughBytes; i++) {
-                byte[] record = cutOrEmpty(
-                        readAhead, wanted.ledgers().get(i), wanted.records().get(i));
-                found.add(record);
-                bytes += record.length;
-            }
-        }
-        return found;
-    }
-
-    private byte[] cutOrEmpty(ReadAheadBuffer readAhead, long ledgerId, long recordId) {
-        try {
-            ByteBuf record = cut(readAhead, ledgerId, recordId).orElse(Unpooled.EMPTY_BUFFER);
-            byte[] bytes = ByteBufUtil.getBytes(record);
-            record.release();
-            return bytes;
-        } catch (IOException | RuntimeException e) {
-            return new byte[0];
-        }
-    }
-
-    private Optional<ByteBuf> cut(ReadAheadBuffer readAhead, long ledgerId, long recordId) throws IOException {
-        Key key = new Key(ledgerId, EntryIds.entryOf(recordId));
-        int position = EntryIds.positionOf(recordId);
+    @Nullable
+    ByteBuf cut(ReadAheadBuffer readAhead, EntryKey key, @Nullable FileLocation known, int position) throws IOException {
         ByteBuf record = fromBlocks(readAhead, key, position);
         if (record != null) {
-            return Optional.of(record);
+            return record;
         }
-        Optional<ByteBuf> stored = store.read(readAhead, ledgerId, key.entry());
-        return stored.isEmpty() ? stored : Optional.of(fromWholeEntry(stored.get(), key, position));
+        FileLocation place = known != null ? known : store.find(key.ledgerId(), key.entry()).orElse(null);
+        return place == null ? null : fromWholeEntry(store.read(readAhead, place), place, position);
     }
 
-    private @Nullable ByteBuf fromBlocks(ReadAheadBuffer readAhead, Key key, int position) {
+    /** The size of an entry whose records can be read without the rest of it, or -1. */
+    int checkedBytes(EntryKey key) {
+        EntryBlocks blocks = checked.getIfPresent(key);
+        return blocks == null ? -1 : blocks.length();
+    }
+
+    /** A view of a stored entry's payload, or null if that isn't what its writer sent. */
+    @Nullable
+    ByteBuf check(FileLocation place, ByteBuf stored) {
+        ByteBuf payload = Envelope.stored(place.ledgerId()).unwrap(place.id(), stored);
+        EntryKey key = new EntryKey(place.ledgerId(), place.id());
+        if (payload != null && place.length() >= EntryStore.LARGE_ENTRY_BYTES && checkedBytes(key) < 0) {
+            EntryStore.Location entry = store.locate(place);
+            int header = stored.readableBytes() - payload.readableBytes();
+            checked.put(key, new EntryBlocks(new EntryBlocks.Place(entry.file(), entry.offset() + header), payload));
+        }
+        return payload;
+    }
+
+    private @Nullable ByteBuf fromBlocks(ReadAheadBuffer readAhead, EntryKey key, int position) {
         EntryBlocks blocks = checked.getIfPresent(key);
         try {
             return blocks == null ? null : blocks.readRecord(readAhead, position);
@@ -92,21 +89,15 @@ final class RecordCutter implements RecordSource {
         }
     }
 
-    private ByteBuf fromWholeEntry(ByteBuf stored, Key key, int position) throws IOException {
+    private ByteBuf fromWholeEntry(ByteBuf stored, FileLocation place, int position) throws IOException {
         try {
-            ByteBuf payload = Envelope.stored(key.ledgerId()).unwrap(key.entry(), stored);
+            ByteBuf payload = check(place, stored);
             if (payload == null) {
-                throw new DamageException("entry " + key.entry() + " was damaged before it was stored", null);
-            }
-            if (payload.readableBytes() >= EntryStore.LARGE_ENTRY_BYTES) {
-                int header = stored.readableBytes() - payload.readableBytes();
-                store.locate(key.ledgerId(), key.entry())
-                        .map(entry -> new EntryBlocks.Place(entry.file(), entry.offset() + header))
-                        .ifPresent(place -> checked.put(key, new EntryBlocks(place, payload)));
+                throw new DamageException("entry " + place.id() + " was damaged before it was stored", null);
             }
             ByteBuf record = Envelope.recordAt(payload, position);
             if (record == null) {
-                throw new IOException("entry " + key.entry() + " has no record at " + position);
+                throw new IOException("entry " + place.id() + " has no record at " + position);
             }
             return record.retain();
         } finally {

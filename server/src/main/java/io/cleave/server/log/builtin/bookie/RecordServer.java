@@ -1,58 +1,117 @@
 package io.cleave.server.log.builtin.bookie;
 
-import io.cleave.core.protocol.Network;
-import io.cleave.core.protocol.Records;
-import io.cleave.core.ring.Address;
-import io.cleave.server.log.builtin.wire.LogResources;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import io.cleave.server.log.builtin.wire.RecordFrames;
+import io.cleave.server.log.builtin.wire.RecordOrder;
+import io.cleave.server.log.builtin.wire.RecordOrder.End;
+import io.cleave.server.net.HelloReader;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.handler.timeout.WriteTimeoutHandler;
+import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
-/** On a bookie, answers {@code BulkReader}s. What it has no room for it drops, and they turn to another copy. */
-public final class RecordServer implements AutoCloseable {
-    /** Small enough not to hold up a hand-over's chunk, which may share the connection. */
-    private static final int FULL_ANSWER_BYTES = 128 << 10;
+/**
+ * Answers other nodes' orders for records. An answer ends early when the memory for unsent ones is used up, and its reader
+ * then asks again, or turns to another copy.
+ */
+@ChannelHandler.Sharable
+public final class RecordServer extends SimpleChannelInboundHandler<ByteBuf> {
+    private static final int FIRST_FRAME_BYTES = 16 << 10;
+    private static final int FRAME_BYTES = 256 << 10;
 
-    private static final int MAX_QUEUED = 256;
+    /** A reader that takes nothing for so long gives its memory back. */
+    private static final int WRITE_SECONDS = 5;
 
-    private final RecordCutter cutter;
-    private final Network network;
-    private final ThreadPoolExecutor threads;
+    /** The caller hangs up first. */
+    private static final int IDLE_SECONDS = 120;
 
-    public RecordServer(RecordCutter cutter, Network network, LogResources budget) {
-        this.cutter = cutter;
-        this.network = network;
-        threads = new ThreadPoolExecutor(
-                budget.threads(),
-                budget.threads(),
-                1,
-                TimeUnit.MINUTES,
-                new ArrayBlockingQueue<>(MAX_QUEUED),
-                new DefaultThreadFactory("bookie-records", true),
-                new ThreadPoolExecutor.DiscardPolicy());
-        threads.allowCoreThreadTimeOut(true);
+    private final LocalRecords records;
+    private final EventLoopGroup threads;
+    private final AtomicLong freeBytes;
+
+    public RecordServer(LocalRecords records, EventLoopGroup threads, long unsentBytes) {
+        this.records = records;
+        this.threads = threads;
+        freeBytes = new AtomicLong(unsentBytes);
     }
 
-    public void receive(Address from, Records.Wanted wanted) {
-        if (wanted.ledgers().size() == wanted.records().size()) {
-            threads.execute(() -> network.send(from, find(wanted)));
-        }
+    /** Takes over a connection that has passed its handshake, and moves it to its own threads. */
+    public void adopt(Channel link) {
+        link.pipeline().addLast(RecordFrames.newCutter(), this);
+        link.deregister().addListener(left -> threads.register(link).addListener(moved -> {
+            if (moved.isSuccess()) {
+                link.pipeline().addFirst(new WriteTimeoutHandler(WRITE_SECONDS), new ReadTimeoutHandler(IDLE_SECONDS));
+                link.writeAndFlush(RecordFrames.ready(link.alloc())).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+            }
+        }));
     }
 
-    /** Waits for the reads that have begun, since the bookie is closed next. */
     @Override
-    public void close() {
-        threads.shutdown();
-        threads.getQueue().clear();
-        try {
-            threads.awaitTermination(30, TimeUnit.SECONDS);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
+    protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+        RecordFrames.Frame frame = RecordFrames.check(bytes);
+        RecordOrder order = frame.asOrder();
+        records.serve(order, new Answer(context.channel(), frame.order(), order));
     }
 
-    private Records.Found find(Records.Wanted wanted) {
-        return Records.Found.of(wanted.id(), cutter.cutMany(wanted, FULL_ANSWER_BYTES));
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        HelloReader.failed(context, cause);
+    }
+
+    private final class Answer implements RecordOrder.Delivery {
+        private final Channel link;
+        private final long number;
+
+        /** Its reader can't call it off, so it stops soon after the size that was expected. */
+        private long bytesLeft;
+
+        private int frameBytes = FIRST_FRAME_BYTES;
+        private @Nullable ByteBuf frame;
+
+        Answer(Channel link, long number, RecordOrder order) {
+            this.link = link;
+            this.number = number;
+            bytesLeft = (long) order.wanted() * order.recordBytes() * 3 / 2 + FRAME_BYTES;
+        }
+
+        @Override
+        public boolean record(ByteBuffer record) {
+            if (frame != null && !RecordFrames.hasRoom(frame, record)) {
+                send(frame, null);
+            }
+            if (frame == null) {
+                if (freeBytes.get() <= 0) {
+                    return false;
+                }
+                frame = begin(Math.max(frameBytes, RecordFrames.OVERHEAD_BYTES + Integer.BYTES + record.remaining()));
+                frameBytes = Math.min(FRAME_BYTES, 2 * frameBytes);
+            }
+            bytesLeft -= record.remaining();
+            RecordFrames.add(frame, record);
+            return bytesLeft > 0 && link.isActive();
+        }
+
+        @Override
+        public void ended(End end) {
+            send(frame == null ? begin(RecordFrames.OVERHEAD_BYTES) : frame, end);
+        }
+
+        private ByteBuf begin(int bytes) {
+            freeBytes.addAndGet(-bytes);
+            return RecordFrames.begin(link.alloc(), number, bytes);
+        }
+
+        private void send(ByteBuf full, @Nullable End end) {
+            frame = null;
+            int bytes = full.capacity();
+            link.writeAndFlush(RecordFrames.sealAnswer(full, end)).addListener(sent -> freeBytes.addAndGet(bytes));
+        }
     }
 }

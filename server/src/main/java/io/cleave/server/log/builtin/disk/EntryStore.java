@@ -1,5 +1,8 @@
 package io.cleave.server.log.builtin.disk;
 
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.util.function.IntConsumer;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.server.log.builtin.disk.io.Access;
 import io.cleave.server.log.builtin.disk.io.SpareFiles;
@@ -120,9 +123,15 @@ public final class EntryStore implements Entries, AutoCloseable {
         return reader.beginVisit();
     }
 
-    /** As {@link #read(long, long)}, for one of a request's many reads. */
-    public Optional<ByteBuf> read(ReadAheadBuffer readAhead, long ledgerId, long id) throws IOException {
-        return read(readAhead, index.find(ledgerId, id));
+    public Optional<FileLocation> find(long ledgerId, long id) throws IOException {
+        return index.find(ledgerId, id);
+    }
+
+    /** Reads past the page cache, into aligned memory of the span's size, and checks nothing. */
+    public void read(EntrySpan span, ByteBuffer blocks, IntConsumer beforeRequest) throws IOException {
+        try (FileChannel channel = reader.open(span.file())) {
+            span.read(channel, blocks, beforeRequest);
+        }
     }
 
     /** The ledger's entry with the highest id up to the given one. The caller releases it. */
@@ -131,9 +140,8 @@ public final class EntryStore implements Entries, AutoCloseable {
         return read(index.findLast(ledgerId, highestId));
     }
 
-    public Optional<Location> locate(long ledgerId, long id) throws IOException {
-        return index.find(ledgerId, id)
-                .map(place -> new Location(place.file().in(folder), place.offset() + Frames.HEADER_BYTES));
+    public Location locate(FileLocation place) {
+        return new Location(place.file().in(folder), place.offset() + Frames.HEADER_BYTES);
     }
 
     /**
@@ -287,7 +295,8 @@ public final class EntryStore implements Entries, AutoCloseable {
         return place.isEmpty() ? Optional.empty() : Optional.of(read(readAhead, place.get()));
     }
 
-    private ByteBuf read(ReadAheadBuffer readAhead, FileLocation place) throws IOException {
+    /** As {@link #read(long, long)}, for one of a request's many reads. */
+    public ByteBuf read(ReadAheadBuffer readAhead, FileLocation place) throws IOException {
         try {
             return reader.read(readAhead, place).retainedSlice();
         } catch (ClosedByInterruptException e) {

@@ -1,5 +1,7 @@
 package io.cleave.server.log.builtin.disk;
 
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
 import io.cleave.server.log.builtin.disk.io.Access;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -22,6 +24,10 @@ final class FrameReader {
 
     ReadAheadBuffer beginVisit() {
         return new ReadAheadBuffer(allocator);
+    }
+
+    FileChannel open(FileId file) throws IOException {
+        return access.open(file.in(folder), StandardOpenOption.READ);
     }
 
     /** A view that lasts until the visit's next read. */

@@ -70,7 +70,8 @@ public final class ReadAheadBuffer implements AutoCloseable {
     /** A view that lasts until the next read, and is shorter if the file ends first. */
     ByteBuf read(Path file, long offset, int bytes, Access access) throws IOException {
         boolean ahead = access == Access.DIRECT && last != null && last.leadsTo(file, offset);
-        try (FileChannel channel = access.open(file, StandardOpenOption.READ)) {
+        try (FileChannel direct = access == Access.DIRECT ? access.open(file, StandardOpenOption.READ) : null) {
+            FileChannel channel = direct == null ? files.get(file) : direct;
             ByteBuf read = Blocks.read(channel, offset, ahead ? Math.max(bytes, AHEAD_BYTES) : bytes, allocator);
             forget();
             last = new Stretch(file, offset, read);

@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.read;
 
+import io.cleave.core.log.RecordPosition;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
 import io.cleave.core.table.Incarnation;
@@ -110,6 +111,12 @@ public final class EntryReader {
         Read read = new Read(new Key(logId, id), bookies.loop().nanos());
         bookies.loop().execute(() -> enqueue(read));
         return read.result;
+    }
+
+    public CompletableFuture<byte[]> read(RecordPosition position) {
+        return EntryIds.isPosition(position.at())
+                ? read(position.logId(), EntryIds.record(position.entry(), position.at()))
+                : CompletableFuture.failedFuture(new IllegalArgumentException("no entry has a position " + position.at()));
     }
 
     private void enqueue(Read read) {

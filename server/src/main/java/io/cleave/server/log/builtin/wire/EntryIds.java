@@ -22,6 +22,10 @@ public final class EntryIds {
         return RECORD | entry << POSITION_BITS | position;
     }
 
+    public static boolean isPosition(int position) {
+        return position >= 0 && position <= MAX_ENTRY_BYTES;
+    }
+
     public static boolean isRecord(long id) {
         return id >= RECORD;
     }

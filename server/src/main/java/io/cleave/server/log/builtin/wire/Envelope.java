@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.wire;
 
+import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.ReferenceCounted;
@@ -107,7 +108,12 @@ public final class Envelope {
 
     /** A view of the record at a position in a payload, or null if none fits there. */
     public static @Nullable ByteBuf recordAt(ByteBuf payload, int position) {
-        int room = payload.readableBytes() - position - Integer.BYTES;
+        ByteBuffer record = recordAt(payload.nioBuffer(0, payload.readableBytes()).slice(), position);
+        return record == null ? null : payload.slice(position + Integer.BYTES, record.remaining());
+    }
+
+    public static @Nullable ByteBuffer recordAt(ByteBuffer payload, int position) {
+        int room = position < 0 ? -1 : payload.limit() - position - Integer.BYTES;
         int length = room < 0 ? -1 : payload.getInt(position);
         return length < 0 || length > room ? null : payload.slice(position + Integer.BYTES, length);
     }

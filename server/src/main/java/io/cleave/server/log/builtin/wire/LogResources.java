@@ -31,6 +31,21 @@ public record LogResources(
         return config.flag(Setting.SMALL) ? SMALL : NORMAL;
     }
 
+    /** How much of its disk a bookie keeps for readers, off the heap. It is taken only as readers need it. */
+    public int cacheBytes() {
+        return 4 * tailBytes;
+    }
+
+    /** How much may wait to be sent to other nodes' readers. */
+    public int unsentRecordBytes() {
+        return 4 * windowBytes;
+    }
+
+    /** How much heap a node may spend on nodes of topics' indexes that it has read. */
+    public int indexNodeBytes() {
+        return checksumBytes;
+    }
+
     /** Off-heap, with one arena: buffers are few and large, and each further arena keeps chunks of its own. */
     public ByteBufAllocator newAllocator() {
         return new PooledByteBufAllocator(true, 1, 1, PAGE_BYTES, chunkOrder, 0, 0, false);
