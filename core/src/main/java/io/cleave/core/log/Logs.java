@@ -2,6 +2,7 @@ package io.cleave.core.log;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * The replicated logs, one for each incarnation. A log is a sequence of entries numbered from 0. Which ledgers and
@@ -14,6 +15,16 @@ public interface Logs extends LogReader, LogEnds {
     /** Of the disk on which this process keeps copies. It doesn't block. */
     default DiskUsage diskUsage() {
         return DiskUsage.UNKNOWN;
+    }
+
+    /** As {@link #firstKept}, but it knows of every drop that landed before this call, and fails if it can't find out. */
+    default CompletableFuture<Long> firstKeptAfresh(long logId) {
+        return firstKept(logId);
+    }
+
+    /** What this node's expiry is waiting for a round to release. It doesn't block. */
+    default ExpiryWish expiryWish() {
+        return ExpiryWish.NONE;
     }
 
     /** Covers every answer that {@link #firstKept} has given. It doesn't block. */
@@ -32,12 +43,17 @@ public interface Logs extends LogReader, LogEnds {
         /** No heir will replay anything before this entry, so what lies there may go once it is old enough. */
         void checkpointed(long replayFrom);
 
+        /** A log that can be {@linkplain Listener#full full} must. */
+        default boolean canCheckOpen() {
+            return false;
+        }
+
         /**
          * Finds out, without storing anything, whether the log is still open. It is answered by {@link Listener#checked}, and
-         * may be called only on a log that has been {@linkplain Listener#full full}.
+         * may be called only if it {@link #canCheckOpen}.
          */
         default void checkOpen() {
-            throw new UnsupportedOperationException("this log is never full");
+            throw new UnsupportedOperationException("this log can only be written");
         }
 
         /** The nodes whose bookies lack entries that are durable, and that the log's chain still counts on them for. */

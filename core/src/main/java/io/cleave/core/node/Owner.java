@@ -5,6 +5,7 @@ import io.cleave.core.log.OwnLog;
 import io.cleave.core.metrics.NodeLatencies;
 import io.cleave.core.node.handover.HandoverDestination;
 import io.cleave.core.node.handover.HandoverSource;
+import io.cleave.core.node.keep.Keeper;
 import io.cleave.core.node.recovery.Checkpointer;
 import io.cleave.core.node.recovery.LogFollower;
 import io.cleave.core.node.recovery.ReplayCache;
@@ -48,11 +49,13 @@ public final class Owner implements Logs.Listener {
     final NameScanner names;
     final LogFollower follower;
     final TopicQuotas quotas;
+    final SweepReporter sweeps;
     final LoadReporter loads;
     final ClusterUptime uptime;
     private final NodeEnvironment environment;
     private final NodeSettings settings;
     private final Checkpointer checkpointer;
+    private final Keeper keeper;
     private final AppendLatencies latencies;
     private final HandoverSource source;
     private final ReplayCache replayCache;
@@ -83,6 +86,8 @@ public final class Owner implements Logs.Listener {
         topics = new TopicOrderHandler(state, environment, handler, store, ordering);
         groups = new GroupRequestHandler(state, environment, settings.memory(), waiting, checkpointer::cutEntry);
         trimmer = new TopicTrimmer(state, handler, store, ordering, environment.clock());
+        keeper = new Keeper(state, environment, settings, store, trimmer);
+        sweeps = new SweepReporter(state, environment, keeper::report);
         names = new NameScanner(state, environment, 4 * settings.chunkTopics());
         source = new HandoverSource(state, environment);
         replayCache = new ReplayCache(environment, this::rangesToReplay);
@@ -102,6 +107,7 @@ public final class Owner implements Logs.Listener {
         paceCheckpoints();
         destination.tableChanged();
         source.tableChanged();
+        keeper.tableChanged();
         quotas.tableChanged(table);
         handler.reconsiderHeld();
     }
@@ -144,7 +150,7 @@ public final class Owner implements Logs.Listener {
             surveyors.remove();
         }
         names.step();
-        trimmer.step();
+        wakeAt = Math.min(wakeAt, keeper.step(now, handler::isStalled));
         wakeAt = Math.min(wakeAt, Math.min(groups.step(), topics.step()));
         wakeAt = Math.min(wakeAt, follower.step(now));
         wakeAt = Math.min(wakeAt, Math.min(quotas.step(), uptime.step(now)));
@@ -154,6 +160,7 @@ public final class Owner implements Logs.Listener {
         if (state.log.isFull() || state.log.dueAtNanos() <= now) {
             checkpointer.cutEntry();
         }
+        state.log.checkIfWanted();
         if (checkpointer.dueAtNanos() > now) {
             wakeAt = Math.min(wakeAt, checkpointer.dueAtNanos());
         }
@@ -251,7 +258,7 @@ public final class Owner implements Logs.Listener {
 
     /** On full disks the reserve must last for a whole retention period, in which expiry needs only a few checkpoints. */
     private void paceCheckpoints() {
-        Retention retention = state.table().retention();
+        Retention retention = state.table().logRetention();
         checkpointer.setMaxAge(
                 state.log.isOutOfSpace()
                         ? retention.longestGrain()

@@ -3,12 +3,14 @@ package io.cleave.core.sim;
 import io.cleave.core.bytes.ByteReader;
 import io.cleave.core.log.EntryHeader;
 import io.cleave.core.log.Expired;
+import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.KnownStarts;
 import io.cleave.core.log.LogReader;
 import io.cleave.core.log.Logs;
 import io.cleave.core.log.RecordKind;
 import io.cleave.core.node.state.Transfer;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Table;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 
 /**
@@ -44,8 +47,10 @@ final class FakeLogs implements LogLayer {
         boolean predatesALoss;
     }
 
-    /** Nothing expires here, so these are only what a test has put in. */
+    /** These are only what a test has put in. */
     final Map<Host, KnownStarts> knownStarts = new HashMap<>();
+
+    final FakeExpiry expiry;
 
     private final World world;
     private final List<Runnable> whenFull = new ArrayList<>();
@@ -59,6 +64,7 @@ final class FakeLogs implements LogLayer {
         this.world = world;
         this.wire = wire;
         this.committed = committed;
+        expiry = new FakeExpiry(world, logId -> log(logId).durable, logId -> log(logId).replayFrom);
     }
 
     @Override
@@ -168,7 +174,17 @@ final class FakeLogs implements LogLayer {
 
             @Override
             public CompletableFuture<Long> firstKept(long logId) {
-                return CompletableFuture.completedFuture(0L);
+                return CompletableFuture.completedFuture(expiry.firstKeptLately(logId));
+            }
+
+            @Override
+            public CompletableFuture<Long> firstKeptAfresh(long logId) {
+                return remotely(host, life, () -> expiry.firstKept(logId));
+            }
+
+            @Override
+            public ExpiryWish expiryWish() {
+                return expiry.wish();
             }
 
             @Override
@@ -195,7 +211,8 @@ final class FakeLogs implements LogLayer {
             @Override
             public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
                 byte[] record = record(logId, entry, position);
-                return remotely(host, life, () -> record);
+                return remotely(host, life, () -> unlessExpired(logId, entry, record))
+                        .thenCompose(read -> read);
             }
         };
     }
@@ -218,6 +235,49 @@ final class FakeLogs implements LogLayer {
                 return CompletableFuture.completedFuture(record(logId, entry, position));
             }
         };
+    }
+
+    /** As {@link #instant}, but without what has expired. */
+    LogReader unexpired() {
+        return readerFrom(expiry::firstKept);
+    }
+
+    /** The same, and without all that has been released by now. */
+    LogReader unreleased() {
+        LogCut released = committed.get().rounds().released();
+        Map<Long, Long> starts = new HashMap<>();
+        logs.keySet().forEach(logId -> starts.put(logId, Math.max(expiry.firstKept(logId), released.of(logId))));
+        return readerFrom(logId -> starts.getOrDefault(logId, 0L));
+    }
+
+    private LogReader readerFrom(LongUnaryOperator starts) {
+        return new LogReader() {
+            @Override
+            public CompletableFuture<Long> firstKept(long logId) {
+                return CompletableFuture.completedFuture(starts.applyAsLong(logId));
+            }
+
+            @Override
+            public CompletableFuture<byte[]> readEntry(long logId, long entry) {
+                return unlessBelow(starts, logId, entry, durableEntry(logId, entry));
+            }
+
+            @Override
+            public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
+                return unlessBelow(starts, logId, entry, record(logId, entry, position));
+            }
+        };
+    }
+
+    private CompletableFuture<byte[]> unlessExpired(long logId, long entry, byte[] bytes) {
+        return unlessBelow(expiry::firstKept, logId, entry, bytes);
+    }
+
+    private static CompletableFuture<byte[]> unlessBelow(
+            LongUnaryOperator starts, long logId, long entry, byte[] bytes) {
+        return entry < starts.applyAsLong(logId)
+                ? CompletableFuture.failedFuture(new Expired(logId, entry))
+                : CompletableFuture.completedFuture(bytes);
     }
 
     private Log log(long logId) {
@@ -323,11 +383,27 @@ final class FakeLogs implements LogLayer {
         }
 
         @Override
+        public boolean canCheckOpen() {
+            return true;
+        }
+
+        @Override
         public void checkOpen() {
-            long checks = ++checksAsked;
-            world.after(World.MS, () -> {
-                if (!log.closed) {
-                    life.execute(() -> listener.checked(checks));
+            check(++checksAsked);
+        }
+
+        /** As with an entry, the log may be closed while a good answer is on its way. */
+        private void check(long checks) {
+            world.after(wire.latency(), () -> {
+                if (stopped) {
+                    return;
+                }
+                if (wire.reaches(host.address(), SimulatedNetwork.LOGS)
+                        && wire.reaches(SimulatedNetwork.LOGS, host.address())) {
+                    Runnable answer = log.closed ? listener::fenced : () -> listener.checked(checks);
+                    world.after(wire.latency(), () -> life.execute(answer));
+                } else {
+                    world.after(RETRY, () -> life.execute(() -> check(checks)));
                 }
             });
         }
@@ -340,6 +416,7 @@ final class FakeLogs implements LogLayer {
             entry.duplicate().get(bytes);
             if (!log.closed) {
                 log.entries.add(bytes);
+                expiry.appended(logId);
             }
             int count = ++appended;
             world.trace(() ->

@@ -18,8 +18,11 @@ public sealed interface Action {
 
     record Pause(Target target, Duration length) implements Action {}
 
-    /** @param length null is for good */
-    record Kill(Target target, @Nullable Duration length, Disk disk) implements Action {}
+    /**
+     * @param length null is for good
+     * @param silent whether its machines stop answering too, as in a power loss
+     */
+    record Kill(Target target, @Nullable Duration length, Disk disk, boolean silent) implements Action {}
 
     /** Like a kill, but the processes come back with each other's addresses. */
     record Readdress(Target target, Duration length) implements Action {}
@@ -30,6 +33,9 @@ public sealed interface Action {
 
     /** @param cutFromStore the share of the nodes that can't reach the store for {@code cutFor} after they start */
     record RestartAll(Duration length, double cutFromStore, Duration cutFor) implements Action {}
+
+    /** @param gap from when the cluster is healthy again until the next node is stopped */
+    record RollingRestart(Duration gap) implements Action {}
 
     /** What a killed process finds when it comes back. */
     enum Disk {

@@ -14,6 +14,7 @@ import io.cleave.core.table.PastOrders;
 import io.cleave.core.table.Phase;
 import io.cleave.core.table.Policy;
 import io.cleave.core.table.Retention;
+import io.cleave.core.table.Rounds;
 import io.cleave.core.table.Snapshot;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
@@ -53,6 +54,11 @@ public final class Members {
         return incarnation;
     }
 
+    void setPeerPort(int node, Address peer) {
+        Member was = member(node);
+        put(new Member(new NodeInfo(node, was.info().machine(), peer, peer, was.info().bookie()), 0, was.incarnation(), true, false));
+    }
+
     public Incarnation rejoin(int node) {
         return join(node, member(node).info().machine(), member(node).info().bookie());
     }
@@ -85,7 +91,8 @@ public final class Members {
                 0,
                 0,
                 PastOrders.NONE,
-                FormerRanges.NONE));
+                FormerRanges.NONE,
+                Rounds.UNGATED));
     }
 
     public Members replaceDisk(int node, long disk) {
@@ -172,7 +179,8 @@ public final class Members {
                 0,
                 0,
                 PastOrders.NONE,
-                FormerRanges.NONE));
+                FormerRanges.NONE,
+                Rounds.UNGATED));
     }
 
     private Members put(Member member) {
@@ -197,7 +205,8 @@ public final class Members {
                 0,
                 0,
                 PastOrders.NONE,
-                FormerRanges.NONE));
+                FormerRanges.NONE,
+                Rounds.UNGATED));
         return this;
     }
 }

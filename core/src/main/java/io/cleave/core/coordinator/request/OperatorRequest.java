@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What an operator can ask of the lease holder. */
 public sealed interface OperatorRequest {
-    /** In place of a partition's id: the one with the most appends a second. */
+    /** In place of a partition's id: the one with the most load. */
     long BUSIEST = -1;
 
     /** Who asks, for the table's history. */
@@ -51,16 +51,25 @@ public sealed interface OperatorRequest {
     record SetPolicy(Policy policy, String who) implements OperatorRequest {}
 
     /**
-     * Changes the age, the size limit or both. What is null stays as it is.
+     * Changes some parts of the retention. What is null stays as it is.
      *
      * @param confirmed whether the operator accepts that records may be deleted
      */
-    record SetRetention(@Nullable Long ageMs, @Nullable Long maxBytes, boolean confirmed, String who)
-            implements OperatorRequest {
+    record SetRetention(
+            @Nullable Long ageMs,
+            @Nullable Long maxBytes,
+            @Nullable Long reclaimAfterMs,
+            boolean confirmed,
+            String who) implements OperatorRequest {
+        public SetRetention(@Nullable Long ageMs, @Nullable Long maxBytes, boolean confirmed, String who) {
+            this(ageMs, maxBytes, null, confirmed, who);
+        }
+
         public Retention applyTo(Retention current) {
             return new Retention(
                     Objects.requireNonNullElse(ageMs, current.ageMs()),
-                    Objects.requireNonNullElse(maxBytes, current.maxBytes()));
+                    Objects.requireNonNullElse(maxBytes, current.maxBytes()),
+                    Objects.requireNonNullElse(reclaimAfterMs, current.reclaimAfterMs()));
         }
     }
 

@@ -1,5 +1,6 @@
 package io.cleave.core.coordinator.state;
 
+import io.cleave.core.load.Heaviest;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.TopicMemory;
@@ -11,6 +12,7 @@ import java.util.Map;
  *
  * @param nodes by id, the live members that it has heard from
  * @param loads by partition id, the last that was measured
+ * @param heaviest of each node
  * @param waitingFor in plain words, what keeps it from repairing something
  * @param formats who can read which format level, the oldest first
  * @param falseSuspicions how often in this term heirs were warned of a node that was then heard again
@@ -19,15 +21,26 @@ public record Overview(
         Table table,
         Map<Integer, NodeReport> nodes,
         Map<Long, Control.PartitionLoad> loads,
+        List<Heaviest> heaviest,
         List<String> waitingFor,
         Reasoning policy,
         List<FormatSupport> formats,
-        long falseSuspicions) {
+        long falseSuspicions,
+        Expiry expiry) {
     /** People are shown no more of {@code waitingFor} than this. */
     public static final int WAITS_NAMED = 8;
 
     /** What the policy made of the cluster when it last looked, and, oldest first, what it has done in this term. */
     public record Reasoning(List<String> reasons, List<Deed> deeds) {}
+
+    /**
+     * @param keptBytes about how many live bytes owners keep beyond their logs' lives, each counted once
+     * @param waitedMs for how long a round has been waiting for owners
+     * @param holdUps in plain words, what holds expiry back
+     */
+    public record Expiry(long keptBytes, long waitedMs, List<String> holdUps) {
+        public static final Expiry UNHINDERED = new Expiry(0, 0, List.of());
+    }
 
     public record Deed(long atMs, String what) {}
 

@@ -10,7 +10,6 @@ import io.cleave.core.topic.PartitionPage;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicStateResult;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,17 +20,13 @@ import org.jspecify.annotations.Nullable;
  * topic's whole metadata, so checkpoints, hand-overs and failovers carry it like any other.
  */
 public final class TopicTrimmer {
-    private static final long SWEEP_STEP_NANOS = Duration.ofMillis(100).toNanos();
-    private static final int TOPICS_PER_SWEEP_STEP = 2048;
+    private static final int TOPICS_PER_PAGE = 2048;
 
     private final OwnerState state;
     private final RequestHandler handler;
     private final TopicStore store;
     private final Clock clock;
     private final TopicOrdering ordering;
-
-    private long sweptAtNanos;
-    private long nextHash = Long.MIN_VALUE;
 
     public TopicTrimmer(
             OwnerState state, RequestHandler handler, TopicStore store, TopicOrdering ordering, Clock clock) {
@@ -40,7 +35,6 @@ public final class TopicTrimmer {
         this.handler = handler;
         this.clock = clock;
         this.ordering = ordering;
-        sweptAtNanos = clock.nanos();
     }
 
     public void deleteRecords(
@@ -70,59 +64,33 @@ public final class TopicTrimmer {
         List<PartitionRef> found = new ArrayList<>();
         int[] visited = {0};
         long through = state.topics.scan(new HashRange(firstHash, Long.MAX_VALUE), 0, (item, stamp) -> {
-            if (item instanceof Topic topic && !topic.isDeleted() && isServed(topic)) {
+            if (item instanceof Topic topic && !topic.isDeleted() && state.serves(topic.hash())) {
                 found.add(topic.ref());
             }
-            return ++visited[0] < TOPICS_PER_SWEEP_STEP;
+            return ++visited[0] < TOPICS_PER_PAGE;
         });
         return new PartitionPage(found, through);
     }
 
-    /**
-     * Applies topics' own retention, to a share of the topics at a time. Heartbeats wake the node often enough for that.
-     * Full disks are left alone, since a later start frees no space.
-     */
-    public void step() {
-        long now = clock.nanos();
-        if (now - sweptAtNanos < SWEEP_STEP_NANOS || !state.topics.mayHaveOwnRetention() || handler.isStalled()) {
-            return;
-        }
-        sweptAtNanos = now;
-        if (state.log.isOutOfSpace()) {
-            return;
-        }
-        long wallMillis = clock.wallMillis();
-        for (Topic topic : nextToSweep()) {
-            if (isServed(topic) && !store.awaitsPartitionZero(topic) && topic.applyRetention(now, wallMillis)) {
-                store.replaceWith(topic);
-            }
+    /** For a topic that is served here. On full disks it writes only a kept topic's new start, since nothing else frees space. */
+    public void applyRetention(Topic topic, long nowNanos, long wallMillis) {
+        long start = topic.start();
+        if (mayTrim(topic)
+                && topic.applyRetention(state.table().retention().ageMs(), nowNanos, wallMillis)
+                && (!state.log.isOutOfSpace() || topic.start() > start)) {
+            store.replaceWith(topic);
         }
     }
 
-    private boolean isServed(Topic topic) {
-        LocalPartition local = state.partitionOf(topic.hash());
-        return local != null && local.isServing();
-    }
-
-    private List<Topic> nextToSweep() {
-        List<Topic> found = new ArrayList<>();
-        int[] visited = {0};
-        long through = state.topics.scan(new HashRange(nextHash, Long.MAX_VALUE), 0, (item, stamp) -> {
-            if (item instanceof Topic topic && topic.hasOwnRetention()) {
-                found.add(topic);
-            }
-            return ++visited[0] < TOPICS_PER_SWEEP_STEP;
-        });
-        // After the last hash this wraps to the first.
-        nextHash = through + 1;
-        return found;
+    private boolean mayTrim(Topic topic) {
+        return !state.log.isOutOfSpace() || topic.archive() != null;
     }
 
     private TopicStateResult apply(RecordDeletion deletion, @Nullable Topic topic) {
         if (topic == null) {
             return RequestHandler.MISSING;
         }
-        if (state.log.isOutOfSpace()) {
+        if (!mayTrim(topic)) {
             return new TopicStateResult(Outcome.DISK_FULL, null);
         }
         if (topic.deleteBefore(deletion.beforeOffset())) {

@@ -1,6 +1,7 @@
 package io.cleave.server.admin.api;
 
 import io.cleave.core.log.DiskUsage;
+import java.util.Objects;
 
 /**
  * One member.
@@ -15,6 +16,7 @@ import io.cleave.core.log.DiskUsage;
 public record NodeView(
         int id,
         String machine,
+        String zone,
         String kafka,
         String incarnation,
         boolean live,
@@ -29,5 +31,12 @@ public record NodeView(
         long topics,
         TopicMemoryView topicMemory,
         double appendsPerSecond,
+        LoadView load,
         boolean refusingAppends,
-        DiskUsage disk) {}
+        DiskUsage disk) {
+    /** An older server names neither a zone nor a load. */
+    public NodeView {
+        zone = Objects.requireNonNullElse(zone, "");
+        load = Objects.requireNonNullElse(load, LoadView.NONE);
+    }
+}

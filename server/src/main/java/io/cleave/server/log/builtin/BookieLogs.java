@@ -6,6 +6,7 @@ import io.cleave.core.log.RecordSink;
 import io.cleave.server.peer.Peers;
 import com.google.common.collect.Sets;
 import io.cleave.core.log.DiskUsage;
+import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.KnownStarts;
 import io.cleave.core.log.Logs;
 import io.cleave.core.metrics.LatencyTotal;
@@ -38,6 +39,8 @@ import io.cleave.server.log.builtin.repair.Repairer;
 import io.cleave.server.log.builtin.repair.Scrubber;
 import io.cleave.server.log.builtin.space.DiskMonitor;
 import io.cleave.server.log.builtin.space.DiskSweeper;
+import io.cleave.server.log.builtin.wire.AddLinks;
+import io.cleave.server.log.builtin.wire.AddSender;
 import io.cleave.server.log.builtin.wire.Bookies;
 import io.cleave.server.log.builtin.wire.EntryIds;
 import io.cleave.server.log.builtin.wire.LogResources;
@@ -61,6 +64,7 @@ import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Samples;
 import io.cleave.server.store.StoreSession;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.EventLoop;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -80,7 +84,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private final Scheduler scheduler;
     private final LogResources budget;
     private final ChainStore chains;
-    private final Bookies writing;
+    private final AddSender writing;
     private final Bookies reading;
     private final EntryReader reader;
     private final LogReads reads;
@@ -99,17 +103,19 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     
     private Set<Long> preparedLogs = Set.of();
 
-    public BookieLogs(Config config, StoreSession store, Supplier<Table> tables) {
-        this(config, store, tables, LogResources.of(config).newAllocator());
+    /** @param appender the thread that appends. It also carries the entries to the bookies, which saves waking another */
+    public BookieLogs(Config config, StoreSession store, Supplier<Table> tables, EventLoop appender) {
+        this(config, store, tables, appender, LogResources.of(config).newAllocator());
     }
 
-    private BookieLogs(Config config, StoreSession store, Supplier<Table> tables, ByteBufAllocator allocator) {
+    private BookieLogs(
+            Config config, StoreSession store, Supplier<Table> tables, EventLoop appender, ByteBufAllocator allocator) {
         this(
                 config,
                 tables,
                 Scheduler.SYSTEM,
                 new ChainStore(store),
-                Bookies.forWriting(config.keys(), tables, LogResources.of(config), allocator),
+                new AddLinks(appender, config.keys(), tables, LogResources.of(config), allocator),
                 Bookies.forReading(config.keys(), tables, LogResources.of(config), allocator));
     }
 
@@ -119,7 +125,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
             Supplier<Table> tables,
             Scheduler scheduler,
             ChainStore chains,
-            Bookies writing,
+            AddSender writing,
             Bookies reading) {
         this.config = config;
         this.tables = tables;
@@ -194,6 +200,11 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     @Override
     public CompletableFuture<Long> firstKept(long logId) {
         return starts.firstKept(logId);
+    }
+
+    @Override
+    public CompletableFuture<Long> firstKeptAfresh(long logId) {
+        return starts.firstKeptAfresh(logId);
     }
 
     @Override
@@ -273,6 +284,12 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         retentionWorker = started;
     }
 
+    @Override
+    public ExpiryWish expiryWish() {
+        RetentionWorker worker = retentionWorker;
+        return worker == null ? ExpiryWish.NONE : worker.wish();
+    }
+
     public boolean expiryFails() {
         RetentionWorker worker = retentionWorker;
         return worker != null && worker.keepsFailing();
@@ -318,7 +335,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     @Override
     public CompletableFuture<ExpiryForecast> forecastExpiry(Duration age) {
-        return allLedgers().thenApply(all -> ExpiryForecast.of(all, tables.get().retention(), age));
+        return allLedgers().thenApply(all -> ExpiryForecast.of(all, tables.get().logRetention(), age));
     }
 
     @Override

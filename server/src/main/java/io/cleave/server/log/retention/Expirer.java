@@ -1,7 +1,9 @@
 package io.cleave.server.log.retention;
 
 import io.cleave.core.Clock;
+import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.table.Incarnation;
+import io.cleave.core.table.LogCut;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Retention;
 import io.cleave.core.table.Table;
@@ -9,6 +11,7 @@ import io.cleave.server.log.builtin.repair.RepairPlan;
 import io.cleave.server.log.builtin.space.DiskSweeper;
 import io.cleave.server.log.chain.Chain;
 import io.cleave.server.log.chain.ChainStore;
+import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.time.Scheduler;
 import java.time.Duration;
 import java.util.HashMap;
@@ -31,12 +34,17 @@ public final class Expirer {
     private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration CATCH_UP_POLL = Duration.ofMillis(50);
 
+    /** A round waits for a grain, and so may the one before it. */
+    private static final int GRAINS_AHEAD = 2;
+
     private final int self;
 
     private final ChainStore chains;
     private final LedgerAges ages;
     private final LongUnaryOperator replayFrom;
     private final Scheduler scheduler;
+    private LogCut wanted = LogCut.NONE;
+    private List<Long> removedLogs = List.of();
 
     /** @param replayFrom by log id, the first entry that an heir may need; 0 if unknown */
     public Expirer(int self, ChainStore chains, Clock clock, LongUnaryOperator replayFrom, Scheduler scheduler) {
@@ -54,7 +62,6 @@ public final class Expirer {
         ChainStore.Survey survey = scheduler.await(chains.survey());
         ages.tick(survey);
         Table table = awaitVersion(tables, survey.tableVersion());
-        Retention retention = table.retention();
         RetentionFence fence = new RetentionFence(table, chains, scheduler);
         List<Integer> live =
                 table.members().stream().filter(Member::live).map(Member::id).toList();
@@ -62,6 +69,7 @@ public final class Expirer {
         // A node's chains are removed oldest first, which is the order of their ids.
         Set<Integer> withOlderLogs = new HashSet<>();
         Map<Integer, Map<Long, Chain>> removable = new HashMap<>();
+        Map<Long, Long> wantedBelow = new HashMap<>();
         for (long logId : survey.logIds()) {
             Incarnation writer = Incarnation.ofLog(logId);
             boolean blocksLaterLogs = true;
@@ -70,11 +78,14 @@ public final class Expirer {
                 Chain left = scheduler.await(
                         chains.update(logId, chain -> ages.raise(logId, chain).checkpointed(checkpoint)));
                 UnaryOperator<Chain> expiry =
-                        chain -> chain.expire(ledger -> ledger.ageMs() >= retention.ageMs(), table.mayReplay(writer));
+                        chain -> withoutOld(chain, writer, table, table.rounds().droppableBelow(logId));
                 if (!expiry.apply(left).equals(left)) {
                     left = fence.drop(logId, expiry).orElse(left);
                 }
                 ages.note(logId, left);
+                if (table.rounds().gated()) {
+                    wantedBelow.put(logId, soonOldBelow(left, writer, table));
+                }
                 if (left.isSpent() && !withOlderLogs.contains(writer.node()) && isForgotten(writer, table)) {
                     Map<Long, Chain> spent = removable.computeIfAbsent(writer.node(), node -> new TreeMap<>());
                     spent.put(logId, left);
@@ -85,7 +96,38 @@ public final class Expirer {
                 withOlderLogs.add(writer.node());
             }
         }
+        wanted = LogCut.below(wantedBelow);
+        removedLogs = table.rounds().cut().fronts().stream()
+                .map(LogCut.Front::logId)
+                .filter(logId -> live.contains(self) && RepairPlan.keeperOf(logId, live) == self)
+                .filter(logId -> chains.remembered(logId).equals(Chain.REMOVED))
+                .toList();
         return survey.logIds();
+    }
+
+    /** What the last pass found nearly old enough. */
+    ExpiryWish wish(LogCut forSize) {
+        return new ExpiryWish(wanted, forSize, removedLogs);
+    }
+
+    /** Asks ahead of time, so that a ledger has usually been released when it is old enough. Gives 0 if none is near that. */
+    private static long soonOldBelow(Chain chain, Incarnation writer, Table table) {
+        Retention retention = table.logRetention();
+        long ageMs = retention.ageMs() - GRAINS_AHEAD * retention.grain().toMillis();
+        Chain left = chain.expire(ledger -> ledger.ageMs() >= ageMs, table.mayReplay(writer), Long.MAX_VALUE);
+        return left.equals(chain) ? 0 : left.firstKept();
+    }
+
+    /** A round on full disks may release only the front of an old ledger, where the engine can drop that. */
+    private static Chain withoutOld(Chain chain, Incarnation writer, Table table, long released) {
+        long ageMs = table.logRetention().ageMs();
+        boolean mayBeReplayed = table.mayReplay(writer);
+        Chain left = chain.expire(ledger -> ledger.ageMs() >= ageMs, mayBeReplayed, released);
+        Ledger oldest = left.ledgers().isEmpty() ? null : left.ledgers().get(0);
+        boolean cutThrough = oldest != null && !oldest.isOpen() && oldest.ageMs() >= ageMs && released < oldest.end();
+        return cutThrough && table.logEngine().supportsSizeLimit()
+                ? left.dropBelow(released, mayBeReplayed, released)
+                : left;
     }
 
     /**
