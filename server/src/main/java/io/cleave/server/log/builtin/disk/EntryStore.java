@@ -127,6 +127,11 @@ public final class EntryStore implements Entries, AutoCloseable {
         return reader.beginVisit();
     }
 
+    /** As {@link #read(long, long)}, for one of a request's many reads. */
+    Optional<ByteBuf> read(ReadAheadBuffer readAhead, long ledgerId, long id) throws IOException {
+        return read(readAhead, find(ledgerId, id));
+    }
+
     public Optional<FileLocation> find(long ledgerId, long id) throws IOException {
         return index.find(ledgerId, id);
     }
@@ -142,6 +147,10 @@ public final class EntryStore implements Entries, AutoCloseable {
     @Override
     public Optional<ByteBuf> readLast(long ledgerId, long highestId) throws IOException {
         return read(index.findLast(ledgerId, highestId));
+    }
+
+    public Optional<Location> locate(long ledgerId, long id) throws IOException {
+        return find(ledgerId, id).map(this::locate);
     }
 
     public Location locate(FileLocation place) {
