@@ -32,18 +32,24 @@ class AppenderTest {
     private final ModelNetwork network = writer.network;
     private long refused;
 
-    @Test
-    void theFirstAppendGoesAtOnceAndThoseBehindItShareARequest() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void twoAppendsGoAtOnceAndThoseBehindThemShareARequest(boolean answerComesFirst) {
         writer.append("first");
-        assertThat(network.requestsSent()).isEqualTo(1);
-        IntStream.range(0, 100).forEach(i -> writer.append("topic-" + i % 10));
-        assertThat(network.requestsSent()).isEqualTo(1);
-
-        writer.pass(LINGER);
-        network.roundTrip(0);
-        network.roundTrip(0);
-
+        writer.append("second");
         assertThat(network.requestsSent()).isEqualTo(2);
+        IntStream.range(0, 100).forEach(i -> writer.append("topic-" + i % 10));
+        assertThat(network.requestsSent()).isEqualTo(2);
+
+        if (answerComesFirst) {
+            network.roundTrip(0);
+        } else {
+            writer.pass(LINGER);
+        }
+        assertThat(network.requestsSent()).isEqualTo(3);
+        IntStream.range(0, 3).forEach(i -> network.roundTrip(0));
+
+        assertThat(network.requestsSent()).isEqualTo(3);
         assertThat(writer.written).allMatch(Written::isAcknowledged);
         assertThat(network.ringWasDoubted()).isFalse();
     }
@@ -466,6 +472,7 @@ class AppenderTest {
     @Test
     void closingFailsEverything() {
         Written sent = writer.append("a");
+        writer.append("a");
         Written unsent = writer.append("b");
 
         writer.appender.close();
