@@ -73,9 +73,9 @@ public final class SingleReads {
     }
 
     private CompletableFuture<Optional<byte[]>> read(int index, boolean isNext) {
- if (!sink.stillWants(index)) {
-return CompletableFuture.completedFuture(Optional.empty());
-}
+        if (!sink.stillWants(index)) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
         return source.apply(positions.get(index)).thenApply(record -> {
             if (heldBytes.getAndAdd(record.length) < MAX_HELD_BYTES || isNext) {
                 return Optional.of(record);
@@ -88,7 +88,8 @@ return CompletableFuture.completedFuture(Optional.empty());
     private boolean deliverFirst() {
         if (!sink.stillWants(delivered)) {
             delivered++;
-            var unused = window.remove().thenAccept(late -> late.ifPresent(bytes -> heldBytes.addAndGet(-bytes.length)));
+            var unused =
+                    window.remove().thenAccept(late -> late.ifPresent(bytes -> heldBytes.addAndGet(-bytes.length)));
             return true;
         }
         Optional<byte[]> record;

@@ -16,11 +16,15 @@ final class HelloFormat {
                 .setClusterId(hello.clusterId())
                 .setFrom(RingMapper.toProto(hello.from()))
                 .setTo(RingMapper.toProto(hello.to()))
-                .setBulk(hello.bulk()).build();
+                .setBulk(hello.bulk())
+                .build();
     }
 
     private static Hello fromProto(HelloProto.Hello proto) {
         return new Hello(
-                proto.getClusterId(), RingMapper.fromProto(proto.getFrom()), RingMapper.fromProto(proto.getTo()), proto.getBulk());
+                proto.getClusterId(),
+                RingMapper.fromProto(proto.getFrom()),
+                RingMapper.fromProto(proto.getTo()),
+                proto.getBulk());
     }
 }

@@ -1,11 +1,11 @@
 package io.cleave.server.net;
 
-import io.netty.handler.timeout.TimeoutException;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.util.IntervalLimiter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.timeout.TimeoutException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -278,7 +278,13 @@ public final class Peers implements Network, AutoCloseable {
 
     private void accept(Channel channel) {
         Connection.install(
-                channel, RECEIVER_IDLE, arriving, identity::clusterId, this::deliver, peer -> onHangUp.accept(peer)).ifBulk(link -> onBulkLink.accept(link));
+                        channel,
+                        RECEIVER_IDLE,
+                        arriving,
+                        identity::clusterId,
+                        this::deliver,
+                        peer -> onHangUp.accept(peer))
+                .ifBulk(link -> onBulkLink.accept(link));
         Runnable answer = () -> Handshake.answer(channel, keys, helloTo(Hello.ANYBODY), pending);
         if (keys.isPresent()) {
             handshakes.install(channel, PendingChannels.sourceOf(channel), answer);

@@ -56,7 +56,12 @@ public final class Members {
 
     void setPeerPort(int node, Address peer) {
         Member was = member(node);
-        put(new Member(new NodeInfo(node, was.info().machine(), peer, peer, was.info().bookie()), 0, was.incarnation(), true, false));
+        put(new Member(
+                new NodeInfo(node, was.info().machine(), peer, peer, was.info().bookie()),
+                0,
+                was.incarnation(),
+                true,
+                false));
     }
 
     public Incarnation rejoin(int node) {

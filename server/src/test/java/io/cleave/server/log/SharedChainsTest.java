@@ -48,12 +48,9 @@ class SharedChainsTest {
             if (node > 0) {
                 receivers.put(
                         self,
-                        logs.startBulkReads(
-                                cluster.bookie(node),
-                                (to, message) -> receivers
-                                        .getOrDefault(to, (from, lost) -> {})
-                                        .accept(self, (Records)
-                                                Formats.MESSAGE.decode(Formats.MESSAGE.encode(message)))));
+                        logs.shareChains((to, message) -> receivers
+                                .getOrDefault(to, (from, lost) -> {})
+                                .accept(self, (Records) Formats.MESSAGE.decode(Formats.MESSAGE.encode(message)))));
                 followers.put(node, logs.startFollowingChains());
             }
         }

@@ -155,7 +155,12 @@ public final class Fetcher {
             }
         });
         Poll poll = new Poll(
-                new PollReport(api, request, session, mode, response), asked, appetite, thread, timer, () -> finished(session));
+                new PollReport(api, request, session, mode, response),
+                asked,
+                appetite,
+                thread,
+                timer,
+                () -> finished(session));
         current = poll;
         if (!waiting.isEmpty() || hurriedWhileAuthorizing) {
             poll.hurry();

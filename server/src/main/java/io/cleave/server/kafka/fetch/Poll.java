@@ -1,19 +1,19 @@
 package io.cleave.server.kafka.fetch;
 
-import io.netty.buffer.ByteBufAllocator;
-import io.cleave.server.kafka.memory.MemoryPool;
-import java.util.concurrent.CompletionException;
 import io.cleave.common.SystemClock;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
+import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RequestMetrics;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +56,13 @@ final class Poll {
     private boolean tookAllDue;
     private boolean provedOwner;
 
-    Poll(PollReport report, FetchRequestData asked, Appetite appetite, Executor thread, EventExecutor timer, Runnable finished) {
+    Poll(
+            PollReport report,
+            FetchRequestData asked,
+            Appetite appetite,
+            Executor thread,
+            EventExecutor timer,
+            Runnable finished) {
         this.report = report;
         api = report.api();
         request = report.request();
@@ -209,7 +215,8 @@ final class Poll {
                     }
                     long now = System.nanoTime();
                     RequestMetrics.READS.recordShared(now - startNanos);
-                    appetite.answered(backlogs.stream().mapToInt(PollResult::bytes).sum(), now);
+                    appetite.answered(
+                            backlogs.stream().mapToInt(PollResult::bytes).sum(), now);
                     answer();
                 })));
     }

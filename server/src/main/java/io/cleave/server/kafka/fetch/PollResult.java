@@ -1,15 +1,12 @@
 package io.cleave.server.kafka.fetch;
 
-import io.cleave.server.kafka.wire.OffHeapRecords;
-import java.nio.ByteBuffer;
 import io.cleave.core.load.Delivery;
-import io.cleave.core.log.Expired;
 import io.cleave.core.log.LogReader;
-import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
 import io.cleave.server.kafka.common.Refusal;
-import java.util.List;
+import io.cleave.server.kafka.wire.OffHeapRecords;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;

@@ -75,14 +75,16 @@ final class RecordReader {
     CompletableFuture<Void> read(List<PollResult> backlogs) {
         Map<Turn, List<PollResult>> turns = new EnumMap<>(Turn.class);
         for (PollResult topic : backlogs) {
-            turns.computeIfAbsent(topic.cursor().turn(startedAtNanos), absent -> new ArrayList<>()).add(topic);
+            turns.computeIfAbsent(topic.cursor().turn(startedAtNanos), absent -> new ArrayList<>())
+                    .add(topic);
         }
         CompletableFuture<Void> all = DONE;
         for (Map.Entry<Turn, List<PollResult>> turn : turns.entrySet()) {
             boolean leavesRoom = turn.getKey() == Turn.URGENT && turns.containsKey(Turn.BEHIND);
             all = all.thenCompose(before -> takeTurn(turn.getValue(), leavesRoom ? maxBytes / 2 : maxBytes));
         }
-        return all.thenCompose(read -> after(allOf(expired.stream().map(topic -> topic.findStart(logs)).toList()), () -> DONE));
+        return all.thenCompose(read ->
+                after(allOf(expired.stream().map(topic -> topic.findStart(logs)).toList()), () -> DONE));
     }
 
     private CompletableFuture<Void> takeTurn(List<PollResult> topics, int limit) {
@@ -91,14 +93,20 @@ final class RecordReader {
         return full ? DONE : locate(topics, new Shares(topics, limit - keptBytes), new ArrayList<>());
     }
 
-    private CompletableFuture<Void> locate(List<PollResult> topics, Shares shares, List<CompletableFuture<List<BatchPlace>>> places) {
+    private CompletableFuture<Void> locate(
+            List<PollResult> topics, Shares shares, List<CompletableFuture<List<BatchPlace>>> places) {
         int from = places.size();
         int wave = Math.min(topics.size() - from, from == 0 ? FIRST_WAVE : topicsThatFitInTime(from));
         if (wave <= 0) {
             return readLocated(topics, shares, places);
         }
         for (PollResult topic : topics.subList(from, from + wave)) {
-            places.add(viewOf(topic).locate(logs, topic.cursor().offset(), shares.recordsToLocate(topic), shares.batchesToLocate(topic)));
+            places.add(viewOf(topic)
+                    .locate(
+                            logs,
+                            topic.cursor().offset(),
+                            shares.recordsToLocate(topic),
+                            shares.batchesToLocate(topic)));
         }
         return after(allOf(places.subList(from, from + wave)), () -> locate(topics, shares, places));
     }
@@ -109,7 +117,8 @@ final class RecordReader {
         return (int) Math.min(LARGEST_WAVE, located * (TIME_BUDGET_NANOS / 2 - spent) / spent);
     }
 
-    private CompletableFuture<Void> readLocated(List<PollResult> topics, Shares shares, List<CompletableFuture<List<BatchPlace>>> places) {
+    private CompletableFuture<Void> readLocated(
+            List<PollResult> topics, Shares shares, List<CompletableFuture<List<BatchPlace>>> places) {
         List<BatchPass.Run> runs = new ArrayList<>(places.size());
         List<Taker> copied = new ArrayList<>();
         for (int i = 0; i < places.size(); i++) {
@@ -137,7 +146,9 @@ final class RecordReader {
         }
         int wave = Math.min(most, takers.size());
         return after(
-                allOf(takers.subList(0, wave).stream().map(taker -> taker.copy((int) shares.bytesOf(taker.topic))).toList()),
+                allOf(takers.subList(0, wave).stream()
+                        .map(taker -> taker.copy((int) shares.bytesOf(taker.topic)))
+                        .toList()),
                 () -> copy(takers.subList(wave, takers.size()), shares, LARGEST_COPYING_WAVE));
     }
 
@@ -147,7 +158,9 @@ final class RecordReader {
 
     /** However the first ends. */
     private CompletableFuture<Void> after(CompletableFuture<?> first, Supplier<CompletableFuture<Void>> next) {
-        return first.isDone() ? next.get() : first.handle((result, failure) -> true).thenComposeAsync(ended -> next.get(), thread);
+        return first.isDone()
+                ? next.get()
+                : first.handle((result, failure) -> true).thenComposeAsync(ended -> next.get(), thread);
     }
 
     private static CompletableFuture<Void> allOf(List<? extends CompletableFuture<?>> futures) {
@@ -168,7 +181,8 @@ final class RecordReader {
         }
 
         CompletableFuture<Boolean> copy(int bytes) {
-            return viewOf(topic).read(logs, topic.cursor().offset(), bytes)
+            return viewOf(topic)
+                    .read(logs, topic.cursor().offset(), bytes)
                     .thenApply(batches -> {
                         for (StoredBatch stored : batches) {
                             keep(stored.offset(), stored.records(), ByteBuffer.wrap(stored.batch()));

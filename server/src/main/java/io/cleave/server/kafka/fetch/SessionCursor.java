@@ -1,9 +1,9 @@
 package io.cleave.server.kafka.fetch;
 
-import java.time.Duration;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.kafka.common.protocol.Errors;
 import org.jspecify.annotations.Nullable;

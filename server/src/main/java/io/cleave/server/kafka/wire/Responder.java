@@ -75,7 +75,10 @@ record Responder(Connection connection, Slot slot, Api api, short version, int c
         }
         try {
             return Responses.encode(
-                    (totalBytes, newBytes) -> connection.outbox().allocate(slot, totalBytes, newBytes), correlationId, response, layout);
+                    (totalBytes, newBytes) -> connection.outbox().allocate(slot, totalBytes, newBytes),
+                    correlationId,
+                    response,
+                    layout);
         } catch (MalformedException tooLarge) {
             connection.hangUp(api.key().name + " v" + version + " failed: " + tooLarge.getMessage());
             return Unpooled.EMPTY_BUFFER;

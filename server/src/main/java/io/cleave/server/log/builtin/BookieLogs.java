@@ -1,14 +1,13 @@
 package io.cleave.server.log.builtin;
 
-import io.cleave.core.log.RecordPosition;
-import io.cleave.core.log.RecordRequest;
-import io.cleave.core.log.RecordSink;
-import io.cleave.server.peer.Peers;
 import com.google.common.collect.Sets;
 import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.KnownStarts;
 import io.cleave.core.log.Logs;
+import io.cleave.core.log.RecordPosition;
+import io.cleave.core.log.RecordRequest;
+import io.cleave.core.log.RecordSink;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.Records;
@@ -24,11 +23,9 @@ import io.cleave.server.log.CoordinatorLogs;
 import io.cleave.server.log.LedgerExtent;
 import io.cleave.server.log.builtin.bookie.BookieHost;
 import io.cleave.server.log.builtin.bookie.LocalBookie;
-import io.cleave.server.log.builtin.bookie.RecordServer;
 import io.cleave.server.log.builtin.close.LogCloser;
 import io.cleave.server.log.builtin.pace.Deadline;
 import io.cleave.server.log.builtin.pace.Pacer;
-import io.cleave.server.log.builtin.read.BulkReader;
 import io.cleave.server.log.builtin.read.DurableProbe;
 import io.cleave.server.log.builtin.read.EntryReader;
 import io.cleave.server.log.builtin.read.ReadWarmup;
@@ -44,7 +41,6 @@ import io.cleave.server.log.builtin.space.DiskSweeper;
 import io.cleave.server.log.builtin.wire.AddLinks;
 import io.cleave.server.log.builtin.wire.AddSender;
 import io.cleave.server.log.builtin.wire.Bookies;
-import io.cleave.server.log.builtin.wire.EntryIds;
 import io.cleave.server.log.builtin.wire.LogResources;
 import io.cleave.server.log.builtin.wire.ReservedMemory;
 import io.cleave.server.log.builtin.write.LogWriter;
@@ -64,6 +60,7 @@ import io.cleave.server.log.time.Scheduler;
 import io.cleave.server.loss.Losses;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Samples;
+import io.cleave.server.peer.Peers;
 import io.cleave.server.store.StoreSession;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
@@ -103,7 +100,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private volatile @Nullable Scrubber scrubber;
     private volatile Scheduler.Task damageReporter = () -> {};
     private volatile @Nullable ChainFollower follower;
-    
+
     private Set<Long> preparedLogs = Set.of();
 
     /** @param appender the thread that appends. It also carries the entries to the bookies, which saves waking another */
@@ -228,10 +225,15 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     /** From now on records are read in bulk and chains borrowed, and this node serves others so.  */
     public void startBulkReads(BookieHost bookie, Peers peers) {
         reads.startBulk(config.number(Setting.NODE_ID), bookie.records(), peers, tables, reading.loop());
-        chains.borrowed().connect(peers, tables);
-        peers.on(Records.class, (from, message) -> {
+        peers.on(Records.class, shareChains(peers));
+    }
+
+    /** Returns where other nodes' messages about logs go. */
+    public BiConsumer<Address, Records> shareChains(Network network) {
+        chains.borrowed().connect(network, tables);
+        return (from, message) -> {
             if (message instanceof Records.Wanted wanted) {
-                peers.send(from, Records.Found.of(wanted.id(), List.of()));
+                network.send(from, Records.Found.of(wanted.id(), List.of()));
             } else if (message instanceof Records.ChainWanted wanted) {
                 ChainFollower following = follower;
                 chains.borrowed()
@@ -239,7 +241,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
             } else if (message instanceof Records.ChainFound found) {
                 chains.borrowed().receive(found);
             }
-        });
+        };
     }
 
     /** For a node. A small one shares its machine with many others, and takes memory only as it needs it. */
@@ -260,7 +262,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     /** Readers who follow their topics to this node may be a few records behind, and those are in the source's log. */
     public synchronized void prepareForReaders(Table table) {
-        
+
         int self = config.number(Setting.NODE_ID);
         Set<Long> sources = new HashSet<>();
         for (Split split : table.openSplits()) {
@@ -479,5 +481,4 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private long repairBytesPerSecond() {
         return (long) Math.max(1, config.number(Setting.REPAIR_RATE)) << 20;
     }
-
 }

@@ -2,7 +2,6 @@ package io.cleave.server.log.builtin;
 
 import io.cleave.core.Invariant;
 import io.cleave.core.log.Logs;
-import io.cleave.core.protocol.Records;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;

@@ -56,7 +56,8 @@ final class LogReads implements AutoCloseable {
         EventLoopGroup threads = Sockets.threads("log-links", budget.threads());
         linkThreads = threads;
         peers.onBulkLink(new RecordServer(ownDisk, threads, budget.unsentRecordBytes())::adopt);
-        BulkReader.Ways ways = new BulkReader.Ways(this::retainFromTail, ownDisk::serve, new RecordLinks(peers, threads), singly);
+        BulkReader.Ways ways =
+                new BulkReader.Ways(this::retainFromTail, ownDisk::serve, new RecordLinks(peers, threads), singly);
         bulk = new BulkReader(self, chains, tables, ways, loop);
     }
 
@@ -85,15 +86,19 @@ final class LogReads implements AutoCloseable {
 
     CompletableFuture<byte[]> indexNode(RecordPosition position) {
         byte[] known = indexNodes.getIfPresent(position);
-        if (known != null && position.entry() >= chains.borrowed().newest(position.logId()).firstKept()) {
+        if (known != null
+                && position.entry()
+                        >= chains.borrowed().newest(position.logId()).firstKept()) {
             return CompletableFuture.completedFuture(known);
         }
         CompletableFuture<byte[]> read = record(position);
         // What comes at once is in the tail, and live readers' nodes would only push out the others.
-        return read.isDone() ? read : read.thenApply(node -> {
-            indexNodes.put(position, node);
-            return node;
-        });
+        return read.isDone()
+                ? read
+                : read.thenApply(node -> {
+                    indexNodes.put(position, node);
+                    return node;
+                });
     }
 
     CompletableFuture<Void> records(RecordRequest request, RecordSink sink) {
@@ -123,6 +128,10 @@ final class LogReads implements AutoCloseable {
 
     private @Nullable Tail tailFor(long logId, long entry) {
         LogWriter writer = writers.get();
-        return writer != null && writer.logId() == logId && entry >= chains.remembered(logId).firstKept() ? writer.tail() : null;
+        return writer != null
+                        && writer.logId() == logId
+                        && entry >= chains.remembered(logId).firstKept()
+                ? writer.tail()
+                : null;
     }
 }

@@ -7,10 +7,10 @@ import io.cleave.core.bytes.ByteWriter;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.server.kafka.common.Batches;
+import io.cleave.server.kafka.fetch.ServedBatches;
 import io.cleave.server.kafka.produce.BatchChecker;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
@@ -39,7 +39,7 @@ class BatchFuzzTest extends FuzzTarget {
         if (checker.check(PartitionRef.named("t"), true, ByteBuffer.wrap(batch)) == null) {
             StoredBatch stored = new StoredBatch(10, checker.accepted().get(0).records(), batch);
             long[] next = {10};
-            Batches.join(List.of(stored), batch.length)
+            ServedBatches.of(stored)
                     .records()
                     .forEach(record -> assertThat(record.offset()).isEqualTo(next[0]++));
             assertThat(next[0]).isEqualTo(10L + stored.records());

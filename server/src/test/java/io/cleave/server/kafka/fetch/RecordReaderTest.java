@@ -1,6 +1,5 @@
 package io.cleave.server.kafka.fetch;
 
-import io.netty.buffer.ByteBufAllocator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.cleave.core.Clock;
@@ -11,12 +10,12 @@ import io.cleave.core.node.warmup.MemoryLogs;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Topic;
+import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -76,10 +75,10 @@ class RecordReaderTest implements Clock, Logs.Listener {
                 .toList();
         CompletableFuture<Void> lastRead = new CompletableFuture<>();
         AtomicInteger reads = new AtomicInteger();
-        LogReader slowAtTheEnd = new LogReader() {
+        LogReader slowAtTheFirstLarge = new LogReader() {
             @Override
             public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
-                return reads.incrementAndGet() < findings.size()
+                return reads.incrementAndGet() != 17
                         ? logs.readRecord(logId, entry, position)
                         : lastRead.thenCompose(due -> logs.readRecord(logId, entry, position));
             }
@@ -96,10 +95,10 @@ class RecordReaderTest implements Clock, Logs.Listener {
         };
         long before = liveHeapBytes();
 
-        var unused = new RecordReader(slowAtTheEnd, this, Runnable::run, memory, 2 << 20).read(findings);
+        var unused = new RecordReader(slowAtTheFirstLarge, this, Runnable::run, memory, 2 << 20).read(findings);
 
-        assertThat(reads).hasValue(findings.size());
-        assertThat(liveHeapBytes() - before).isLessThan(120L * large);
+        assertThat(reads).hasValueBetween(17, 16 + 8);
+        assertThat(liveHeapBytes() - before).isLessThan(32L * large);
         lastRead.complete(null);
         assertThat(findings.stream().mapToInt(RecordReaderTest::bytesOf).sum()).isBetween(1 << 20, 2 << 20);
     }
@@ -126,7 +125,8 @@ class RecordReaderTest implements Clock, Logs.Listener {
     }
 
     private void read(List<PollResult> findings, int maxBytes) {
-        assertThat(new RecordReader(logs, this, Runnable::run, memory, maxBytes).read(findings)).isCompleted();
+        assertThat(new RecordReader(logs, this, Runnable::run, memory, maxBytes).read(findings))
+                .isCompleted();
     }
 
     private static int bytesOf(PollResult finding) {

@@ -9,6 +9,7 @@ import io.cleave.core.topic.Append;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.server.kafka.common.Batches;
 import io.cleave.server.kafka.common.Refusal;
+import io.cleave.server.kafka.fetch.ServedBatches;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -50,7 +51,7 @@ class BatchCheckerTest {
         StoredBatch stored = new StoredBatch(100, 3, Arrays.copyOf(batch.array(), batch.limit()));
         assertThat(Batches.firstAtOrAfter(stored, 15, 0)).isEqualTo(new Batches.Stamp(101, 30));
         assertThat(Batches.firstAtOrAfter(stored, 0, 101)).isEqualTo(new Batches.Stamp(101, 30));
-        MemoryRecords served = Batches.join(List.of(stored), batch.limit());
+        MemoryRecords served = ServedBatches.of(stored);
         served.batches().forEach(RecordBatch::ensureValid);
         assertThat(served.records()).extracting(read -> read.offset()).containsExactly(100L, 101L, 102L);
     }

@@ -39,7 +39,8 @@ final class DiskPass implements Runnable {
      * @param bytes what it takes of the allowance for reading ahead
      * @param place null unless the index was asked, and has it
      */
-    private record Stop(EntryKey key, int after, int bytes, @Nullable FileLocation place) {}
+    private record Stop(
+            EntryKey key, int after, int bytes, @Nullable FileLocation place) {}
 
     private final Parts parts;
     private final RecordOrder order;
@@ -176,7 +177,9 @@ final class DiskPass implements Runnable {
     }
 
     private void loadSpan() {
-        if (span != null && span.bytes() <= EntryCache.SLAB_BYTES && !parts.prefetcher().isSwamped()) {
+        if (span != null
+                && span.bytes() <= EntryCache.SLAB_BYTES
+                && !parts.prefetcher().isSwamped()) {
             parts.prefetcher().load(span, plannedBytes);
         }
         span = null;

@@ -32,7 +32,8 @@ public final class LocalRecords implements AutoCloseable {
                 new ThreadPoolExecutor.DiscardPolicy());
         threads.allowCoreThreadTimeOut(true);
         EntryCache cache = new EntryCache(budget.cacheBytes());
-        parts = new DiskPass.Parts(store, cutter, cache, new Prefetcher(store, cutter, cache, 2 * budget.threads()), threads);
+        parts = new DiskPass.Parts(
+                store, cutter, cache, new Prefetcher(store, cutter, cache, 2 * budget.threads()), threads);
     }
 
     public void serve(RecordOrder order, RecordOrder.Delivery delivery) {

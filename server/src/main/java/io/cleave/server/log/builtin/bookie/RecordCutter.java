@@ -1,20 +1,15 @@
 package io.cleave.server.log.builtin.bookie;
 
-import io.cleave.server.log.builtin.disk.FileLocation;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.cleave.core.protocol.Records;
 import io.cleave.server.log.builtin.disk.DamageException;
 import io.cleave.server.log.builtin.disk.EntryStore;
+import io.cleave.server.log.builtin.disk.FileLocation;
 import io.cleave.server.log.builtin.disk.ReadAheadBuffer;
 import io.cleave.server.log.builtin.wire.EntryIds;
 import io.cleave.server.log.builtin.wire.Envelope;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  * checks all of it. Later ones read only the {@link EntryBlocks blocks} that they need.
  */
 final class RecordCutter implements RecordSource {
-    
 
     private final EntryStore store;
     private final Cache<EntryKey, EntryBlocks> checked;
@@ -51,12 +45,14 @@ final class RecordCutter implements RecordSource {
      * @param known where the entry lies, if the caller has asked the index already
      */
     @Nullable
-    ByteBuf cut(ReadAheadBuffer readAhead, EntryKey key, @Nullable FileLocation known, int position) throws IOException {
+    ByteBuf cut(ReadAheadBuffer readAhead, EntryKey key, @Nullable FileLocation known, int position)
+            throws IOException {
         ByteBuf record = fromBlocks(readAhead, key, position);
         if (record != null) {
             return record;
         }
-        FileLocation place = known != null ? known : store.find(key.ledgerId(), key.entry()).orElse(null);
+        FileLocation place =
+                known != null ? known : store.find(key.ledgerId(), key.entry()).orElse(null);
         return place == null ? null : fromWholeEntry(store.read(readAhead, place), place, position);
     }
 

@@ -45,12 +45,15 @@ public final class RecordServer extends SimpleChannelInboundHandler<ByteBuf> {
     /** Takes over a connection that has passed its handshake, and moves it to its own threads. */
     public void adopt(Channel link) {
         link.pipeline().addLast(RecordFrames.newCutter(), this);
-        link.deregister().addListener(left -> threads.register(link).addListener(moved -> {
-            if (moved.isSuccess()) {
-                link.pipeline().addFirst(new WriteTimeoutHandler(WRITE_SECONDS), new ReadTimeoutHandler(IDLE_SECONDS));
-                link.writeAndFlush(RecordFrames.ready(link.alloc())).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
-            }
-        }));
+        link.deregister()
+                .addListener(left -> threads.register(link).addListener(moved -> {
+                    if (moved.isSuccess()) {
+                        link.pipeline()
+                                .addFirst(new WriteTimeoutHandler(WRITE_SECONDS), new ReadTimeoutHandler(IDLE_SECONDS));
+                        link.writeAndFlush(RecordFrames.ready(link.alloc()))
+                                .addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+                    }
+                }));
     }
 
     @Override

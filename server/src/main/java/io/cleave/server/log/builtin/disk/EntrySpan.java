@@ -54,7 +54,8 @@ public final class EntrySpan {
         if (place.end() - start > blocks.limit()) {
             return null;
         }
-        ByteBuf frame = Unpooled.wrappedBuffer(blocks.slice((int) (place.offset() - start), (int) (place.end() - place.offset())));
+        ByteBuf frame = Unpooled.wrappedBuffer(
+                blocks.slice((int) (place.offset() - start), (int) (place.end() - place.offset())));
         return Frames.unwrap(frame, place) ? frame : null;
     }
 

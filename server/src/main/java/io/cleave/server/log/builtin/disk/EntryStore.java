@@ -1,8 +1,5 @@
 package io.cleave.server.log.builtin.disk;
 
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
-import java.util.function.IntConsumer;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.server.log.builtin.disk.io.Access;
 import io.cleave.server.log.builtin.disk.io.SpareFiles;
@@ -11,7 +8,9 @@ import io.cleave.server.util.IntervalLimiter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,14 +1,14 @@
 package io.cleave.server.log.builtin.disk;
 
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 import io.cleave.server.log.builtin.disk.io.Access;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 
 /** Reads the entry at a {@link FileLocation}, and checks it. Thread-safe. */
 final class FrameReader {

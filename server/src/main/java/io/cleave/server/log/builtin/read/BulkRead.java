@@ -130,7 +130,8 @@ final class BulkRead {
                 Ledger other = reader.ledgerOf(position, position.logId() == last.logId() ? ledger : null);
                 if (other == null
                         || reader.isInTail(position)
-                        || (other.id() != ledger.id() && !source.equals(reader.choose(other, position, failedSources)))) {
+                        || (other.id() != ledger.id()
+                                && !source.equals(reader.choose(other, position, failedSources)))) {
                     break;
                 }
                 ledger = other;
@@ -167,14 +168,15 @@ final class BulkRead {
                 return sink.stillWants(from + index);
             }
         };
-        var unused = SingleReads.deliver(reader::readSingly, positions.subList(from, until), onward).whenComplete((nothing, failure) -> {
-            next = until;
-            if (failure == null) {
-                goOn();
-            } else {
-                done.completeExceptionally(failure);
-            }
-        });
+        var unused = SingleReads.deliver(reader::readSingly, positions.subList(from, until), onward)
+                .whenComplete((nothing, failure) -> {
+                    next = until;
+                    if (failure == null) {
+                        goOn();
+                    } else {
+                        done.completeExceptionally(failure);
+                    }
+                });
     }
 
     private boolean give(ByteBuffer record) {

@@ -77,7 +77,8 @@ final class CopyChooser {
             }
             // A writer's own copy of its newest entries comes last.
             int trails = ledger.isOpen() && copy.node() == Ledger.writer(ledger.id()) ? 1 : 0;
-            int distance = copy.node() == self ? 0 : trails + (member.info().zone().equals(table.zoneOf(self)) ? 1 : 3);
+            int distance =
+                    copy.node() == self ? 0 : trails + (member.info().zone().equals(table.zoneOf(self)) ? 1 : 3);
             Source source = sources.computeIfAbsent(member.info().peer(), peer -> new Source(peer, distance == 0));
             if (distance < bestDistance && !excluded.contains(source) && !source.isShunned(now)) {
                 best = source;

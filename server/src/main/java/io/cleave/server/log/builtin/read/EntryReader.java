@@ -1,8 +1,8 @@
 package io.cleave.server.log.builtin.read;
 
-import io.cleave.core.log.RecordPosition;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
+import io.cleave.core.log.RecordPosition;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.wire.BookieAnswer;
@@ -116,7 +116,8 @@ public final class EntryReader {
     public CompletableFuture<byte[]> read(RecordPosition position) {
         return EntryIds.isPosition(position.at())
                 ? read(position.logId(), EntryIds.record(position.entry(), position.at()))
-                : CompletableFuture.failedFuture(new IllegalArgumentException("no entry has a position " + position.at()));
+                : CompletableFuture.failedFuture(
+                        new IllegalArgumentException("no entry has a position " + position.at()));
     }
 
     private void enqueue(Read read) {

@@ -1,9 +1,9 @@
 package io.cleave.server.log.builtin.wire;
 
-import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.ReferenceCounted;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import org.apache.bookkeeper.client.BKException.BKDigestMatchException;
 import org.apache.bookkeeper.proto.BookieProtocol;
@@ -108,7 +108,8 @@ public final class Envelope {
 
     /** A view of the record at a position in a payload, or null if none fits there. */
     public static @Nullable ByteBuf recordAt(ByteBuf payload, int position) {
-        ByteBuffer record = recordAt(payload.nioBuffer(0, payload.readableBytes()).slice(), position);
+        ByteBuffer record =
+                recordAt(payload.nioBuffer(0, payload.readableBytes()).slice(), position);
         return record == null ? null : payload.slice(position + Integer.BYTES, record.remaining());
     }
 

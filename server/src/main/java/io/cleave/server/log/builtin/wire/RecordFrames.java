@@ -85,7 +85,10 @@ public final class RecordFrames {
         ByteBuf frame = bytes.slice();
         int checksumAt = frame.readableBytes() - Integer.BYTES;
         require(frame.readableBytes() >= OVERHEAD_BYTES && frame.getInt(checksumAt) == checksumOf(frame, checksumAt));
-        return new Frame(frame.getLong(Integer.BYTES), frame.getByte(KIND_AT), frame.slice(KIND_AT + 1, checksumAt - KIND_AT - 1));
+        return new Frame(
+                frame.getLong(Integer.BYTES),
+                frame.getByte(KIND_AT),
+                frame.slice(KIND_AT + 1, checksumAt - KIND_AT - 1));
     }
 
     public static ByteBuf ready(ByteBufAllocator allocator) {
@@ -116,11 +119,15 @@ public final class RecordFrames {
 
     /** @param end null if more follows */
     public static ByteBuf sealAnswer(ByteBuf frame, @Nullable End end) {
-        return seal(frame, end == null ? MORE : switch (end) {
-            case ENOUGH -> ENOUGH;
-            case LACKING -> LACKING;
-            case UNAVAILABLE -> UNAVAILABLE;
-        });
+        return seal(
+                frame,
+                end == null
+                        ? MORE
+                        : switch (end) {
+                            case ENOUGH -> ENOUGH;
+                            case LACKING -> LACKING;
+                            case UNAVAILABLE -> UNAVAILABLE;
+                        });
     }
 
     private static ByteBuf seal(ByteBuf frame, int kind) {
