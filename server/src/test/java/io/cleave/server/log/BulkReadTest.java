@@ -1,0 +1,183 @@
+package io.cleave.server.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.log.RecordPosition;
+import io.cleave.core.log.RecordRequest;
+import io.cleave.core.log.RecordSink;
+import io.cleave.core.ring.Address;
+import io.cleave.server.log.builtin.BookieLogs;
+import io.cleave.server.log.builtin.disk.EntryStore;
+import io.cleave.server.peer.ClusterIdentity;
+import io.cleave.server.peer.Peers;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoopGroup;
+import io.cleave.server.net.Sockets;
+import io.cleave.server.log.builtin.bookie.RecordServer;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nodes 0 to 2 have a copy of the log, which is longer than their caches. Node 3 has none. */
+class BulkReadTest {
+    private static final int ENTRIES = 400;
+    private static final int STRANGER = 3;
+
+    private enum Fault {
+        NONE,
+        DAMAGE,
+        HANG_UP,
+        SILENCE
+    }
+
+    private final UnpooledByteBufAllocator answerMemory = new UnpooledByteBufAllocator(true);
+    private final AtomicLong bytesOnLinks = new AtomicLong();
+    private final AtomicInteger faults = new AtomicInteger();
+    private final List<Peers> ports = new ArrayList<>();
+    private volatile Fault fault = Fault.NONE;
+    private LogCluster cluster;
+    private WrittenLog log;
+
+    @BeforeEach
+    void writeALog(@TempDir Path folder) throws Exception {
+        cluster = new LogCluster(folder, 3);
+        log = cluster.write(0).save(200, 300).save(180, 10_000).save(19, 900_000).save(1, 4_190_000);
+        cluster.addNodes(1);
+        EventLoopGroup threads = Sockets.threads("answers", 1);
+        cluster.closedAtEnd(() -> threads.shutdownGracefully());
+        for (int node = 0; node <= STRANGER; node++) {
+            Address address = new Address("127.0.0.1", Ports.claim());
+            ClusterIdentity identity = cluster.closedAtEnd(new ClusterIdentity(Files.createDirectories(folder.resolve("peer" + node))));
+            Peers port = cluster.closedAtEnd(new Peers(address, identity, Optional.empty()));
+            RecordServer server = new RecordServer(cluster.bookie(node).records(), threads, 16 << 20);
+            port.onBulkLink(link -> {
+                link.config().setAllocator(answerMemory);
+                link.pipeline().addLast(new Meddler());
+                server.adopt(link);
+            });
+            ports.add(port);
+            cluster.members.setPeerPort(node, address);
+        }
+        for (int node = 0; node < STRANGER; node++) {
+            EntryStore store = storeOf(node);
+            LogCluster.eventually().until(() -> store.locate(cluster.lastLedger(log).id(), ENTRIES - 1).isPresent());
+        }
+    }
+
+    @AfterEach
+    void everyAnswersMemoryIsGivenBack() throws Exception {
+        cluster.close();
+        LogCluster.eventually().until(() -> answerMemory.metric().usedDirectMemory() == 0);
+    }
+
+    @Test
+    void aNodeReadsItsOwnCopyForManyReadersAtOnceAndOthersUseALink() {
+        BookieLogs own = reader(1);
+        IntStream.range(0, 12).parallel().forEach(from -> checkRead(own, 33 * from));
+        long whileLocal = bytesOnLinks.get();
+
+        BookieLogs stranger = reader(STRANGER);
+        checkRead(stranger, 0);
+        log.checkReadable(stranger, ENTRIES);
+        assertThat(bytesOnLinks.get()).isGreaterThan(whileLocal);
+    }
+
+    @Test
+    void everyRecordIsReadThoughAnswersAreDamagedCutOffOrLost() {
+        for (Fault each : List.of(Fault.DAMAGE, Fault.HANG_UP, Fault.SILENCE)) {
+            fault = each;
+            faults.set(0);
+            checkRead(reader(STRANGER), 0);
+            LogCluster.eventually().until(() -> faults.get() > 0);
+        }
+    }
+
+    @Test
+    void aDamagedCopyNeverReachesAReaderEvenIfItWasSoundWhenLastRead() throws Exception {
+        BookieLogs own = reader(1);
+        checkRead(own, 0);
+        for (int node = 0; node < 2; node++) {
+            for (int entry : new int[] {5, 250, 381, 390}) {
+                EntryStore.Location place = storeOf(node).locate(cluster.chain(log).holding(entry).get(0).id(), entry).orElseThrow();
+                try (RandomAccessFile file = new RandomAccessFile(place.file().toFile(), "rws")) {
+                    file.seek(place.offset() + 100);
+                    file.writeLong(0);
+                }
+            }
+        }
+
+        checkRead(own, 0);
+        checkRead(reader(0), 0);
+        checkRead(reader(STRANGER), 0);
+        log.checkReadable(own, ENTRIES);
+    }
+
+    private EntryStore storeOf(int node) {
+        return (EntryStore) cluster.bookie(node).bookie().store();
+    }
+
+    private BookieLogs reader(int node) {
+        BookieLogs logs = cluster.logsOf(node);
+        logs.startBulkReads(cluster.bookie(node), ports.get(STRANGER));
+        // Bulk reads begin once the chain is known.
+        logs.readEntry(log.id, 0).join();
+        return logs;
+    }
+
+    private void checkRead(BookieLogs logs, int from) {
+        List<RecordPosition> positions = IntStream.range(from, ENTRIES).mapToObj(entry -> new RecordPosition(log.id, entry, 0)).toList();
+        List<Integer> right = new ArrayList<>();
+        CompletableFuture<Void> done = logs.readRecords(new RecordRequest(positions, positions.size(), 23 << 20), new RecordSink() {
+            @Override
+            public boolean accept(int index, ByteBuffer record) {
+                return record.equals(ByteBuffer.wrap(log.entry((long) from + index)).position(Integer.BYTES)) && right.add(from + index);
+            }
+
+            @Override
+            public boolean failed(int index, Throwable cause) {
+                throw new IllegalStateException(cause);
+            }
+        });
+        assertThat(done).succeedsWithin(Duration.ofSeconds(60));
+        assertThat(right).isEqualTo(IntStream.range(from, ENTRIES).boxed().toList());
+    }
+
+    /** Strikes the third frame of every link. */
+    private final class Meddler extends ChannelOutboundHandlerAdapter {
+        private int frames;
+
+        @Override
+        public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+            ByteBuf frame = (ByteBuf) message;
+            bytesOnLinks.addAndGet(frame.readableBytes());
+            Fault now = ++frames == 3 || (frames > 3 && fault == Fault.SILENCE) ? fault : Fault.NONE;
+            faults.addAndGet(now == Fault.NONE ? 0 : 1);
+            switch (now) {
+                case NONE -> context.write(frame, promise);
+                case DAMAGE -> context.write(frame.setByte(frame.writerIndex() / 2, ~frame.getByte(frame.writerIndex() / 2)), promise);
+                case HANG_UP -> context.close().addListener(closed -> context.write(frame, promise));
+                case SILENCE -> {
+                    frame.release();
+                    promise.setSuccess();
+                }
+            }
+        }
+    }
+}
