@@ -49,7 +49,8 @@ final class Writers implements AutoCloseable {
             Share share,
             Endpoints endpoints,
             HistoryWriter history,
-            HistoryRecorder recorder) {
+            HistoryRecorder recorder,
+            Optional<String> carrier) {
         this.history = history;
         this.compactedTopics = compactedTopics;
         int fairShare = (traffic.producers() + share.count() - 1 - share.index()) / share.count();
@@ -65,7 +66,7 @@ final class Writers implements AutoCloseable {
             if (traffic.client() == Workload.Client.CLEAVE) {
                 clients.add(endpoints.connect(options.withListener(recorder.newListener())));
             } else {
-                stock.add(new StockProducer(endpoints.stockSettings(traffic.client(), traffic)));
+                stock.add(new StockProducer(endpoints.stockSettings(traffic.client(), traffic), carrier));
             }
         }
     }

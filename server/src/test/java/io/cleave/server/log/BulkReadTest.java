@@ -7,17 +7,17 @@ import io.cleave.core.log.RecordRequest;
 import io.cleave.core.log.RecordSink;
 import io.cleave.core.ring.Address;
 import io.cleave.server.log.builtin.BookieLogs;
+import io.cleave.server.log.builtin.bookie.RecordServer;
 import io.cleave.server.log.builtin.disk.EntryStore;
+import io.cleave.server.net.Sockets;
 import io.cleave.server.peer.ClusterIdentity;
 import io.cleave.server.peer.Peers;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoopGroup;
-import io.cleave.server.net.Sockets;
-import io.cleave.server.log.builtin.bookie.RecordServer;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -58,13 +58,18 @@ class BulkReadTest {
     @BeforeEach
     void writeALog(@TempDir Path folder) throws Exception {
         cluster = new LogCluster(folder, 3);
-        log = cluster.write(0).save(200, 300).save(180, 10_000).save(19, 900_000).save(1, 4_190_000);
+        log = cluster.write(0)
+                .save(200, 300)
+                .save(180, 10_000)
+                .save(19, 900_000)
+                .save(1, 4_190_000);
         cluster.addNodes(1);
         EventLoopGroup threads = Sockets.threads("answers", 1);
         cluster.closedAtEnd(() -> threads.shutdownGracefully());
         for (int node = 0; node <= STRANGER; node++) {
             Address address = new Address("127.0.0.1", Ports.claim());
-            ClusterIdentity identity = cluster.closedAtEnd(new ClusterIdentity(Files.createDirectories(folder.resolve("peer" + node))));
+            ClusterIdentity identity =
+                    cluster.closedAtEnd(new ClusterIdentity(Files.createDirectories(folder.resolve("peer" + node))));
             Peers port = cluster.closedAtEnd(new Peers(address, identity, Optional.empty()));
             RecordServer server = new RecordServer(cluster.bookie(node).records(), threads, 16 << 20);
             port.onBulkLink(link -> {
@@ -77,7 +82,9 @@ class BulkReadTest {
         }
         for (int node = 0; node < STRANGER; node++) {
             EntryStore store = storeOf(node);
-            LogCluster.eventually().until(() -> store.locate(cluster.lastLedger(log).id(), ENTRIES - 1).isPresent());
+            LogCluster.eventually()
+                    .until(() -> store.locate(cluster.lastLedger(log).id(), ENTRIES - 1)
+                            .isPresent());
         }
     }
 
@@ -115,7 +122,9 @@ class BulkReadTest {
         checkRead(own, 0);
         for (int node = 0; node < 2; node++) {
             for (int entry : new int[] {5, 250, 381, 390}) {
-                EntryStore.Location place = storeOf(node).locate(cluster.chain(log).holding(entry).get(0).id(), entry).orElseThrow();
+                EntryStore.Location place = storeOf(node)
+                        .locate(cluster.chain(log).holding(entry).get(0).id(), entry)
+                        .orElseThrow();
                 try (RandomAccessFile file = new RandomAccessFile(place.file().toFile(), "rws")) {
                     file.seek(place.offset() + 100);
                     file.writeLong(0);
@@ -142,19 +151,24 @@ class BulkReadTest {
     }
 
     private void checkRead(BookieLogs logs, int from) {
-        List<RecordPosition> positions = IntStream.range(from, ENTRIES).mapToObj(entry -> new RecordPosition(log.id, entry, 0)).toList();
+        List<RecordPosition> positions = IntStream.range(from, ENTRIES)
+                .mapToObj(entry -> new RecordPosition(log.id, entry, 0))
+                .toList();
         List<Integer> right = new ArrayList<>();
-        CompletableFuture<Void> done = logs.readRecords(new RecordRequest(positions, positions.size(), 23 << 20), new RecordSink() {
-            @Override
-            public boolean accept(int index, ByteBuffer record) {
-                return record.equals(ByteBuffer.wrap(log.entry((long) from + index)).position(Integer.BYTES)) && right.add(from + index);
-            }
+        CompletableFuture<Void> done =
+                logs.readRecords(new RecordRequest(positions, positions.size(), 23 << 20), new RecordSink() {
+                    @Override
+                    public boolean accept(int index, ByteBuffer record) {
+                        return record.equals(ByteBuffer.wrap(log.entry((long) from + index))
+                                        .position(Integer.BYTES))
+                                && right.add(from + index);
+                    }
 
-            @Override
-            public boolean failed(int index, Throwable cause) {
-                throw new IllegalStateException(cause);
-            }
-        });
+                    @Override
+                    public boolean failed(int index, Throwable cause) {
+                        throw new IllegalStateException(cause);
+                    }
+                });
         assertThat(done).succeedsWithin(Duration.ofSeconds(60));
         assertThat(right).isEqualTo(IntStream.range(from, ENTRIES).boxed().toList());
     }
@@ -171,7 +185,9 @@ class BulkReadTest {
             faults.addAndGet(now == Fault.NONE ? 0 : 1);
             switch (now) {
                 case NONE -> context.write(frame, promise);
-                case DAMAGE -> context.write(frame.setByte(frame.writerIndex() / 2, ~frame.getByte(frame.writerIndex() / 2)), promise);
+                case DAMAGE ->
+                    context.write(
+                            frame.setByte(frame.writerIndex() / 2, ~frame.getByte(frame.writerIndex() / 2)), promise);
                 case HANG_UP -> context.close().addListener(closed -> context.write(frame, promise));
                 case SILENCE -> {
                     frame.release();

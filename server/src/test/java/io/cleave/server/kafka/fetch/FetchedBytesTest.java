@@ -43,18 +43,25 @@ class FetchedBytesTest {
         FetchedBytes memory = new FetchedBytes(allocator);
         FetchResponseData response = ServedBatches.response(batches(500), memory);
 
-        assertThatThrownBy(() -> Responses.encode(bytes -> {
-                    throw new IllegalStateException("no room");
-                }, 1, response, (short) 11)).hasMessage("no room");
+        assertThatThrownBy(() -> Responses.encode(
+                        bytes -> {
+                            throw new IllegalStateException("no room");
+                        },
+                        1,
+                        response,
+                        (short) 11))
+                .hasMessage("no room");
         memory.close();
         assertThatThrownBy(() -> ServedBatches.response(batches(1), memory)).hasMessage("the fetch has ended");
     }
 
     private List<StoredBatch> batches(int count) {
-        return IntStream.range(0, count).mapToObj(offset -> {
-            byte[] batch = new byte[Batches.RECORDS + random.nextInt(offset == 40 ? 1 << 20 : 1000)];
-            random.nextBytes(batch);
-            return new StoredBatch(offset, 1, batch);
-        }).toList();
+        return IntStream.range(0, count)
+                .mapToObj(offset -> {
+                    byte[] batch = new byte[Batches.RECORDS + random.nextInt(offset == 40 ? 1 << 20 : 1000)];
+                    random.nextBytes(batch);
+                    return new StoredBatch(offset, 1, batch);
+                })
+                .toList();
     }
 }

@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the copy of a ledger to read in bulk: this node's own, or else one in its zone, or else any that answers. Thread-safe. */
 final class CopyChooser {
     private static final long MIN_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** Its own disk may be held back for the writers' sake, and another copy costs the network too. */
+    private static final long LOCAL_PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private static final long MAX_PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -33,7 +37,7 @@ final class CopyChooser {
 
         /** How long to wait for its next record. */
         synchronized long patienceNanos() {
-            return patienceNanos;
+            return isLocal ? Math.max(LOCAL_PATIENCE_NANOS, patienceNanos) : patienceNanos;
         }
 
         /** A bookie that has been slow is given longer, or load would breed more load. */

@@ -35,7 +35,9 @@ class RecordFramesExamplesTest {
 
         for (Path version : Examples.everyVersionOf(FILE)) {
             ByteBuf frame = Unpooled.wrappedBuffer(Examples.readBytes(version).get("order"));
-            assertThat(RecordFrames.check(frame).asOrder()).usingRecursiveComparison().isEqualTo(ORDER);
+            assertThat(RecordFrames.check(frame).asOrder())
+                    .usingRecursiveComparison()
+                    .isEqualTo(ORDER);
         }
     }
 
@@ -44,7 +46,8 @@ class RecordFramesExamplesTest {
         for (int at = Integer.BYTES; at < answer(null).length; at++) {
             byte[] frame = answer(null);
             frame[at]++;
-            assertThatThrownBy(() -> RecordFrames.check(Unpooled.wrappedBuffer(frame))).isInstanceOf(MalformedException.class);
+            assertThatThrownBy(() -> RecordFrames.check(Unpooled.wrappedBuffer(frame)))
+                    .isInstanceOf(MalformedException.class);
         }
     }
 
