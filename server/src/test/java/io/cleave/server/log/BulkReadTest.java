@@ -69,7 +69,7 @@ class BulkReadTest {
         for (int node = 0; node <= STRANGER; node++) {
             Address address = new Address("127.0.0.1", Ports.claim());
             ClusterIdentity identity =
-                    cluster.closedAtEnd(new ClusterIdentity(Files.createDirectories(folder.resolve("peer" + node))));
+                    cluster.closedAtEnd(ClusterIdentity.open(Files.createDirectories(folder.resolve("peer" + node))));
             Peers port = cluster.closedAtEnd(new Peers(address, identity, Optional.empty()));
             RecordServer server = new RecordServer(cluster.bookie(node).records(), threads, 16 << 20);
             port.onBulkLink(link -> {
