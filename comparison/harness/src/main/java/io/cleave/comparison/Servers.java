@@ -21,7 +21,7 @@ public final class Servers {
     /** Below the range that outgoing connections draw from, so that a port found free stays free. */
     private int nextPort = ThreadLocalRandom.current().nextInt(20_000, 30_000);
 
-    Servers(Path folder) {
+    public Servers(Path folder) {
         this.folder = folder;
         Runtime.getRuntime().addShutdownHook(new Thread(this::killAll));
     }
@@ -85,12 +85,36 @@ public final class Servers {
     }
 
     /** Fails if a server has died, since the figures would then be those of another experiment. */
-    Duration cpuUsed() {
+    public Duration cpuUsed() {
         return processes.stream()
                 .map(process -> process.info()
                         .totalCpuDuration()
                         .orElseThrow(() -> new IllegalStateException("a server died; see the logs in " + folder)))
                 .reduce(Duration.ZERO, Duration::plus);
+    }
+
+    /** From the disk itself, and not from the page cache. */
+    public long bytesRead() throws IOException {
+        String label = "read_bytes: ";
+        long bytes = 0;
+        for (ProcessHandle process : processes) {
+            for (String line : Files.readAllLines(Path.of("/proc/" + process.pid() + "/io"))) {
+                bytes += line.startsWith(label) ? Long.parseLong(line.substring(label.length())) : 0;
+            }
+        }
+        return bytes;
+    }
+
+    /** Of the servers' logs only, which needs no privilege. */
+    public void emptyPageCache() throws IOException, InterruptedException {
+        new ProcessBuilder(
+                        "sh",
+                        "-c",
+                        "sync -f .; find . -name '*.log' -print0 | xargs -0 -P8 -I{} dd if={} iflag=nocache count=0 status=none")
+                .directory(folder.toFile())
+                .inheritIO()
+                .start()
+                .waitFor();
     }
 
     private void killAll() {

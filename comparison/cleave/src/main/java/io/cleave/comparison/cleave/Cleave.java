@@ -8,6 +8,7 @@ import io.cleave.comparison.Move;
 import io.cleave.comparison.Peer;
 import io.cleave.comparison.Servers;
 import io.cleave.comparison.Trial;
+import io.cleave.comparison.kafkaclient.CatchUp;
 import io.cleave.comparison.kafkaclient.StockClients;
 import java.io.IOException;
 import java.net.URI;
@@ -47,13 +48,23 @@ public final class Cleave implements Peer {
     }
 
     public static void main(String[] args) {
-        Trial.runAndExit(new Cleave(System.getProperty("launcher"), Boolean.getBoolean("gateway")), args);
+        Cleave cleave = new Cleave(System.getProperty("launcher"), Boolean.getBoolean("gateway"));
+        if (Boolean.getBoolean("reads")) {
+            CatchUp.runAndExit(
+                    servers -> {
+                        cleave.startServers(servers, 3, 16);
+                        return KAFKA_ADDRESS;
+                    },
+                    args);
+        } else {
+            Trial.runAndExit(cleave, args);
+        }
     }
 
     @Override
     @Initializer
     public void start(Servers servers, int topics) throws Exception {
-        startServers(servers);
+        startServers(servers, 4, 1);
         clients = new StockClients(KAFKA_ADDRESS, topics);
         clients.createTopics(topic -> new NewTopic(clients.name(topic), Optional.empty(), Optional.empty()));
         clients.startProducers();
@@ -61,9 +72,10 @@ public final class Cleave implements Peer {
         call(HttpRequest.newBuilder(URI.create(SPLITS)));
     }
 
-    private void startServers(Servers servers) throws IOException, InterruptedException {
+    private void startServers(Servers servers, int nodes, int partitions) throws IOException, InterruptedException {
         Path cluster = servers.folder().resolve("cluster");
-        List<String> up = new ArrayList<>(List.of(launcher, "up", "--dir=" + cluster, "--nodes=4", "--partitions=1"));
+        List<String> up = new ArrayList<>(
+                List.of(launcher, "up", "--dir=" + cluster, "--nodes=" + nodes, "--partitions=" + partitions));
         if (throughGateway) {
             up.add("--gateway");
         }

@@ -7,6 +7,7 @@ import io.cleave.comparison.Move;
 import io.cleave.comparison.Peer;
 import io.cleave.comparison.Servers;
 import io.cleave.comparison.Trial;
+import io.cleave.comparison.kafkaclient.CatchUp;
 import io.cleave.comparison.kafkaclient.StockClients;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -46,13 +47,18 @@ public final class Kafka implements Peer {
     private Admin admin;
 
     public static void main(String[] args) {
-        Trial.runAndExit(new Kafka(), args);
+        if (Boolean.getBoolean("reads")) {
+            CatchUp.runAndExit(servers -> startServers(servers, List.of(CONTROLLER, 0, 1, 2)), args);
+        } else {
+            Trial.runAndExit(new Kafka(), args);
+        }
     }
 
     @Override
     @Initializer
     public void start(Servers servers, int topics) throws Exception {
-        clients = new StockClients(startServers(servers), topics);
+        clients = new StockClients(
+                startServers(servers, List.of(CONTROLLER, 0, 1, 2, FOLLOWING_BROKER, EMPTY_BROKER)), topics);
         admin = clients.admin();
         Await.until(
                 "the brokers are up",
@@ -63,12 +69,12 @@ public final class Kafka implements Peer {
         clients.startProducers();
     }
 
-    private static String startServers(Servers servers) throws Exception {
+    private static String startServers(Servers servers, List<Integer> ids) throws Exception {
         String cluster = Uuid.randomUuid().toString();
         int controllerPort = servers.freePort();
         int port = 0;
         List<Callable<Process>> starts = new ArrayList<>();
-        for (int id : List.of(CONTROLLER, 0, 1, 2, FOLLOWING_BROKER, EMPTY_BROKER)) {
+        for (int id : ids) {
             String role = id == CONTROLLER ? "controller" : "broker";
             String name = role + "-" + id;
             port = servers.freePort();

@@ -50,7 +50,7 @@ public final class LocalRecords implements AutoCloseable {
     public void close() {
         threads.shutdown();
         threads.getQueue().clear();
-        Uninterruptibles.awaitTerminationUninterruptibly(threads, 30, TimeUnit.SECONDS);
+        var unused = Uninterruptibles.awaitTerminationUninterruptibly(threads, 30, TimeUnit.SECONDS);
         parts.prefetcher().close();
     }
 }

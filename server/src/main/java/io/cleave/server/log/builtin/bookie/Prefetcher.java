@@ -94,7 +94,7 @@ final class Prefetcher implements AutoCloseable {
     public void close() {
         threads.shutdown();
         threads.getQueue().clear();
-        Uninterruptibles.awaitTerminationUninterruptibly(threads, 30, TimeUnit.SECONDS);
+        var unused = Uninterruptibles.awaitTerminationUninterruptibly(threads, 30, TimeUnit.SECONDS);
     }
 
     private void read(EntrySpan span) {
