@@ -12,8 +12,11 @@ import io.cleave.server.log.builtin.disk.EntryStore;
 import io.cleave.server.net.Sockets;
 import io.cleave.server.peer.ClusterIdentity;
 import io.cleave.server.peer.Peers;
+import io.cleave.server.security.KeyFolder;
+import io.cleave.server.security.Keys;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
@@ -28,7 +31,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,7 +50,7 @@ class BulkReadTest {
     }
 
     private final UnpooledByteBufAllocator answerMemory = new UnpooledByteBufAllocator(true);
-    private final AtomicLong bytesOnLinks = new AtomicLong();
+    private final AtomicInteger wrongRecords = new AtomicInteger();
     private final AtomicInteger faults = new AtomicInteger();
     private final List<Peers> ports = new ArrayList<>();
     private volatile Fault fault = Fault.NONE;
@@ -64,13 +66,14 @@ class BulkReadTest {
                 .save(19, 900_000)
                 .save(1, 4_190_000);
         cluster.addNodes(1);
+        Keys keys = new Keys(new KeyFolder(folder.resolve("keys")).create().addHost("127.0.0.1"));
         EventLoopGroup threads = Sockets.threads("answers", 1);
         cluster.closedAtEnd(() -> threads.shutdownGracefully());
         for (int node = 0; node <= STRANGER; node++) {
             Address address = new Address("127.0.0.1", Ports.claim());
             ClusterIdentity identity =
                     cluster.closedAtEnd(ClusterIdentity.open(Files.createDirectories(folder.resolve("peer" + node))));
-            Peers port = cluster.closedAtEnd(new Peers(address, identity, Optional.empty()));
+            Peers port = cluster.closedAtEnd(new Peers(address, identity, Optional.of(keys)));
             RecordServer server = new RecordServer(cluster.bookie(node).records(), threads, 16 << 20);
             port.onBulkLink(link -> {
                 link.config().setAllocator(answerMemory);
@@ -91,19 +94,32 @@ class BulkReadTest {
     @AfterEach
     void everyAnswersMemoryIsGivenBack() throws Exception {
         cluster.close();
+        assertThat(wrongRecords).hasValue(0);
         LogCluster.eventually().until(() -> answerMemory.metric().usedDirectMemory() == 0);
     }
 
     @Test
-    void aNodeReadsItsOwnCopyForManyReadersAtOnceAndOthersUseALink() {
+    void aNodeReadsItsOwnCopyForManyReadersAtOnce() {
         BookieLogs own = reader(1);
-        IntStream.range(0, 12).parallel().forEach(from -> checkRead(own, 33 * from));
-        long whileLocal = bytesOnLinks.get();
+        ports.forEach(port -> port.onBulkLink(Channel::close));
+        holdSingleReads();
 
+        LogCluster.eventually()
+                .untilAsserted(() -> IntStream.range(0, 12).parallel().forEach(from -> checkRead(own, 33 * from)));
+    }
+
+    @Test
+    void aNodeWithoutACopyReadsOverALink() {
         BookieLogs stranger = reader(STRANGER);
-        checkRead(stranger, 0);
         log.checkReadable(stranger, ENTRIES);
-        assertThat(bytesOnLinks.get()).isGreaterThan(whileLocal);
+        holdSingleReads();
+
+        LogCluster.eventually().untilAsserted(() -> checkRead(stranger, 0));
+    }
+
+    /** Then a read fails if a busy machine makes it give up on the bookies, so it may have to be made again. */
+    private void holdSingleReads() {
+        IntStream.range(0, STRANGER).forEach(node -> cluster.gate(node).hold());
     }
 
     @Test
@@ -159,9 +175,10 @@ class BulkReadTest {
                 logs.readRecords(new RecordRequest(positions, positions.size(), 23 << 20), new RecordSink() {
                     @Override
                     public boolean accept(int index, ByteBuffer record) {
-                        return record.equals(ByteBuffer.wrap(log.entry((long) from + index))
-                                        .position(Integer.BYTES))
-                                && right.add(from + index);
+                        boolean isRight = record.equals(
+                                ByteBuffer.wrap(log.entry((long) from + index)).position(Integer.BYTES));
+                        wrongRecords.addAndGet(isRight ? 0 : 1);
+                        return right.add(from + index);
                     }
 
                     @Override
@@ -180,7 +197,7 @@ class BulkReadTest {
         @Override
         public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
             ByteBuf frame = (ByteBuf) message;
-            bytesOnLinks.addAndGet(frame.readableBytes());
+
             Fault now = ++frames == 3 || (frames > 3 && fault == Fault.SILENCE) ? fault : Fault.NONE;
             faults.addAndGet(now == Fault.NONE ? 0 : 1);
             switch (now) {

@@ -68,7 +68,7 @@ final class DiskPass implements Runnable {
         CompletableFuture<Void> pause;
         try (ReadAheadBuffer visit = parts.store().beginVisit()) {
             pause = takeTurn(visit);
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException e) {
             pause = null;
             end = End.LACKING;
         }

@@ -79,10 +79,7 @@ final class CopyChooser {
             if (member == null || !member.live() || !(ledger.isOpen() || entry < copy.whole())) {
                 continue;
             }
-            // A writer's own copy of its newest entries comes last.
-            int trails = ledger.isOpen() && copy.node() == Ledger.writer(ledger.id()) ? 1 : 0;
-            int distance =
-                    copy.node() == self ? 0 : trails + (member.info().zone().equals(table.zoneOf(self)) ? 1 : 3);
+            int distance = copy.node() == self ? 0 : member.info().zone().equals(table.zoneOf(self)) ? 1 : 2;
             Source source = sources.computeIfAbsent(member.info().peer(), peer -> new Source(peer, distance == 0));
             if (distance < bestDistance && !excluded.contains(source) && !source.isShunned(now)) {
                 best = source;
