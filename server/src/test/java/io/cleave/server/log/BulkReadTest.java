@@ -9,6 +9,7 @@ import io.cleave.core.ring.Address;
 import io.cleave.server.log.builtin.BookieLogs;
 import io.cleave.server.log.builtin.bookie.RecordServer;
 import io.cleave.server.log.builtin.disk.EntryStore;
+import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.net.Sockets;
 import io.cleave.server.peer.ClusterIdentity;
 import io.cleave.server.peer.Peers;
@@ -60,11 +61,14 @@ class BulkReadTest {
     @BeforeEach
     void writeALog(@TempDir Path folder) throws Exception {
         cluster = new LogCluster(folder, 3);
-        log = cluster.write(0)
-                .save(200, 300)
-                .save(180, 10_000)
-                .save(19, 900_000)
-                .save(1, 4_190_000);
+        // On a busy machine the writer may leave a copy behind.
+        IntStream.range(0, STRANGER).forEach(cluster::repairing);
+        log = cluster.write(0);
+        saveEverywhere(200, 300);
+        saveEverywhere(180, 10_000);
+        IntStream.range(0, 19).forEach(each -> saveEverywhere(1, 900_000));
+        saveEverywhere(1, 4_190_000);
+        cluster.closeClients();
         cluster.addNodes(1);
         Keys keys = new Keys(new KeyFolder(folder.resolve("keys")).create().addHost("127.0.0.1"));
         EventLoopGroup threads = Sockets.threads("answers", 1);
@@ -83,12 +87,20 @@ class BulkReadTest {
             ports.add(port);
             cluster.members.setPeerPort(node, address);
         }
+    }
+
+    private void saveEverywhere(int entries, int bytesEach) {
+        long last = log.save(entries, bytesEach).appended - 1;
         for (int node = 0; node < STRANGER; node++) {
             EntryStore store = storeOf(node);
             LogCluster.eventually()
-                    .until(() -> store.locate(cluster.lastLedger(log).id(), ENTRIES - 1)
-                            .isPresent());
+                    .until(() -> store.locate(ledgerOf(last), last).isPresent());
         }
+    }
+
+    private long ledgerOf(long entry) {
+        List<Ledger> ledgers = cluster.chain(log).holding(entry);
+        return ledgers.get(ledgers.size() - 1).id();
     }
 
     @AfterEach
@@ -138,9 +150,8 @@ class BulkReadTest {
         checkRead(own, 0);
         for (int node = 0; node < 2; node++) {
             for (int entry : new int[] {5, 250, 381, 390}) {
-                EntryStore.Location place = storeOf(node)
-                        .locate(cluster.chain(log).holding(entry).get(0).id(), entry)
-                        .orElseThrow();
+                EntryStore.Location place =
+                        storeOf(node).locate(ledgerOf(entry), entry).orElseThrow();
                 try (RandomAccessFile file = new RandomAccessFile(place.file().toFile(), "rws")) {
                     file.seek(place.offset() + 100);
                     file.writeLong(0);

@@ -101,7 +101,11 @@ public final class BulkReader {
             return likely;
         }
         List<Ledger> ledgers = chains.borrowed().newest(position.logId()).holding(position.entry());
-        return ledgers.isEmpty() ? null : ledgers.get(0);
+        // An open ledger is only a guess.
+        return ledgers.stream()
+                .filter(ledger -> !ledger.isOpen())
+                .findFirst()
+                .orElse(ledgers.isEmpty() ? null : ledgers.get(0));
     }
 
     @Nullable
