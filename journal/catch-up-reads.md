@@ -43,6 +43,8 @@ None of this shows that Kafka's rate, 2 core-seconds for a GB, or 400 MB/s of co
 
 ## Wrong guesses
 
+- That log order and guessed sizes could decide everything. The comparison with Kafka's answers showed one batch where exactly two fitted, and the second topic served where only one batch fitted.
+  A batch that half fits by the guess is now tried, and a tight response goes to the first topics.
 - That 100 ms was patience enough for a node's own disk. In that run `log-links` was at work though every node had a copy, which was either this or the unrepaired copies. The own disk now gets 500 ms.
 
 ## What is left

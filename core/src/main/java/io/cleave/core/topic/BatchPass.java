@@ -78,8 +78,9 @@ public final class BatchPass implements RecordSink {
             Run run = next.run;
             long bytes = (long) Math.ceil(run.places().get(next.planned++).records() * run.bytesPerRecord());
             next.plannedBytes += bytes;
-            boolean fitsRun = next.planned == 1 || next.plannedBytes <= run.maxBytes();
-            full |= fitsRun && !positions.isEmpty() && wantedBytes + bytes > maxBytes;
+            // A batch that is guessed to fit by half may fit whole.
+            boolean fitsRun = next.planned == 1 || next.plannedBytes - bytes / 2 <= run.maxBytes();
+            full |= fitsRun && !positions.isEmpty() && wantedBytes + bytes / 2 > maxBytes;
             if (fitsRun && !full) {
                 positions.add(next.head);
                 owners.add(next);

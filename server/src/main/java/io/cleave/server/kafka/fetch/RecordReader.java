@@ -135,9 +135,23 @@ final class RecordReader {
             });
         }
         return copy(copied, shares, FIRST_WAVE).thenCompose(done -> {
-            CompletableFuture<Void> pass = full ? DONE : BatchPass.read(logs, runs, limitBytes - keptBytes);
+            CompletableFuture<Void> pass =
+                    full ? DONE : BatchPass.read(logs, firstThatFit(runs), limitBytes - keptBytes);
             return after(pass, () -> pass);
         });
+    }
+
+    /** Without room for a batch of each topic, those that were asked for first or have waited longest are served, as on Kafka. */
+    private List<BatchPass.Run> firstThatFit(List<BatchPass.Run> runs) {
+        double room = limitBytes - keptBytes;
+        for (int i = 0; i < runs.size(); i++) {
+            double bytes = runs.get(i).places().get(0).records() * runs.get(i).bytesPerRecord();
+            if (i > 0 && bytes / 2 > room) {
+                return runs.subList(0, i);
+            }
+            room -= bytes;
+        }
+        return runs;
     }
 
     private CompletableFuture<Void> copy(List<Taker> takers, Shares shares, int most) {
