@@ -34,6 +34,9 @@ The figures are microseconds of CPU in three rounds, on a 32-core machine that o
 The guesses for bytes and reads were close. A group's request costs four times the guess, since each is a request of its own while appends share theirs.
 A heartbeat is counted like a commit, and an empty read as a quarter of a read. Neither was measured.
 
+The weights date from before the append and read paths were rebuilt. A run on the new append path gave medians of 0.08, 0.6, 2.7, 0.7 and 34, with a batch at 2.8 microseconds. But the machine was so overloaded
+that some rounds came out negative, so the weights were left alone. Reads and groups are probably underrated now.
+
 ## The cut
 
 Halving the total doesn't halve what is scarce. If bytes are 70% of the load and lie apart from the appends, an even cut gives one child 71% of the bytes. So each part counts by the square of its share.
