@@ -141,6 +141,7 @@ class BulkReadTest {
             faults.set(0);
             checkRead(reader(STRANGER), 0);
             LogCluster.eventually().until(() -> faults.get() > 0);
+            log.checkReadable(reader(STRANGER), ENTRIES);
         }
     }
 
