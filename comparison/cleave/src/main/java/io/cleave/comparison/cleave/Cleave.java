@@ -18,11 +18,14 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.utils.Utils;
 
 /**
  * Cleave as a user of Kafka's clients meets it, with nothing tuned. Every topic is in the one partition of a cluster that
@@ -32,6 +35,7 @@ public final class Cleave implements Peer {
     private static final String KAFKA_ADDRESS = "127.0.0.1:9092";
     private static final String SPLITS = "http://127.0.0.1:9640/v1/splits";
     private static final int POLL_MILLIS = 20;
+    private static final boolean SECURE = Boolean.getBoolean("secure");
 
     private final HttpClient http = HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -50,12 +54,7 @@ public final class Cleave implements Peer {
     public static void main(String[] args) {
         Cleave cleave = new Cleave(System.getProperty("launcher"), Boolean.getBoolean("gateway"));
         if (Boolean.getBoolean("reads")) {
-            CatchUp.runAndExit(
-                    servers -> {
-                        cleave.startServers(servers, 3, 16);
-                        return KAFKA_ADDRESS;
-                    },
-                    args);
+            CatchUp.runAndExit(cleave::startForReads, args);
         } else {
             Trial.runAndExit(cleave, args);
         }
@@ -72,12 +71,33 @@ public final class Cleave implements Peer {
         call(HttpRequest.newBuilder(URI.create(SPLITS)));
     }
 
+    private CatchUp.Access startForReads(Servers servers) throws IOException, InterruptedException {
+        startServers(servers, 3, 16);
+        Map<String, Object> settings = new HashMap<>(Map.of("bootstrap.servers", KAFKA_ADDRESS));
+        if (SECURE) {
+            settings.putAll(Utils.propsToMap(Utils.loadProps(
+                    servers.folder().resolve("cluster/keys/client.properties").toString())));
+        }
+        Path root = Path.of(launcher).resolveSibling(".");
+        List<String> ownClient = List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xms2g",
+                "-cp",
+                root + "/lab/target/lib/*",
+                root + "/workloads/extra/ReadBacklog.java",
+                KAFKA_ADDRESS);
+        return new CatchUp.Access(settings, SECURE || throughGateway ? List.of() : ownClient);
+    }
+
     private void startServers(Servers servers, int nodes, int partitions) throws IOException, InterruptedException {
         Path cluster = servers.folder().resolve("cluster");
         List<String> up = new ArrayList<>(
                 List.of(launcher, "up", "--dir=" + cluster, "--nodes=" + nodes, "--partitions=" + partitions));
         if (throughGateway) {
             up.add("--gateway");
+        }
+        if (SECURE) {
+            up.add("--secure");
         }
         if (new ProcessBuilder(up).inheritIO().start().waitFor() != 0) {
             throw new IllegalStateException("cleave up failed");

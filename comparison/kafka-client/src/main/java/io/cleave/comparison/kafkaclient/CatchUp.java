@@ -2,6 +2,7 @@ package io.cleave.comparison.kafkaclient;
 
 import io.cleave.comparison.Await;
 import io.cleave.comparison.Servers;
+import java.io.PrintWriter;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -30,24 +32,38 @@ import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
 /** Times stock consumers that read topics from their start. Each record holds its partition and offset, which they check. */
 public final class CatchUp {
-    private static final int RECORD_BYTES = 1000;
+    private static final int RECORD_BYTES = Integer.getInteger("record.bytes", 1000);
+    private static final int BATCH_BYTES = Integer.getInteger("batch.bytes", 256 << 10);
+    private static final int TOPICS = Integer.getInteger("topics", 5000);
+    private static final List<String> CASES =
+            List.of(System.getProperty("cases", "large,writer,one,many").split(","));
+
+    /** A producer spends CPU on every topic that it knows, so one couldn't fill thousands in good time. */
+    private static final int PRODUCERS = 6;
+
     private static final int LIVE_RATE = 5000;
     private static final int LIVE_SECONDS = 4;
 
-    /** Starts three servers, and returns the address of one. */
+    /** Starts three servers. */
     public interface Cluster {
-        String start(Servers servers) throws Exception;
+        Access start(Servers servers) throws Exception;
     }
+
+    /**
+     * @param settings what every Kafka client needs to connect
+     * @param ownClient the command of a program like {@code workloads/extra/ReadBacklog.java}, or nothing
+     */
+    public record Access(Map<String, Object> settings, List<String> ownClient) {}
 
     private record Backlog(List<TopicPartition> partitions, long records) {}
 
     private final ExecutorService threads = Executors.newCachedThreadPool();
     private final Servers servers;
-    private final String address;
+    private final Access access;
 
-    private CatchUp(Servers servers, String address) {
+    private CatchUp(Servers servers, Access access) {
         this.servers = servers;
-        this.address = address;
+        this.access = access;
     }
 
     /** Takes FOLDER MEGABYTES, and ends the process. */
@@ -63,19 +79,41 @@ public final class CatchUp {
     }
 
     private void run(int megabytes) throws Exception {
-        Backlog large = fill(create("large", 1, 6), megabytes, 256 << 10);
-        time("first", large, 1, true);
-        time("five_warm", large, 5, false);
-        time("large_cold", large, 1, true);
-        time("one_partition_cold", fill(create("one", 1, 1), megabytes / 10, 16 << 10), 1, true);
-        timeWriterBeside(large);
-        time("many_topics_cold", fill(create("small", megabytes * 5 / 3, 1), megabytes * 2 / 3, 1100), 1, true);
+        if (CASES.contains("large")) {
+            Backlog large = fill(create("large", 1, 6), megabytes, BATCH_BYTES);
+            time("first", large, 1, true, () -> read(large));
+            time("five_warm", large, 5, false, () -> read(large));
+            time("large_cold", large, 1, true, () -> read(large));
+            timeOwnClient("large", large);
+            if (CASES.contains("writer")) {
+                timeWriterBeside(large);
+            }
+        }
+        if (CASES.contains("one")) {
+            Backlog one = fill(create("one", 1, 1), megabytes / 5, 16 << 10);
+            time("one_cold", one, 1, true, () -> read(one));
+            timeOwnClient("one", one);
+        }
+        if (CASES.contains("many")) {
+            Backlog many = fill(create("many", TOPICS, 1), megabytes * 2 / 3, RECORD_BYTES + 100);
+            time("many_cold", many, 1, true, () -> read(many));
+            // With its default of 500 records, the consumer spends most of its time going through its topics for each
+            // poll.
+            time("many_large_polls_cold", many, 1, true, () -> read(many, Map.of("max.poll.records", 50_000)));
+            timeOwnClient("many", many);
+        }
+    }
+
+    private Map<String, Object> settingsWith(Map<String, ?> more) {
+        Map<String, Object> all = new HashMap<>(access.settings());
+        all.putAll(more);
+        return all;
     }
 
     private List<TopicPartition> create(String name, int topics, int width) throws Exception {
         List<TopicPartition> partitions = new ArrayList<>();
         List<NewTopic> some = new ArrayList<>();
-        try (Admin admin = Admin.create(Map.of("bootstrap.servers", address))) {
+        try (Admin admin = Admin.create(access.settings())) {
             Await.until(
                     "three servers are up",
                     () -> admin.describeCluster().nodes().get().size() >= 3);
@@ -93,27 +131,67 @@ public final class CatchUp {
         return partitions;
     }
 
-    private Backlog fill(List<TopicPartition> partitions, int megabytes, int batchBytes) {
-        long records = megabytes * 1_000_000L / RECORD_BYTES;
+    private Backlog fill(List<TopicPartition> partitions, int megabytes, int batchBytes) throws Exception {
+        long each = megabytes * 1_000_000L / RECORD_BYTES / partitions.size();
+        int producers = Math.min(PRODUCERS, partitions.size());
+        List<Future<?>> filling = new ArrayList<>();
+        for (int i = 0; i < producers; i++) {
+            var own = partitions.subList(i * partitions.size() / producers, (i + 1) * partitions.size() / producers);
+            filling.add(threads.submit(() -> fillEach(own, each, batchBytes)));
+        }
+        for (Future<?> producer : filling) {
+            producer.get();
+        }
+        return new Backlog(partitions, each * partitions.size());
+    }
+
+    private void fillEach(List<TopicPartition> partitions, long records, int batchBytes) {
         byte[] value = new byte[RECORD_BYTES];
         ThreadLocalRandom.current().nextBytes(value);
         try (KafkaProducer<byte[], byte[]> producer = producer(batchBytes, 10)) {
-            for (long i = 0; i < records; i++) {
-                TopicPartition to = partitions.get((int) (i % partitions.size()));
-                ByteBuffer.wrap(value).putInt(to.hashCode()).putLong(i / partitions.size());
-                var unused = producer.send(new ProducerRecord<>(to.topic(), to.partition(), null, value));
+            // One thread would wait for each topic's metadata in turn.
+            CompletableFuture.allOf(partitions.stream()
+                            .map(to -> CompletableFuture.runAsync(() -> producer.partitionsFor(to.topic()), threads))
+                            .toArray(CompletableFuture[]::new))
+                    .join();
+            for (long offset = 0; offset < records; offset++) {
+                for (TopicPartition to : partitions) {
+                    ByteBuffer.wrap(value).putInt(to.hashCode()).putLong(offset);
+                    var unused = producer.send(new ProducerRecord<>(to.topic(), to.partition(), null, value));
+                }
             }
         }
-        return new Backlog(partitions, records);
     }
 
-    private void time(String name, Backlog backlog, int consumers, boolean cold) throws Exception {
+    /** Its first reading warms its JVM up. */
+    private void timeOwnClient(String name, Backlog backlog) throws Exception {
+        if (access.ownClient().isEmpty()) {
+            return;
+        }
+        long topics = backlog.partitions().stream()
+                .filter(each -> each.partition() == 0)
+                .count();
+        Process client = new ProcessBuilder(access.ownClient())
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        try (PrintWriter orders = new PrintWriter(client.outputWriter(), true)) {
+            Callable<Long> reading = () -> {
+                orders.println(
+                        name + " " + topics + " " + backlog.partitions().size() / topics + " " + backlog.records());
+                return Long.parseLong(client.inputReader().readLine());
+            };
+            reading.call();
+            time(name + "_own_client_cold", backlog, 1, true, reading);
+        }
+    }
+
+    private void time(String name, Backlog backlog, int consumers, boolean cold, Callable<Long> consumer)
+            throws Exception {
         if (cold) {
             servers.emptyPageCache();
         }
         Duration cpu = servers.cpuUsed();
         long disk = servers.bytesRead();
-        Callable<Long> consumer = () -> read(backlog);
         long nanos = 0;
         for (Future<Long> each : threads.invokeAll(Collections.nCopies(consumers, consumer))) {
             nanos = Math.max(nanos, each.get());
@@ -124,12 +202,14 @@ public final class CatchUp {
         report(name + "_disk_ratio", (servers.bytesRead() - disk) / bytes);
     }
 
-    /** Returns the nanoseconds that it took, once the consumer had found the partitions. */
     private long read(Backlog backlog) {
+        return read(backlog, Map.of());
+    }
+
+    /** Returns the nanoseconds that it took, once the consumer had found the partitions. */
+    private long read(Backlog backlog, Map<String, ?> settings) {
         try (KafkaConsumer<ByteBuffer, ByteBuffer> consumer = new KafkaConsumer<>(
-                Map.<String, Object>of("bootstrap.servers", address),
-                new ByteBufferDeserializer(),
-                new ByteBufferDeserializer())) {
+                settingsWith(settings), new ByteBufferDeserializer(), new ByteBufferDeserializer())) {
             consumer.assign(backlog.partitions());
             long stored = consumer.endOffsets(backlog.partitions()).values().stream()
                     .mapToLong(end -> end)
@@ -195,8 +275,7 @@ public final class CatchUp {
 
     private KafkaProducer<byte[], byte[]> producer(int batchBytes, int lingerMillis) {
         return new KafkaProducer<>(
-                Map.<String, Object>of(
-                        "bootstrap.servers", address, "batch.size", batchBytes, "linger.ms", lingerMillis),
+                settingsWith(Map.of("batch.size", batchBytes, "linger.ms", lingerMillis)),
                 new ByteArraySerializer(),
                 new ByteArraySerializer());
     }

@@ -48,7 +48,11 @@ public final class Kafka implements Peer {
 
     public static void main(String[] args) {
         if (Boolean.getBoolean("reads")) {
-            CatchUp.runAndExit(servers -> startServers(servers, List.of(CONTROLLER, 0, 1, 2)), args);
+            CatchUp.runAndExit(
+                    servers -> new CatchUp.Access(
+                            Map.of("bootstrap.servers", startServers(servers, List.of(CONTROLLER, 0, 1, 2))),
+                            List.of()),
+                    args);
         } else {
             Trial.runAndExit(new Kafka(), args);
         }
