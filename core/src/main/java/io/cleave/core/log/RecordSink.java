@@ -7,6 +7,19 @@ import java.nio.ByteBuffer;
  * threads, and must not block. Each returns whether to go on.
  */
 public interface RecordSink {
+    /** For a request that only reads ahead. */
+    RecordSink NOBODY = new RecordSink() {
+        @Override
+        public boolean accept(int index, ByteBuffer record) {
+            return false;
+        }
+
+        @Override
+        public boolean failed(int index, Throwable cause) {
+            return false;
+        }
+    };
+
     /** The buffer is lent only for this call and must not be written to, so copy what you keep. */
     boolean accept(int index, ByteBuffer record);
 

@@ -65,8 +65,10 @@ import io.cleave.server.security.Keys;
 import io.cleave.server.security.NodeAuthenticator;
 import io.cleave.server.security.TokenDirectory;
 import io.netty.util.concurrent.DefaultEventExecutor;
+import io.netty.util.concurrent.DefaultEventExecutorGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.EventExecutorGroup;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -86,6 +88,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final Address listenOn;
     private final Supplier<String> clusterId;
     private final FairThreads queryThreads;
+    private final EventExecutorGroup aheadThreads;
     private final FairThreads inflaters;
 
     /** A list of all topics takes long to encode, so listing has a thread of its own. */
@@ -122,6 +125,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 : Limits.forCores(Runtime.getRuntime().availableProcessors());
         tables = context.tables()::current;
         queryThreads = new FairThreads(limits.threads(), "kafka-query");
+        aheadThreads = new DefaultEventExecutorGroup(limits.threads(), new DefaultThreadFactory("kafka-ahead", true));
         inflaters = new FairThreads(limits.threads(), "kafka-inflate");
         RingUpdates ringUpdates = new RingUpdates(tables);
         MemoryPools budgets = MemoryPools.of(limits, gate, WideRequests.forThisProcess());
@@ -140,7 +144,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 ringUpdates,
                 new DestinationHints(self.id(), tables),
                 budgets.responses(),
-                limits);
+                limits,
+                aheadThreads);
         listOffsets = new ListOffsetsApi(broker, logs, ringUpdates, SystemClock.INSTANCE);
         RingWaits ringWaits = new RingWaits(LONGEST_WAIT_FOR_A_RING);
         context.tables().onChange(table -> ringWaits.tableChanged(table::hasNewsSince));
@@ -228,6 +233,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         port.close();
         authenticator.ifPresent(NodeAuthenticator::close);
         queryThreads.close();
+        aheadThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         listingThread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         pauseThread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         inflaters.close();

@@ -8,7 +8,7 @@ import java.time.Duration;
  */
 final class Appetite {
     private static final int LARGEST_FACTOR = 8;
-    private static final long QUICK_NANOS = Duration.ofMillis(150).toNanos();
+    private static final long QUICK_NANOS = Duration.ofMillis(400).toNanos();
 
     private final int usualBytes;
     private int lastBytes;

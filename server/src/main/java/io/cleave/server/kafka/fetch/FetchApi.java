@@ -7,8 +7,13 @@ import io.cleave.server.kafka.common.RingUpdates;
 import io.cleave.server.kafka.memory.Limits;
 import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.topic.TopicAuthorizer;
+import java.util.concurrent.Executor;
 
-/** What every connection's fetches share. */
+/**
+ * What every connection's fetches share.
+ *
+ * @param aheadThreads for the {@link ReadAhead}, so that other requests don't wait behind it
+ */
 public record FetchApi(
         Broker broker,
         TopicAuthorizer authorizer,
@@ -18,4 +23,5 @@ public record FetchApi(
         RingUpdates ringUpdates,
         DestinationHints destinations,
         MemoryPool responses,
-        Limits limits) {}
+        Limits limits,
+        Executor aheadThreads) {}

@@ -34,6 +34,7 @@ public final class Fetcher {
     private final Executor thread;
     private final EventExecutor timer;
     private final Appetite appetite;
+    private final ReadAhead ahead;
 
     /** Least recently used first. */
     private final Map<Integer, Session> sessions = new LinkedHashMap<>(MAX_SESSIONS, 1, true);
@@ -52,6 +53,7 @@ public final class Fetcher {
         this.api = api;
         this.thread = thread;
         appetite = new Appetite(api.limits().fetchBytes());
+        ahead = new ReadAhead(api, timer);
     }
 
     public void handle(KafkaRequest request) {
@@ -81,6 +83,7 @@ public final class Fetcher {
         }
         if (ended && current == null && !authorizing) {
             List.copyOf(sessions.keySet()).forEach(this::closeSession);
+            ahead.drop();
         }
     }
 
@@ -158,6 +161,7 @@ public final class Fetcher {
                 new PollReport(api, request, session, mode, response),
                 asked,
                 appetite,
+                ahead,
                 thread,
                 timer,
                 () -> finished(session));

@@ -40,13 +40,16 @@ final class Poll {
     private final FetchMode mode;
     private final int maxBytes;
     private final int hopedBytes;
+    private final int askedBytes;
     private final Appetite appetite;
+    private final ReadAhead ahead;
     private final FetchedBytes fetched = new FetchedBytes(ByteBufAllocator.DEFAULT);
     private final int minBytes;
     private final long waitNanos;
     private final Map<SessionCursor, PollResult> findings = new LinkedHashMap<>();
 
     private @Nullable Future<?> timeout;
+    private @Nullable NextResponse prepared;
     private int taken;
     private int reservedBytes;
     private long backlogBytes;
@@ -60,6 +63,7 @@ final class Poll {
             PollReport report,
             FetchRequestData asked,
             Appetite appetite,
+            ReadAhead ahead,
             Executor thread,
             EventExecutor timer,
             Runnable finished) {
@@ -72,9 +76,11 @@ final class Poll {
         this.thread = task -> request.on(thread, () -> orFinish(task));
         this.finished = finished;
         incremental = asked.sessionEpoch() > 0;
-        maxBytes = Math.max(0, Math.min(asked.maxBytes(), api.limits().fetchBytes()));
         this.appetite = appetite;
-        hopedBytes = Math.max(0, Math.min(asked.maxBytes(), appetite.bytesFor(request.arrivedAtNanos())));
+        this.ahead = ahead;
+        askedBytes = Math.max(0, asked.maxBytes());
+        maxBytes = Math.min(askedBytes, api.limits().fetchBytes());
+        hopedBytes = Math.min(askedBytes, appetite.bytesFor(request.arrivedAtNanos()));
         minBytes = Math.max(1, Math.min(asked.minBytes(), maxBytes));
         waitNanos = TimeUnit.MILLISECONDS.toNanos(FetchMessages.waitMillis(asked));
         worthAnswering = report.holdsRefusals();
@@ -191,39 +197,67 @@ final class Poll {
             }
         }
         if (backlogs.isEmpty()) {
-            answer();
+            send();
+            finish();
             return;
         }
         long startNanos = System.nanoTime();
-        Runnable reading = () -> readReserved(backlogs, startNanos);
+        Runnable reading = () -> adoptThenRead(backlogs, startNanos);
         reservedBytes = maxBytes;
         if (request.memory().shareOf(api.responses()).take(maxBytes, () -> thread.execute(reading))) {
             reading.run();
         }
     }
 
+    private void adoptThenRead(List<PollResult> backlogs, long startNanos) {
+        NextResponse next = ahead.take();
+        if (next == null) {
+            readReserved(backlogs, startNanos);
+            return;
+        }
+        prepared = next;
+        Executor onThread = next.read().isDone() ? this::guarded : thread;
+        var unused = next.read()
+                .whenComplete((read, failure) -> onThread.execute(() -> {
+                    ahead.wasOfUse(next.giveTo(backlogs, askedBytes));
+                    readReserved(backlogs, startNanos);
+                }));
+    }
+
     private void readReserved(List<PollResult> backlogs, long startNanos) {
         MemoryPool pool = request.memory().shareOf(api.responses());
-        if (hopedBytes > maxBytes && pool.isMostlyFree() && pool.tryTake(hopedBytes - maxBytes)) {
+        int adoptedBytes = PollResult.bytesOf(backlogs);
+        if (adoptedBytes == 0 && hopedBytes > maxBytes && pool.isMostlyFree() && pool.tryTake(hopedBytes - maxBytes)) {
             reservedBytes = hopedBytes;
         }
-        var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, fetched, reservedBytes)
+        int limitBytes = Math.min(askedBytes, adoptedBytes + reservedBytes);
+        var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, fetched, limitBytes)
                 .read(backlogs)
-                .whenComplete((read, failure) -> request.guarded(() -> orFinish(() -> {
+                .whenComplete((read, failure) -> guarded(() -> {
                     if (failure != null) {
                         throw new CompletionException(failure);
                     }
                     long now = System.nanoTime();
                     RequestMetrics.READS.recordShared(now - startNanos);
-                    appetite.answered(
-                            backlogs.stream().mapToInt(PollResult::bytes).sum(), now);
-                    answer();
-                })));
+                    appetite.answered(PollResult.bytesOf(backlogs), now);
+                    send();
+                    release();
+                    // The rest of the next response is for topics that have news by then.
+                    ahead.answered(
+                            backlogs,
+                            request.arrivedAtNanos(),
+                            Math.min(hopedBytes, askedBytes - askedBytes / 8),
+                            pool);
+                    finish();
+                }));
     }
 
-    private void answer() {
+    private void send() {
         report.send(findings.values(), tookAllDue && provedOwner);
-        finish();
+    }
+
+    private void guarded(Runnable step) {
+        request.guarded(() -> orFinish(step));
     }
 
     private void orFinish(Runnable step) {
@@ -239,9 +273,16 @@ final class Poll {
         if (timeout != null) {
             timeout.cancel(false);
         }
+        release();
+        finished.run();
+    }
+
+    private void release() {
         fetched.close();
+        if (prepared != null) {
+            prepared.close();
+        }
         request.memory().shareOf(api.responses()).giveBack(reservedBytes);
         reservedBytes = 0;
-        finished.run();
     }
 }

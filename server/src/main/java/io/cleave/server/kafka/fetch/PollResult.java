@@ -2,11 +2,16 @@ package io.cleave.server.kafka.fetch;
 
 import io.cleave.core.load.Delivery;
 import io.cleave.core.log.LogReader;
+import io.cleave.core.topic.BatchPlace;
+import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.wire.OffHeapRecords;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
@@ -21,9 +26,18 @@ final class PollResult {
     private final SessionCursor cursor;
     private final @Nullable TopicView view;
     private final boolean endProved;
+
+    // Its own copies, since it may be read for a later fetch, while the cursor moves.
+    private final long offset;
+    private final int maxBytes;
+    private double bytesPerRecord;
+
     private Errors error;
     private @Nullable OffHeapRecords records;
     private long recordCount;
+    private int batches;
+    private long nextOffset;
+    private boolean adopted;
 
     private volatile long start = UNKNOWN;
 
@@ -31,13 +45,21 @@ final class PollResult {
         this.cursor = cursor;
         view = result.view();
         endProved = true;
+        offset = cursor.offset();
+        maxBytes = cursor.maxBytes();
         boolean outside = view != null && (cursor.offset() < 0 || cursor.offset() > view.end());
         error = outside ? Errors.OFFSET_OUT_OF_RANGE : Refusal.ofLook(result.outcome());
     }
 
     /** Records that no look has gone before. The topic may have more of them by now, on another node. */
     PollResult(SessionCursor cursor, TopicView unread) {
+        this(cursor, unread, cursor.offset(), cursor.maxBytes());
+    }
+
+    private PollResult(SessionCursor cursor, TopicView unread, long offset, int maxBytes) {
         this.cursor = cursor;
+        this.offset = offset;
+        this.maxBytes = maxBytes;
         view = unread;
         endProved = false;
         error = Errors.NONE;
@@ -49,6 +71,23 @@ final class PollResult {
                 .setErrorCode(error.code())
                 .setHighWatermark(-1)
                 .setRecords(MemoryRecords.EMPTY);
+    }
+
+    static int bytesOf(Collection<PollResult> topics) {
+        return topics.stream().mapToInt(PollResult::bytes).sum();
+    }
+
+    /** What their reader will probably ask for next. */
+    static List<PollResult> restOf(List<PollResult> read) {
+        List<PollResult> rests = new ArrayList<>();
+        for (PollResult topic : read) {
+            if (topic.view != null && topic.hasBacklog() && topic.nextOffset() < topic.end()) {
+                PollResult rest = new PollResult(topic.cursor, topic.view, topic.nextOffset(), topic.maxBytes);
+                rest.bytesPerRecord = topic.bytesPerRecord();
+                rests.add(rest);
+            }
+        }
+        return rests;
     }
 
     SessionCursor cursor() {
@@ -68,8 +107,13 @@ final class PollResult {
         return view;
     }
 
+    /** The offset after the records that it has been given. */
+    long nextOffset() {
+        return hasRecords() ? nextOffset : offset;
+    }
+
     long backlog() {
-        return end() - cursor.offset();
+        return end() - offset;
     }
 
     /** How much a read would give at most. It may be an estimate. */
@@ -78,7 +122,7 @@ final class PollResult {
     }
 
     boolean hasBacklog() {
-        return error == Errors.NONE && cursor.offset() < end();
+        return error == Errors.NONE && offset < end();
     }
 
     boolean isBehindStart(LowWatermarks lowWatermarks) {
@@ -101,8 +145,12 @@ final class PollResult {
         return records == null ? 0 : records.sizeInBytes();
     }
 
+    int batches() {
+        return batches;
+    }
+
     int maxBytes() {
-        return Math.max(1, cursor.maxBytes());
+        return Math.max(1, maxBytes);
     }
 
     /** Of those that it has been given, or else a guess at the next ones. */
@@ -110,19 +158,56 @@ final class PollResult {
         if (hasRecords()) {
             return (double) bytes() / Math.max(1, recordCount);
         }
-        return cursor.bytesPerRecord(Objects.requireNonNull(view));
+        if (bytesPerRecord == 0) {
+            bytesPerRecord = cursor.bytesPerRecord(Objects.requireNonNull(view));
+        }
+        return bytesPerRecord;
     }
 
     double bytesBehind() {
         return backlog() * bytesPerRecord();
     }
 
-    void keep(long offset, int count, ByteBuffer batch, FetchedBytes memory) {
+    CompletableFuture<List<BatchPlace>> locate(LogReader logs, long count, int maxBatches) {
+        return Objects.requireNonNull(view).locate(logs, offset, count, maxBatches);
+    }
+
+    CompletableFuture<List<StoredBatch>> copy(LogReader logs, int bytes) {
+        return Objects.requireNonNull(view).read(logs, offset, bytes);
+    }
+
+    void keep(long first, int count, ByteBuffer batch, FetchedBytes memory) {
         if (records == null) {
             records = new OffHeapRecords();
         }
-        memory.add(offset, batch, records);
+        memory.add(first, batch, records);
         recordCount += count;
+        batches++;
+        nextOffset = first + count;
+    }
+
+    /** Whether a read of this topic could give just what an earlier read of it gave. */
+    boolean isAnsweredBy(@Nullable PollResult earlier) {
+        return earlier != null
+                && earlier.view != null
+                && view != null
+                && earlier.view.life() == view.life()
+                && earlier.offset == offset
+                && earlier.maxBytes <= maxBytes
+                && offset >= view.deletedBefore()
+                && earlier.nextOffset() <= end();
+    }
+
+    void adopt(PollResult earlier) {
+        adopted = true;
+        records = earlier.records;
+        recordCount = earlier.recordCount;
+        batches = earlier.batches;
+        nextOffset = earlier.nextOffset;
+    }
+
+    boolean hasAdopted() {
+        return adopted;
     }
 
     /** For a topic whose read has met an expired record. What lies before that doesn't count. */
@@ -132,7 +217,7 @@ final class PollResult {
                 unreadable();
             } else {
                 start = found;
-                if (found > cursor.offset()) {
+                if (found > offset) {
                     records = null;
                     error = Errors.OFFSET_OUT_OF_RANGE;
                 }

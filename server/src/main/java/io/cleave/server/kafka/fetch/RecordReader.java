@@ -7,14 +7,12 @@ import io.cleave.core.topic.AppendRecord;
 import io.cleave.core.topic.BatchPass;
 import io.cleave.core.topic.BatchPlace;
 import io.cleave.core.topic.StoredBatch;
-import io.cleave.core.topic.TopicView;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -73,15 +71,31 @@ final class RecordReader {
 
     /** Completes on the given thread, or at once. A topic that can't be read gets its own error. */
     CompletableFuture<Void> read(List<PollResult> backlogs) {
+        return read(backlogs, DONE);
+    }
+
+    /** The same, for a caller that isn't on the given thread. Only this call touches the topics' cursors. */
+    CompletableFuture<Void> readElsewhere(List<PollResult> backlogs) {
+        CompletableFuture<Void> start = new CompletableFuture<>();
+        CompletableFuture<Void> read = read(backlogs, start);
+        thread.execute(() -> start.complete(null));
+        return read;
+    }
+
+    private CompletableFuture<Void> read(List<PollResult> backlogs, CompletableFuture<Void> start) {
         Map<Turn, List<PollResult>> turns = new EnumMap<>(Turn.class);
         for (PollResult topic : backlogs) {
-            turns.computeIfAbsent(topic.cursor().turn(startedAtNanos), absent -> new ArrayList<>())
-                    .add(topic);
+            keptBytes += topic.bytes();
+            if (!topic.hasAdopted()) {
+                turns.computeIfAbsent(topic.cursor().turn(startedAtNanos), absent -> new ArrayList<>())
+                        .add(topic);
+            }
         }
-        CompletableFuture<Void> all = DONE;
+        CompletableFuture<Void> all = start;
         for (Map.Entry<Turn, List<PollResult>> turn : turns.entrySet()) {
             boolean leavesRoom = turn.getKey() == Turn.URGENT && turns.containsKey(Turn.BEHIND);
-            all = all.thenCompose(before -> takeTurn(turn.getValue(), leavesRoom ? maxBytes / 2 : maxBytes));
+            all = all.thenCompose(
+                    before -> takeTurn(turn.getValue(), leavesRoom ? (keptBytes + maxBytes) / 2 : maxBytes));
         }
         return all.thenCompose(read ->
                 after(allOf(expired.stream().map(topic -> topic.findStart(logs)).toList()), () -> DONE));
@@ -101,12 +115,7 @@ final class RecordReader {
             return readLocated(topics, shares, places);
         }
         for (PollResult topic : topics.subList(from, from + wave)) {
-            places.add(viewOf(topic)
-                    .locate(
-                            logs,
-                            topic.cursor().offset(),
-                            shares.recordsToLocate(topic),
-                            shares.batchesToLocate(topic)));
+            places.add(topic.locate(logs, shares.recordsToLocate(topic), shares.batchesToLocate(topic)));
         }
         return after(allOf(places.subList(from, from + wave)), () -> locate(topics, shares, places));
     }
@@ -181,10 +190,6 @@ final class RecordReader {
         return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new));
     }
 
-    private static TopicView viewOf(PollResult topic) {
-        return Objects.requireNonNull(topic.view());
-    }
-
     /** Keeps one topic's batches until one doesn't fit. Those of several topics may come at once, so it locks their reader. */
     private final class Taker implements BatchPass.Receiver {
         private final PollResult topic;
@@ -195,8 +200,7 @@ final class RecordReader {
         }
 
         CompletableFuture<Boolean> copy(int bytes) {
-            return viewOf(topic)
-                    .read(logs, topic.cursor().offset(), bytes)
+            return topic.copy(logs, bytes)
                     .thenApply(batches -> {
                         for (StoredBatch stored : batches) {
                             keep(stored.offset(), stored.records(), ByteBuffer.wrap(stored.batch()));

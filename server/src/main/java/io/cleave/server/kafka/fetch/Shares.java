@@ -9,8 +9,8 @@ import java.util.List;
 final class Shares {
     private static final int MAX_BATCHES = 32_768;
 
-    /** At least this much is looked up beyond the response, for the log to read ahead. */
-    private static final int LEAST_AHEAD_BYTES = 4 << 20;
+    /** More than its share is looked up, so that log order can favour a topic that has fallen behind the others. */
+    private static final double LOCATED_SHARES = 1.25;
 
     private static final int REFINEMENTS = 4;
 
@@ -39,10 +39,8 @@ final class Shares {
         return Math.max(1, Math.min(topic.maxBytes(), fraction * topic.bytesBehind()));
     }
 
-    /** Those of its share, and as many again or more. */
     long recordsToLocate(PollResult topic) {
-        double bytes = bytesOf(topic) * (1 + Math.max(1, LEAST_AHEAD_BYTES / totalBytes));
-        return (long) Math.ceil(bytes / topic.bytesPerRecord());
+        return (long) Math.ceil(LOCATED_SHARES * bytesOf(topic) / topic.bytesPerRecord());
     }
 
     int batchesToLocate(PollResult topic) {

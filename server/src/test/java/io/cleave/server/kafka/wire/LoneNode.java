@@ -121,7 +121,8 @@ final class LoneNode implements ConnectionHandler, Clock {
                         ringUpdates,
                         new DestinationHints(0, () -> TABLE),
                         budgets.responses(),
-                        Limits.SMALL),
+                        Limits.SMALL,
+                        thread),
                 thread,
                 thread);
         produce = new ProduceApi(

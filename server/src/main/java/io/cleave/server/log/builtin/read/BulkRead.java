@@ -49,8 +49,29 @@ final class BulkRead {
     }
 
     CompletableFuture<Void> start() {
-        goOn();
+        if (request.wanted() == 0) {
+            onlyReadAhead();
+        } else {
+            goOn();
+        }
         return done;
+    }
+
+    /** Nobody waits for it, so a copy that fails isn't replaced. */
+    private void onlyReadAhead() {
+        while (next < positions.size()) {
+            RecordPosition first = positions.get(next);
+            Ledger ledger = reader.isInTail(first) ? null : reader.ledgerOf(first);
+            Source source = ledger == null ? null : reader.choose(ledger, first, failedSources);
+            if (ledger == null || source == null) {
+                next++;
+            } else {
+                RecordOrder order = orderFor(source, ledger);
+                reader.send(source, order, RecordOrder.Delivery.NOBODY);
+                next += order.size();
+            }
+        }
+        done.complete(null);
     }
 
     /** A leg may end before the call that began it returns. */
@@ -143,7 +164,7 @@ final class BulkRead {
         return new RecordOrder(
                 Arrays.copyOf(ledgers, count),
                 Arrays.copyOf(ids, count),
-                Math.min(count, request.wanted() - next),
+                Math.max(0, Math.min(count, request.wanted() - next)),
                 request.expectedRecordBytes());
     }
 

@@ -43,7 +43,7 @@ public final class RecordFrames {
             int size = (body.readableBytes() - 2 * Integer.BYTES) / (2 * Long.BYTES);
             require(kind == ORDER && size > 0 && size <= RecordOrder.MAX_RECORDS);
             RecordOrder order = new RecordOrder(new long[size], new long[size], body.readInt(), body.readInt());
-            require(order.wanted() > 0 && order.wanted() <= size && order.recordBytes() > 0);
+            require(order.wanted() >= 0 && order.wanted() <= size && order.recordBytes() > 0);
             for (int i = 0; i < size; i++) {
                 order.ledgers()[i] = body.readLong();
                 order.ids()[i] = body.readLong();

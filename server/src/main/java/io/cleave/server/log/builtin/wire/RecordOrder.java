@@ -14,6 +14,17 @@ public record RecordOrder(long[] ledgers, long[] ids, int wanted, int recordByte
 
     /** Hears of the records in order, and then once of the end. Calls come one at a time, on any threads. */
     public interface Delivery {
+        /** For an order that only reads ahead. */
+        Delivery NOBODY = new Delivery() {
+            @Override
+            public boolean record(ByteBuffer record) {
+                return false;
+            }
+
+            @Override
+            public void ended(End end) {}
+        };
+
         /** The buffer is lent only for this call. Returns whether to go on. */
         boolean record(ByteBuffer record);
 
