@@ -1,5 +1,6 @@
 package io.cleave.core;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -13,7 +14,18 @@ public final class Futures {
 
     /** Starts the work for every input at once, and gives the results in their order. */
     public static <I, R> CompletableFuture<List<R>> all(List<I> inputs, Function<I, CompletableFuture<R>> work) {
-        List<CompletableFuture<R>> started = inputs.stream().map(work).toList();
+        List<CompletableFuture<R>> started = new ArrayList<>(inputs.size());
+        List<R> ready = new ArrayList<>(inputs.size());
+        for (I input : inputs) {
+            CompletableFuture<R> result = work.apply(input);
+            started.add(result);
+            if (result.isDone() && !result.isCompletedExceptionally()) {
+                ready.add(result.join());
+            }
+        }
+        if (ready.size() == started.size()) {
+            return CompletableFuture.completedFuture(ready);
+        }
         return CompletableFuture.allOf(started.toArray(CompletableFuture<?>[]::new))
                 .thenApply(done -> started.stream().map(CompletableFuture::join).toList());
     }

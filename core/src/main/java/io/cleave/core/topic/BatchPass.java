@@ -8,7 +8,6 @@ import io.cleave.core.log.RecordSink;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -18,6 +17,9 @@ import java.util.concurrent.CompletableFuture;
 public final class BatchPass implements RecordSink {
     /** Takes one topic's batches. It is called as a {@link RecordSink} is, and returns whether the whole pass goes on. */
     public interface Receiver {
+        /** A guess at the size of all its batches. It is told before the first. */
+        default void expect(long bytes) {}
+
         /** The buffer is lent only for this call. */
         boolean accept(AppendRecord header, ByteBuffer batch);
 
@@ -32,27 +34,36 @@ public final class BatchPass implements RecordSink {
      */
     public record Run(List<BatchPlace> places, double bytesPerRecord, long maxBytes, Receiver receiver) {}
 
-    private static final class Progress implements Comparable<Progress> {
+    private static final class Progress {
         final Run run;
-        RecordPosition head;
-        int planned;
         long plannedBytes;
-        int delivered;
+        long wantedBytes;
         boolean failed;
 
         Progress(Run run) {
             this.run = run;
-            head = run.places().get(0).position();
-        }
-
-        @Override
-        public int compareTo(Progress other) {
-            return head.compareTo(other.head);
         }
     }
 
-    /** Whose each wanted position is. */
-    private final List<Progress> owners = new ArrayList<>();
+    /**
+     * One batch. It repeats its position, so that sorting follows no references.
+     *
+     * @param moves how often its run has changed logs before it. A later log needn't have a higher id
+     */
+    private record Step(int moves, long logId, long entry, int at, Progress owner, BatchPlace place)
+            implements Comparable<Step> {
+        @Override
+        public int compareTo(Step other) {
+            if (moves != other.moves) {
+                return Integer.compare(moves, other.moves);
+            } else if (logId != other.logId) {
+                return Long.compare(logId, other.logId);
+            }
+            return entry != other.entry ? Long.compare(entry, other.entry) : Integer.compare(at, other.at);
+        }
+    }
+
+    private final List<Step> wanted = new ArrayList<>();
 
     private BatchPass() {}
 
@@ -63,49 +74,60 @@ public final class BatchPass implements RecordSink {
         return request.wanted() == 0 ? CompletableFuture.completedFuture(null) : logs.readRecords(request, pass);
     }
 
-    private RecordRequest plan(List<Run> runs, long maxBytes) {
-        PriorityQueue<Progress> heads = new PriorityQueue<>(1 + runs.size());
-        for (Run run : runs) {
-            if (!run.places().isEmpty()) {
-                heads.add(new Progress(run));
+    private static List<Step> inLogOrder(List<Progress> runs) {
+        List<Step> steps = new ArrayList<>(
+                runs.stream().mapToInt(each -> each.run.places().size()).sum());
+        for (Progress owner : runs) {
+            int moves = 0;
+            RecordPosition last = null;
+            for (BatchPlace place : owner.run.places()) {
+                RecordPosition at = place.position();
+                moves += last != null && (at.logId() != last.logId() || at.compareTo(last) < 0) ? 1 : 0;
+                steps.add(new Step(moves, at.logId(), at.entry(), at.at(), owner, place));
+                last = at;
             }
         }
-        List<RecordPosition> positions = new ArrayList<>();
+        steps.sort(null);
+        return steps;
+    }
+
+    private RecordRequest plan(List<Run> runs, long maxBytes) {
+        List<Progress> owners = runs.stream().map(Progress::new).toList();
+        List<Step> steps = inLogOrder(owners);
+        List<RecordPosition> positions = new ArrayList<>(steps.size());
         List<RecordPosition> ahead = new ArrayList<>();
         long wantedBytes = 0;
         boolean full = false;
-        for (Progress next = heads.poll(); next != null; next = heads.poll()) {
-            Run run = next.run;
-            long bytes = (long) Math.ceil(run.places().get(next.planned++).records() * run.bytesPerRecord());
-            next.plannedBytes += bytes;
+        for (Step step : steps) {
+            Progress owner = step.owner();
+            long bytes = (long) Math.max(1, Math.ceil(step.place().records() * owner.run.bytesPerRecord()));
             // A batch that is guessed to fit by half may fit whole.
-            boolean fitsRun = next.planned == 1 || next.plannedBytes - bytes / 2 <= run.maxBytes();
+            boolean fitsRun = owner.plannedBytes == 0 || owner.plannedBytes + bytes - bytes / 2 <= owner.run.maxBytes();
+            owner.plannedBytes += bytes;
             full |= fitsRun && !positions.isEmpty() && wantedBytes + bytes / 2 > maxBytes;
             if (fitsRun && !full) {
-                positions.add(next.head);
-                owners.add(next);
+                positions.add(step.place().position());
+                wanted.add(step);
                 wantedBytes += bytes;
+                owner.wantedBytes += bytes;
             } else {
-                ahead.add(next.head);
-            }
-            if (next.planned < run.places().size()) {
-                next.head = run.places().get(next.planned).position();
-                heads.add(next);
+                ahead.add(step.place().position());
             }
         }
         positions.addAll(ahead);
-        return new RecordRequest(positions, owners.size(), wantedBytes);
+        owners.forEach(owner -> owner.run.receiver().expect(owner.wantedBytes));
+        return new RecordRequest(positions, wanted.size(), wantedBytes);
     }
 
     @Override
     public boolean accept(int index, ByteBuffer record) {
-        Progress owner = owners.get(index);
+        Progress owner = wanted.get(index).owner();
         if (owner.failed) {
             return true;
         }
         AppendRecord header;
         try {
-            header = owner.run.places().get(owner.delivered++).open(record);
+            header = wanted.get(index).place().open(record);
         } catch (MalformedException e) {
             return failed(index, e);
         }
@@ -114,12 +136,12 @@ public final class BatchPass implements RecordSink {
 
     @Override
     public boolean stillWants(int index) {
-        return !owners.get(index).failed;
+        return !wanted.get(index).owner().failed;
     }
 
     @Override
     public boolean failed(int index, Throwable cause) {
-        Progress owner = owners.get(index);
+        Progress owner = wanted.get(index).owner();
         boolean knows = owner.failed;
         owner.failed = true;
         return knows || owner.run.receiver().failed(cause);

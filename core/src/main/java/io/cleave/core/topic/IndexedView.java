@@ -144,7 +144,10 @@ record IndexedView(
             ByteReader in = new ByteReader(bytes);
             expect(RecordKind.read(in) == RecordKind.INDEX && in.int64() == hash);
             List<Pointer> children = Pointer.readAll(in);
-            expect(!children.isEmpty() && children.stream().allMatch(child -> child.level() == pointer.level() - 1));
+            expect(!children.isEmpty());
+            for (Pointer child : children) {
+                expect(child.level() == pointer.level() - 1);
+            }
             return children;
         });
     }

@@ -37,7 +37,7 @@ record Pointer(long offset, int level, boolean mixed, RecordPosition position) {
     }
 
     static List<Pointer> readAll(ByteReader in) {
-        List<Pointer> pointers = new ArrayList<>();
+        List<Pointer> pointers = new ArrayList<>(IndexEdge.FANOUT);
         long log = 0;
         while (in.remaining() > 0) {
             long packed = in.varint();
