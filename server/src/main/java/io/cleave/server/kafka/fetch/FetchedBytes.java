@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Holds all the batches of one fetch, off the heap, in the order in which they were read. It is their only copy between the
+ * Holds all the batches of one fetch, off the heap. It is their only copy between the
  * log's memory and the socket. The encoded response takes references of its own, so this is closed however the fetch ends.
  * Thread-safe.
  */
@@ -18,6 +18,8 @@ final class FetchedBytes implements AutoCloseable {
 
     /** The allocator pools buffers of this size well. */
     private static final int CHUNK_BYTES = 128 << 10;
+
+    private static final int MOST_KEPT_BYTES = 32 << 10;
 
     private final ByteBufAllocator allocator;
     private final List<ByteBuf> chunks = new ArrayList<>();
@@ -28,23 +30,36 @@ final class FetchedBytes implements AutoCloseable {
         this.allocator = allocator;
     }
 
-    /** Copies a stored batch to the end of a partition's records. Its checksum leaves out the two fields that are written in. */
-    synchronized void add(long offset, ByteBuffer batch, OffHeapRecords to) {
+    void add(long offset, ByteBuffer batch, OffHeapRecords to) {
+        add(offset, batch, to, 0);
+    }
+
+    /**
+     * Copies a stored batch to the end of a partition's records.
+     *
+     * @param expectedBytes a guess at their final size. Room is kept for it, since each separate piece is work for the socket
+     */
+    synchronized void add(long offset, ByteBuffer batch, OffHeapRecords to, long expectedBytes) {
         if (closed) {
             throw new IllegalStateException("the fetch has ended");
         }
-        int end = batch.limit();
-        bytes += batch.remaining();
-        for (boolean first = true; batch.position() < end; first = false) {
-            ByteBuf chunk = chunkWithRoom();
-            int at = chunk.writerIndex();
-            int length = Math.min(chunk.writableBytes(), end - batch.position());
-            chunk.writeBytes(batch.limit(batch.position() + length));
-            if (first) {
-                chunk.setLong(at, offset).setInt(at + Batches.LEADER_EPOCH, -1);
-            }
-            to.add(chunk, at, length);
+        if (to.room() < Batches.MAGIC) {
+            giveRoom(to, batch.remaining(), expectedBytes);
         }
+        to.begin(offset, batch);
+        while (batch.hasRemaining()) {
+            giveRoom(to, batch.remaining(), expectedBytes);
+            to.fill(batch);
+        }
+    }
+
+    private void giveRoom(OffHeapRecords to, int neededBytes, long expectedBytes) {
+        int wanted = (int) Math.max(neededBytes, Math.min(MOST_KEPT_BYTES, expectedBytes - to.sizeInBytes()));
+        ByteBuf chunk = chunkWithRoom(wanted);
+        int given = Math.min(wanted, chunk.writableBytes());
+        to.giveRoom(chunk, chunk.writerIndex(), given);
+        chunk.writerIndex(chunk.writerIndex() + given);
+        bytes += given;
     }
 
     @Override
@@ -54,9 +69,9 @@ final class FetchedBytes implements AutoCloseable {
         chunks.clear();
     }
 
-    private ByteBuf chunkWithRoom() {
+    private ByteBuf chunkWithRoom(int wanted) {
         if (chunks.isEmpty() || chunks.get(chunks.size() - 1).writableBytes() < Batches.MAGIC) {
-            int size = Math.max(FIRST_CHUNK_BYTES, Math.min(CHUNK_BYTES, Integer.highestOneBit(bytes)));
+            int size = Math.max(FIRST_CHUNK_BYTES, Math.min(CHUNK_BYTES, Integer.highestOneBit(bytes + wanted)));
             chunks.add(allocator.directBuffer(size, size));
         }
         return chunks.get(chunks.size() - 1);

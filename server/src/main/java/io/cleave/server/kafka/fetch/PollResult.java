@@ -176,11 +176,11 @@ final class PollResult {
         return Objects.requireNonNull(view).read(logs, offset, bytes);
     }
 
-    void keep(long first, int count, ByteBuffer batch, FetchedBytes memory) {
+    void keep(long first, int count, ByteBuffer batch, FetchedBytes memory, long expectedBytes) {
         if (records == null) {
             records = new OffHeapRecords();
         }
-        memory.add(first, batch, records);
+        memory.add(first, batch, records, expectedBytes);
         recordCount += count;
         batches++;
         nextOffset = first + count;

@@ -193,6 +193,7 @@ final class RecordReader {
     /** Keeps one topic's batches until one doesn't fit. Those of several topics may come at once, so it locks their reader. */
     private final class Taker implements BatchPass.Receiver {
         private final PollResult topic;
+        private long expectedBytes;
         private boolean closed;
 
         Taker(PollResult topic) {
@@ -208,6 +209,11 @@ final class RecordReader {
                         return true;
                     })
                     .exceptionally(this::failed);
+        }
+
+        @Override
+        public void expect(long bytes) {
+            expectedBytes = bytes;
         }
 
         @Override
@@ -242,7 +248,7 @@ final class RecordReader {
                     full = true;
                 } else {
                     keptBytes += size;
-                    topic.keep(offset, records, batch, memory);
+                    topic.keep(offset, records, batch, memory, expectedBytes);
                     full |= isLate();
                 }
                 return !full;

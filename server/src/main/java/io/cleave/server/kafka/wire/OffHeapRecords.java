@@ -1,28 +1,72 @@
 package io.cleave.server.kafka.wire;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.record.internal.BaseRecords;
+import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.record.internal.RecordsSend;
 
 /** A partition's records for a response, as stretches of buffers that somebody else keeps until the response is encoded. */
 public final class OffHeapRecords implements BaseRecords {
-    private record Stretch(ByteBuf buffer, int at, int length) {}
+    private static final int LEADER_EPOCH_AT = Records.LOG_OVERHEAD;
+
+    private static final class Stretch {
+        final ByteBuf buffer;
+        final int at;
+        int length;
+
+        /** What follows it in its buffer, and is kept for more of these records. */
+        int room;
+
+        Stretch(ByteBuf buffer, int at) {
+            this.buffer = buffer;
+            this.at = at;
+        }
+    }
 
     private final List<Stretch> stretches = new ArrayList<>(1);
+    private Stretch last = new Stretch(Unpooled.EMPTY_BUFFER, 0);
     private int size;
+    private int unusedBytes;
 
-    public void add(ByteBuf buffer, int at, int length) {
-        size += length;
-        int lastIndex = stretches.size() - 1;
-        Stretch last = lastIndex < 0 ? null : stretches.get(lastIndex);
-        if (last != null && isSame(last.buffer(), buffer) && last.at() + last.length() == at) {
-            stretches.set(lastIndex, new Stretch(buffer, last.at(), last.length() + length));
-        } else {
-            stretches.add(new Stretch(buffer, at, length));
+    /** Gives it a part of a buffer to {@link #fill}, in place of any room that it has left. */
+    public void giveRoom(ByteBuf buffer, int at, int bytes) {
+        if (!isSame(last.buffer, buffer) || last.at + last.length + last.room != at) {
+            last = new Stretch(buffer, at);
+            stretches.add(last);
         }
+        last.room += bytes;
+        unusedBytes += bytes;
+    }
+
+    public int room() {
+        return last.room;
+    }
+
+    /** Takes as much of a stored batch as it has room for, which must be more than its header. The checksum leaves out what is written in. */
+    public void begin(long offset, ByteBuffer batch) {
+        int at = last.at + last.length;
+        fill(batch);
+        last.buffer.setLong(at, offset).setInt(at + LEADER_EPOCH_AT, -1);
+    }
+
+    /** Takes as many of the bytes as it has room for. */
+    public void fill(ByteBuffer bytes) {
+        int end = bytes.limit();
+        int length = Math.min(last.room, bytes.remaining());
+        last.buffer.setBytes(last.at + last.length, bytes.limit(bytes.position() + length));
+        bytes.limit(end);
+        last.length += length;
+        last.room -= length;
+        unusedBytes -= length;
+        size += length;
+    }
+
+    int unusedBytes() {
+        return unusedBytes;
     }
 
     @Override
@@ -38,7 +82,7 @@ public final class OffHeapRecords implements BaseRecords {
     void copyTo(ByteBuffer out) {
         int limit = out.limit();
         for (Stretch each : stretches) {
-            each.buffer().getBytes(each.at(), out.limit(out.position() + each.length()));
+            each.buffer.getBytes(each.at, out.limit(out.position() + each.length));
         }
         out.limit(limit);
     }
@@ -46,7 +90,7 @@ public final class OffHeapRecords implements BaseRecords {
     /** Each part is a new reference. */
     void shareWith(List<ByteBuf> parts) {
         for (Stretch each : stretches) {
-            parts.add(each.buffer().slice(each.at(), each.length()).retain());
+            parts.add(each.buffer.slice(each.at, each.length).retain());
         }
     }
 

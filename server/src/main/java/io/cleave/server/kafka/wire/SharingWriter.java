@@ -31,14 +31,19 @@ final class SharingWriter extends ByteBufferAccessor {
     /** How much of a response needs no room in its buffer. */
     static int sharedBytesOf(ApiMessage response) {
         int bytes = 0;
+        int unusedBytes = 0;
         if (response instanceof FetchResponseData fetched) {
             for (FetchableTopicResponse topic : fetched.responses()) {
                 for (PartitionData partition : topic.partitions()) {
-                    bytes += partition.records() instanceof OffHeapRecords records ? records.sizeInBytes() : 0;
+                    if (partition.records() instanceof OffHeapRecords records) {
+                        bytes += records.sizeInBytes();
+                        unusedBytes += records.unusedBytes();
+                    }
                 }
             }
         }
-        return bytes < LEAST_SHARED_BYTES ? 0 : bytes;
+        // A response is charged only for what it sends, so it mustn't keep much more in memory.
+        return bytes < LEAST_SHARED_BYTES || unusedBytes > bytes / 4 ? 0 : bytes;
     }
 
     @Override
