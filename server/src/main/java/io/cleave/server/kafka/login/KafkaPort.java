@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.login;
 
+import io.cleave.server.kafka.wire.SlicedWrites;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
 import io.cleave.server.audit.AuditLog;
@@ -148,7 +149,7 @@ public final class KafkaPort implements AutoCloseable {
             }
         } else {
             Connection connection = new Connection(channel, limits, budgets, handler, principal);
-            channel.pipeline()
+            channel.pipeline().addLast(new SlicedWrites())
                     .addLast(
                             security.isPresent()
                                     ? connection.afterLogin(SaslAuthenticator.softwareOf(channel))
