@@ -14,7 +14,6 @@ import io.cleave.core.node.serve.RingFetcher;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
-import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Gossip;
@@ -41,6 +40,7 @@ import io.cleave.core.topic.PartitionPage;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicStateResult;
+import io.cleave.core.transaction.TransactionBroker;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -85,6 +85,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     private boolean toldOfNoDestinations;
     private Incarnation lastOwn = Incarnation.NONE;
     private String lastDeferral = "";
+    private volatile String feedTrouble = "";
 
     public Node(NodeInfo info, NodeSettings settings, NodeEnvironment environment) {
         this.info = info;
@@ -128,6 +129,11 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     /** Unlike the rest, any thread may call this. */
     public NodeLatencies latencies() {
         return latencies;
+    }
+
+    /** What holds a feed up here, in words for an operator, or nothing. Any thread may call this too. */
+    public String feedTrouble() {
+        return feedTrouble;
     }
 
     /** Until when the log's next write is put off, so that an append which comes earlier would only join it. */
@@ -240,25 +246,14 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         } else if (message instanceof Relayed.Answers answers) {
             relaySender.receive(answers);
 
-        } else if (message instanceof Directory.Managed answer && current != null) {
-            current.topics.driver.receive(answer);
-        } else if (message instanceof Carried.Errands errands && current != null) {
-            current.members.receive(from, errands);
-        } else if (message instanceof Carried.Replies replies && current != null) {
-            if (replies.ringVersion() > table.ringVersion()) {
-                catchUp.shown(replies.ringVersion());
-            }
-            current.carriers.receive(replies);
-        } else if (message instanceof Directory.AskUptime question && current != null) {
-            current.uptime.receive(from, question);
-        } else if (message instanceof Directory.Uptime answer && current != null) {
-            current.uptime.receive(answer);
         } else if (message instanceof Directory.ListTopics question) {
             if (current == null) {
                 environment.network().send(from, question.refusal());
             } else {
                 current.names.receive(from, question);
             }
+        } else if (current != null) {
+            OwnersMail.deliver(current, from, message, this::heardOfRing);
         }
     }
 
@@ -394,16 +389,25 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         }
     }
 
+    public TransactionBroker transactors() {
+        Owner current = owner();
+        return current == null ? new NoTransactors() : current.transactors;
+    }
+
     private @Nullable RequestHandler handlerFor(long ringVersion) {
         Owner current = ownerFor(ringVersion);
         return current == null ? null : current.handler;
     }
 
     private @Nullable Owner ownerFor(long ringVersion) {
+        heardOfRing(ringVersion);
+        return owner();
+    }
+
+    private void heardOfRing(long ringVersion) {
         if (ringVersion > table.ringVersion()) {
             catchUp.shown(ringVersion);
         }
-        return owner();
     }
 
     /** By log id, how many entries this node has taken for durable, in its present log and in the one before. */
@@ -444,6 +448,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
 
     private void report(@Nullable Owner current) {
         Address coordinator = table.leader().peer();
+        feedTrouble = current == null ? "" : current.feeds.trouble();
         if (current != null) {
             environment.network().send(coordinator, current.heartbeat(machineBusyPercent));
             current.sweeps.report();

@@ -11,10 +11,12 @@ import io.cleave.core.node.warmup.JitWarmup;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
+import io.cleave.core.protocol.Fed;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.Relayed;
+import io.cleave.core.protocol.Transacted;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
 import io.cleave.core.table.NodeInfo;
@@ -95,7 +97,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
         background.allowCoreThreadTimeOut(true);
         logs = process.logEngine().forNode(process.store(), process.tables()::current, thread.loop());
         witness = new WriterWitness(config.dataDir(), process.store(), process.tables()::current);
-        front = new KafkaFront(process, thread, thread, thread, gate, logs.logs());
+        front = new KafkaFront(process, thread, thread, thread, thread, gate, logs.logs());
         NodeEnvironment environment = new NodeEnvironment(
                 process.peers(),
                 logs.logs(),
@@ -143,7 +145,9 @@ public final class NodeRole implements Monitored, AutoCloseable {
         process.peers().on(Handover.class, role::deliver);
         process.peers().on(Quotas.TopicGrants.class, role::deliver);
         process.peers().on(Relayed.class, role::deliverAppends);
+        process.peers().on(Fed.class, role::deliverAppends);
         process.peers().on(Carried.class, role::deliverAppends);
+        process.peers().on(Transacted.class, role::deliverAppends);
         process.peers().on(Directory.ListTopics.class, role::deliver);
         process.peers().on(Directory.AskUptime.class, role::deliver);
         process.peers().on(Directory.Uptime.class, role::deliver);
@@ -210,6 +214,10 @@ public final class NodeRole implements Monitored, AutoCloseable {
 
     public TurnedAway turnedAway() {
         return front.turnedAway();
+    }
+
+    public String feedTrouble() {
+        return node.feedTrouble();
     }
 
     public LatencyTotal logWriteLatencies() {

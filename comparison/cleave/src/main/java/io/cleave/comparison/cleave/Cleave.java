@@ -17,6 +17,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -63,7 +64,8 @@ public final class Cleave implements Peer {
     @Override
     @Initializer
     public void start(Servers servers, int topics) throws Exception {
-        startServers(servers, 4, 1);
+        // Transactions must cross nodes, as they do in Kafka.
+        startServers(servers, 4, Trial.IS_OF_TRANSACTIONS ? 16 : 1);
         clients = new StockClients(KAFKA_ADDRESS, topics);
         clients.createTopics(topic -> new NewTopic(clients.name(topic), Optional.empty(), Optional.empty()));
         clients.startProducers();
@@ -145,6 +147,11 @@ public final class Cleave implements Peer {
             throw new IllegalStateException(response + ": " + response.body());
         }
         return json.readTree(response.body());
+    }
+
+    @Override
+    public Map<String, Object> transact(Audit audit, Duration warmup) throws Exception {
+        return clients.transact(audit, warmup);
     }
 
     @Override

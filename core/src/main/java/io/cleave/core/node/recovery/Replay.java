@@ -16,7 +16,10 @@ import io.cleave.core.ring.HashRanges;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.AppendRecord;
 import io.cleave.core.topic.CarrierMarks;
+import io.cleave.core.topic.FedOffset;
 import io.cleave.core.topic.Topic;
+import io.cleave.core.transaction.Transactor;
+import io.cleave.core.transaction.TransactorChange;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -136,6 +139,13 @@ public final class Replay {
                     CarrierMarks.set(topic, record.int64(), record.varint());
                 }
             }
+            case FED -> {
+                Topic topic = topics.get(record.int64());
+                if (topic != null) {
+                    FedOffset.read(topic, record);
+                    topics.put(topic, header.stamp());
+                }
+            }
             case TOPICS -> topics.putAll(record, wanted);
             case BLOCK, EXTENTS -> {}
             case GROUP -> {
@@ -145,6 +155,14 @@ public final class Replay {
                         GroupChange.read(record).applyTo(group);
                     }
                     topics.put(group, header.stamp());
+                }
+            }
+            case TRANSACTOR -> {
+                if (topics.item(record.int64()) instanceof Transactor transactor && !transactor.isDeleted()) {
+                    while (record.remaining() > 0) {
+                        TransactorChange.read(record).applyTo(transactor);
+                    }
+                    topics.put(transactor, header.stamp());
                 }
             }
             case STAGE_RESET -> removeStage(record.varint());
