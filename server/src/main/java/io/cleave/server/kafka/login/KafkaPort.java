@@ -1,6 +1,5 @@
 package io.cleave.server.kafka.login;
 
-import io.cleave.server.kafka.wire.SlicedWrites;
 import io.cleave.core.protocol.TurnedAway;
 import io.cleave.core.ring.Address;
 import io.cleave.server.audit.AuditLog;
@@ -9,6 +8,7 @@ import io.cleave.server.kafka.memory.MemoryPools;
 import io.cleave.server.kafka.wire.Connection;
 import io.cleave.server.kafka.wire.ConnectionHandler;
 import io.cleave.server.kafka.wire.RequestMetrics;
+import io.cleave.server.kafka.wire.SlicedWrites;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Samples;
 import io.cleave.server.net.PendingChannels;
@@ -149,7 +149,8 @@ public final class KafkaPort implements AutoCloseable {
             }
         } else {
             Connection connection = new Connection(channel, limits, budgets, handler, principal);
-            channel.pipeline().addLast(new SlicedWrites())
+            channel.pipeline()
+                    .addLast(new SlicedWrites())
                     .addLast(
                             security.isPresent()
                                     ? connection.afterLogin(SaslAuthenticator.softwareOf(channel))

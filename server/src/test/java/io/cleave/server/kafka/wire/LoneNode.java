@@ -65,6 +65,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** The real node and its Kafka APIs behind one connection, all on the caller's thread, with a log in memory. */
@@ -105,10 +106,15 @@ final class LoneNode implements ConnectionHandler, Clock {
     private long skippedNanos;
 
     LoneNode() {
+        this(() -> 0);
+    }
+
+    /** @param random draws topics' lives, among other things */
+    LoneNode(RandomGenerator random) {
         node = new Node(
                 INFO,
                 NodeSettings.of(Duration.ZERO, Duration.ofHours(1)),
-                new NodeEnvironment(this::loopBack, logs, this, () -> 0, thread, thread, watches, line -> {}));
+                new NodeEnvironment(this::loopBack, logs, this, random, thread, thread, watches, line -> {}));
         node.tableChanged(TABLE);
         directory = new TopicDirectory(0, node, this::loopBack, () -> TABLE, thread);
         fetcher = new Fetcher(

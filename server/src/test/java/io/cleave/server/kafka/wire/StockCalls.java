@@ -19,7 +19,11 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 
 /** A stock client's calls to a lone node, about its topic "t". */
-record StockCalls(LoneNode node) {
+record StockCalls(LoneNode node, Duration step) {
+    StockCalls(LoneNode node) {
+        this(node, Duration.ofMillis(10));
+    }
+
     PartitionProduceResponse produce(MemoryRecords batch) {
         return produce(batch, 9);
     }
@@ -43,7 +47,7 @@ record StockCalls(LoneNode node) {
         ByteBuffer body = RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
         node.channel.writeInbound(Unpooled.buffer().writeInt(body.remaining()).writeBytes(body));
         for (int turn = 0; turn < 100 && node.channel.outboundMessages().isEmpty(); turn++) {
-            node.pass(Duration.ofMillis(10));
+            node.pass(step);
         }
         ByteBuf frame = node.channel.readOutbound();
         byte[] response = ByteBufUtil.getBytes(frame.skipBytes(Integer.BYTES));
