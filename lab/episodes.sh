@@ -1,18 +1,30 @@
 #!/usr/bin/env bash
-# Audits compacted and long-lived topics under faults: lab/kept-audit.sh SECONDS SEED [EPISODE,...]
-# The episodes are played in turn, while partitions are split, moved and merged:
+# Audits one feature under faults: lab/episodes.sh kept|transactions|family SECONDS SEED [EPISODE,...]
+# The episodes are played in turn, each at least once, while partitions are split, moved and merged:
 #   strike   a node is killed, paused or cut off      faults   one of lab/audit.sh's ordinary episodes
-#   restart  everything is killed                     damage   a node's files are damaged
-#   full     most disks fill up                       move     the store is moved
-#   restore  the store is lost, and restored          calm     nothing fails
-#   lengthen the retention is longer for a while
+#   restart  everything is killed                     gateway  the gateway is killed or paused
+#   damage   a node's files are damaged               hang     a node's disk stops answering
+#   full     most disks fill up                       shed     two full disks give copies away, under strikes
+#   grow     a node is added, under strikes           move     the store is moved
+#   lengthen the retention is longer for a while      keep     the retention goes from 10 s to a week
+#   calm     nothing fails
+# Only for kept, which is about compacted and long-lived topics:
+#   restore       the store is lost, and restored
+#   shed-restore  so is a backup from before copies were given away; play it after keep
+#   reclaim       the retention is 10 minutes, and so much is overwritten that the cluster reclaims early
+#   late-restore  a backup that is older than the reclaim age is restored; play it after reclaim
+#   keys          a topic gets more keys than fit into memory with CLEAVE_NODE_OPTS=-Xmx512m
 # It takes two minutes more than SECONDS, and wants about four cores. See journal/audit.md.
 set -euo pipefail
-[[ $# = [23] ]] || { echo "usage: lab/kept-audit.sh SECONDS SEED [EPISODE,...]" >&2; exit 2; }
+case ${1:-}:$# in
+  kept:[34]) audit=KeptAudit usual=strike,faults,full,lengthen,strike,restore,faults,damage,move,restart ;;
+  transactions:[34]) audit=TransactionAudit usual=strike,faults,gateway,strike,restart,faults ;;
+  family:[34]) audit=FamilyAudit usual=strike,faults,gateway,strike,restart,faults ;;
+  *) sed -n 's/^# //p' "$0" >&2 && exit 2 ;;
+esac
 cd "$(dirname "$0")/.."
 mvn -q -B -Dquick -DskipTests -pl lab -am package
-run=$(mktemp -d "${TMPDIR:-/tmp}/kept.XXXXXX")
+run=$(mktemp -d "${TMPDIR:-/tmp}/$1.XXXXXX")
 echo "logs are in $run"
-java -Xmx3g -cp "lab/target/test-classes:lab/target/*:lab/target/lib/*" io.cleave.lab.audit.KeptAudit \
-  "$run/cluster" "$2" "$1" "${3:-strike,faults,full,lengthen,strike,restore,faults,damage,move,restart}" \
-  2>"$run/clients.log" | tee "$run/output.txt"
+java -Xmx3g -cp "lab/target/test-classes:lab/target/*:lab/target/lib/*" "io.cleave.lab.audit.$audit" \
+  "$run/cluster" "$3" "$2" "${4:-$usual}" 2>"$run/clients.log" | tee "$run/output.txt"

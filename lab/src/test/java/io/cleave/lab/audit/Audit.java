@@ -185,14 +185,14 @@ public final class Audit {
         for (int i = 0; i < (seed >= FIRST_RELAYED_SEED ? 2 : 1); i++) {
             GatewayProcess gateway = cluster.startGateway();
             RandomGenerator mishaps = new SplittableRandom(~seed + i);
-            workers.repeat(gateway.name() + "-faults", 0, () -> disturb(gateway, mishaps));
+            workers.repeat(gateway.name() + "-faults", 0, () -> disturb(gateway, mishaps, evidence));
             addresses.add(gateway.address().toString());
         }
         return String.join(",", addresses);
     }
 
     /** On a schedule of its own, so that it falls into the cluster's faults at any point. */
-    private void disturb(GatewayProcess gateway, RandomGenerator random) {
+    static void disturb(GatewayProcess gateway, RandomGenerator random, Evidence evidence) {
         Workers.rest(random.nextInt(2_000, 8_000));
         if (!gateway.isRunning()) {
             evidence.complain(gateway.name() + " exited by itself");

@@ -393,7 +393,7 @@ final class FaultInjector {
         return before != null && least > 0 && copied(split) - before >= least;
     }
 
-    private List<SplitView> openSplits() {
+    List<SplitView> openSplits() {
         return admin.splits().stream()
                 .filter(split -> TableRules.isOpen(split.phase()))
                 .toList();

@@ -38,12 +38,13 @@ final class Restores {
     }
 
     /** What is acknowledged between the backup and the restore may be lost. */
-    void loseTheStore(Duration backupsAge) throws IOException {
+    void loseTheStoreAfter(Runnable meanwhile) throws IOException {
         injector.awaitWhole();
         count++;
         table("backup");
-        evidence.tell("a backup is taken, and the store is lost %d ms later".formatted(backupsAge.toMillis()));
-        Workers.rest(backupsAge.toMillis());
+        evidence.tell("a backup is taken");
+        meanwhile.run();
+        evidence.tell("the store is lost");
         stopAllButTheStore();
         restore("--accept-loss");
     }

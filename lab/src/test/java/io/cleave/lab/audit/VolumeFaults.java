@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.function.IntSupplier;
 
 /**
  * Episodes in which nodes come back at the wrong address, with the wrong volume or none, or on a full one. No volume is
@@ -133,9 +134,38 @@ final class VolumeFaults {
         pair.forEach(ServerProcess::start);
     }
 
-    /** A volume is made full by shrinking it to less than its files and the reserve of 1 GiB. */
     void fillDisks(Duration beforeTheStrike) {
-        List<ServerProcess> nodes = some(Workers.any(List.of(3, 4, 5, 5), random));
+        whileFull(some(Workers.any(List.of(3, 4, 5, 5), random)), () -> {
+            Workers.rest(beforeTheStrike.toMillis());
+            injector.strike(Workers.any(cluster.nodes(), random));
+            Workers.rest(3000);
+            injector.undoFaults();
+            readSomethingOfEveryOwner();
+        });
+    }
+
+    /** Two full disks give their copies to emptier ones and delete them. Somebody is struck whenever one has just moved. */
+    void shedCopies() {
+        List<ServerProcess> givers = some(2);
+        IntSupplier moved = () -> givers.stream().mapToInt(node -> timesLogged(node, "whose disk is emptier")).sum();
+        whileFull(givers, () -> {
+            evidence.tell(cluster.addNode() + " is added");
+            for (int strikes = 0; strikes < 6; strikes++) {
+                int before = moved.getAsInt();
+                if (!Threads.await(START_TIMEOUT, Duration.ofMillis(5), () -> moved.getAsInt() > before)) {
+                    break;
+                }
+                Workers.rest(random.nextInt(100));
+                injector.strike(Workers.any(Workers.any(List.of(givers, cluster.nodes(), cluster.processes()), random), random));
+                Workers.rest(random.nextInt(5000));
+                injector.undoFaults();
+            }
+            evidence.tell("  %d copies have moved".formatted(moved.getAsInt()));
+        });
+    }
+
+    /** A volume is made full by shrinking it to less than its files and the reserve of 1 GiB. */
+    private void whileFull(List<ServerProcess> nodes, Runnable episode) {
         evidence.tell(nodes + " are killed, and move to volumes that then fill up");
         for (ServerProcess node : nodes) {
             node.kill();
@@ -152,11 +182,7 @@ final class VolumeFaults {
             injector.await(
                     "status says that a disk is full",
                     () -> admin.status().problems().stream().anyMatch(problem -> problem.contains("disk full")));
-            Workers.rest(beforeTheStrike.toMillis());
-            injector.strike(Workers.any(cluster.nodes(), random));
-            Workers.rest(3000);
-            injector.undoFaults();
-            readSomethingOfEveryOwner();
+            episode.run();
             nodes.forEach(node -> shell(node, "mount -o remount,size=8g $0"));
             injector.await(
                     "it serves, now that there is room", () -> admin.status().serving());

@@ -1,0 +1,212 @@
+package io.cleave.lab.audit;
+
+import io.cleave.lab.cluster.ClusterSpec;
+import io.cleave.lab.cluster.GatewayProcess;
+import io.cleave.lab.cluster.LocalCluster;
+import io.cleave.lab.cluster.ServerProcess;
+import io.cleave.lab.net.Sandbox;
+import io.cleave.lab.net.VirtualNetwork;
+import io.cleave.lab.os.Folders;
+import io.cleave.lab.os.Programs;
+import io.cleave.lab.os.Threads;
+import io.cleave.server.admin.api.RetentionOrder;
+import io.cleave.server.admin.api.SplitView;
+import io.cleave.server.config.Setting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.SplittableRandom;
+
+/**
+ * A secure cluster with a gateway, whose partitions are split, moved and merged while named episodes of faults are played.
+ * An audit adds its clients and rules. lab/episodes.sh lists the episodes.
+ *
+ * <p>Arguments: a folder for the logs, a seed, the seconds of faults, and the episodes to play in turn, with commas between.
+ * Every third seed has slow gossip.
+ */
+final class Stage {
+    /** So short that kept records are rewritten all the time. */
+    static final Duration RETENTION = Duration.ofSeconds(10);
+
+    interface Play {
+        void on(Stage stage) throws Exception;
+    }
+
+    final Evidence evidence;
+    final Path folder;
+    final Path keys;
+    final long seed;
+    final Random random;
+    final LocalCluster cluster;
+    final StockClients direct;
+    final StockClients gateway;
+    final OperatorActions operator;
+    final FaultInjector injector;
+    final VolumeFaults volumes;
+    final Restores restores;
+    final Workers workers;
+
+    private final Duration length;
+    private final List<String> turns;
+    private final Map<String, Workers.Chore> episodes = new HashMap<>();
+
+    private Stage(Evidence evidence, Path folder, long seed, Duration length, List<String> turns) throws IOException {
+        this.evidence = evidence;
+        this.folder = folder;
+        this.seed = seed;
+        this.length = length;
+        this.turns = turns;
+        random = new Random(new SplittableRandom(seed).nextLong());
+        keys = Folders.create(folder).resolve("keys");
+        VirtualNetwork network = new VirtualNetwork(seed);
+        cluster = LocalCluster.start(folder, spec(keys, seed), network);
+        direct = new StockClients(cluster.bootstrapServers(), keys, evidence, seed);
+        gateway = new StockClients(cluster.startGateway().address().toString(), keys, evidence, seed);
+        operator = new OperatorActions(cluster, evidence);
+        injector = new FaultInjector(cluster, network, operator, evidence, seed);
+        volumes = new VolumeFaults(cluster, injector, evidence, seed);
+        restores = new Restores(cluster, injector, evidence, folder);
+        workers = new Workers(evidence);
+    }
+
+    /** Runs {@code main} again in a sandbox, and exits with the verdict. */
+    static void run(Class<?> main, String[] arguments, Play play) throws InterruptedException {
+        if (!Sandbox.isInside()) {
+            System.exit(Sandbox.runWithOwnMounts(main, List.of(arguments)));
+        }
+        Evidence evidence = new Evidence();
+        Path folder = Path.of(arguments[0]).toAbsolutePath();
+        long seed = Long.parseLong(arguments[1]);
+        Duration length = Duration.ofSeconds(Long.parseLong(arguments[2]));
+        try {
+            Stage stage = new Stage(evidence, folder, seed, length, List.of(arguments[3].split(",", -1)));
+            stage.addCommonEpisodes();
+            play.on(stage);
+        } catch (Exception e) {
+            evidence.unfinished = e.toString();
+            e.printStackTrace(System.out);
+        }
+        // This also ends the cluster and the clients.
+        System.exit(Verdict.print(evidence, RETENTION, seed, folder) ? 0 : 1);
+    }
+
+    private static ClusterSpec spec(Path keys, long seed) {
+        return ClusterSpec.ofNodes(5)
+                .withMachines(9)
+                .withCoordinators(2)
+                .withPartitions(5)
+                .with(Setting.RETENTION, RETENTION.toSeconds() + "s")
+                .with(Setting.REPAIR_DELAY, "3s")
+                .with(Setting.LEASE, "3s")
+                .with(Setting.GRACE, "3s")
+                .with(Setting.GOSSIP_DELAY, seed % 3 == 0 ? "400ms" : "0s")
+                .securedBy(keys);
+    }
+
+    void add(String name, Workers.Chore episode) {
+        episodes.put(name, episode);
+    }
+
+    private void addFault(String name, Runnable fault) {
+        add(name, () -> injector.playOnceServing(fault));
+    }
+
+    private void addCommonEpisodes() {
+        FileCorrupter corrupter = new FileCorrupter(cluster, injector, evidence, random);
+        add("calm", () -> Workers.rest(RETENTION.toMillis()));
+        add("faults", injector::episode);
+        add("move", restores::moveTheStore);
+        add("gateway", () -> disturb(cluster.gateways().get(0)));
+        add("keep", () -> setRetention(Duration.ofDays(7)));
+        add("lengthen", () -> {
+            setRetention(random.nextBoolean() ? Duration.ofDays(7) : RETENTION.multipliedBy(2));
+            Workers.rest(random.nextLong(RETENTION.toMillis()));
+            setRetention(RETENTION);
+        });
+        addFault("strike", () -> {
+            injector.strike(Workers.any(cluster.nodes(), random));
+            Workers.rest(random.nextLong(random.nextInt(3) == 0 ? 3 * RETENTION.toMillis() : 3000));
+        });
+        addFault("restart", injector::restartAll);
+        addFault("damage", () -> Workers.any(List.<Runnable>of(corrupter::whileDown, corrupter::whileRunning), random)
+                .run());
+        addFault("full", () -> volumes.fillDisks(RETENTION.multipliedBy(2)));
+        addFault("shed", volumes::shedCopies);
+        addFault("grow", () -> operator.standBackFor(this::strikeTheRebalancer));
+        addFault("hang", this::hangADisk);
+    }
+
+    /** Returns once the last faults are undone, and the {@link #workers} have finished. */
+    void playEpisodes(Duration calmBefore) throws Exception {
+        List<String> unknown = turns.stream().filter(name -> !episodes.containsKey(name)).toList();
+        if (!unknown.isEmpty()) {
+            throw new IllegalArgumentException("no episodes are called " + unknown);
+        }
+        SplittableRandom whims = new SplittableRandom(seed);
+        workers.repeat("meddler", 1200, () -> operator.meddle(whims));
+        workers.repeat("looker", 300, operator::look);
+        long until = System.nanoTime() + length.toNanos();
+        for (int turn = 0; until - System.nanoTime() > 0 || turn < turns.size(); turn++) {
+            // One unserved partition stops all expiry, so there must be time between the faults.
+            Workers.rest(turn == 0 ? calmBefore.toMillis() : random.nextLong(RETENTION.toMillis() / 2));
+            episodes.getOrDefault(turns.get(turn % turns.size()), () -> {}).run();
+        }
+        evidence.tell("no more faults");
+        workers.finish();
+    }
+
+    boolean isCalm() {
+        return List.of("calm", "keep").containsAll(turns);
+    }
+
+    void setRetention(Duration age) {
+        evidence.tell("the retention becomes " + age);
+        RetentionOrder order = new RetentionOrder(age.toMillis(), null, true, false);
+        injector.await(
+                "the retention is " + age,
+                () -> cluster.admin().setRetention(order).ageMs() == age.toMillis());
+    }
+
+    private void disturb(GatewayProcess process) {
+        Audit.disturb(process, random, evidence);
+    }
+
+    private void strikeTheRebalancer() {
+        ServerProcess added = cluster.addNode();
+        evidence.tell(added + " is added");
+        injector.await(added + " has joined", () -> !added.folder().logged("joined as").isEmpty());
+        for (int strikes = 0; strikes < 3; strikes++) {
+            List<SplitView> open = new ArrayList<>();
+            if (!Threads.await(Duration.ofSeconds(15), Duration.ofMillis(5), () -> open.addAll(injector.openSplits()))) {
+                evidence.tell("  nothing more moves");
+                return;
+            }
+            SplitView move = open.get(0);
+            injector.strike(Workers.any(List.of(added, cluster.node(move.source()), injector.leaseHolder()), random));
+            evidence.tell("  that was at %s %d".formatted(move.kind(), move.id()));
+            Workers.rest(random.nextInt(500, 4000));
+            injector.undoFaults();
+        }
+    }
+
+    /** strace holds each of the node's reads, writes and syncs of a file, and lets go when it ends. */
+    private void hangADisk() {
+        ServerProcess node = Workers.any(cluster.nodes(), random);
+        String calls = Workers.any(List.of("fsync,fdatasync,pwrite64", "pread64", "fsync,fdatasync,pwrite64,pread64"), random);
+        evidence.tell("the disk of %s hangs in %s".formatted(node, calls));
+        String command = "strace -f -qq -o /dev/null -e trace=%s -e inject=%<s:delay_enter=50s -p %d";
+        Process holder = Programs.startTied(new ProcessBuilder(command.formatted(calls, node.pid()).split(" ", -1)));
+        Workers.rest(random.nextInt(8_000, 20_000));
+        evidence.tell("  the status says " + cluster.admin().status().problems());
+        if (!holder.isAlive()) {
+            throw new IllegalStateException("strace couldn't hold " + node);
+        }
+        holder.destroyForcibly();
+        Programs.exitCodeOf(holder);
+    }
+}
