@@ -27,7 +27,8 @@ public final class KeptAudit {
         evidence = stage.evidence;
         injector = stage.injector;
         // Most use the gateway, since a direct producer waits for 30 s after each pause or cut.
-        writers = new KeptWriters(List.of(stage.direct, stage.gateway, stage.gateway), stage.workers, evidence, stage.seed);
+        writers = new KeptWriters(
+                List.of(stage.direct, stage.gateway, stage.gateway), stage.workers, evidence, stage.seed);
         readers = new KeptReaders(
                 writers.partitions,
                 stage.cluster.endpoints().connect(ClientOptions.DEFAULTS.withTimeout(OwnClients.PATIENT)),
@@ -67,11 +68,13 @@ public final class KeptAudit {
     private void causeEarlyReclaiming() throws Exception {
         stage.setRetention(Duration.ofMinutes(10));
         String topic = "churn-" + stage.random.nextInt(1_000_000);
-        new AdminSession(stage.gateway).create(new NewTopic(topic, 1, (short) 3).configs(Map.of("cleanup.policy", "compact")));
+        new AdminSession(stage.gateway)
+                .create(new NewTopic(topic, 1, (short) 3).configs(Map.of("cleanup.policy", "compact")));
         KafkaProducer<byte[], byte[]> producer = stage.gateway.producer("none");
         AtomicInteger restMs = new AtomicInteger(10);
         stage.workers.repeat(topic, 0, () -> {
-            producer.send(new ProducerRecord<>(topic, new byte[1], new byte[500_000])).get();
+            producer.send(new ProducerRecord<>(topic, new byte[1], new byte[500_000]))
+                    .get();
             Workers.rest(restMs.get());
         });
         injector.await("the reclaim age is shortened", () -> {

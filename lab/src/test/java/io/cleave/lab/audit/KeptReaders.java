@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Properties;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -21,7 +20,6 @@ import java.util.random.RandomGenerator;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads kept partitions from their start again and again, as an application does that restores its state. */
@@ -45,7 +43,7 @@ final class KeptReaders {
         SplittableRandom seeds = new SplittableRandom(~seed);
         for (int i = 0; i < ways.size(); i++) {
             String name = "restorer-" + i;
-            KafkaConsumer<byte[], byte[]> consumer = consumer(ways.get(i));
+            KafkaConsumer<byte[], byte[]> consumer = ways.get(i).consumer(Map.of());
             RandomGenerator random = seeds.split();
             workers.repeat(name, 100, () -> {
                 try {
@@ -62,7 +60,7 @@ final class KeptReaders {
     /** Returns how many records each partition has. */
     Map<TopicPartition, Integer> readEverything(StockClients way) throws IOException {
         List<KeptPartition> all = List.copyOf(partitions);
-        try (KafkaConsumer<byte[], byte[]> consumer = consumer(way)) {
+        try (KafkaConsumer<byte[], byte[]> consumer = way.consumer(Map.of())) {
             Map<TopicPartition, Integer> counts = scan(Evidence.READ_BACK, consumer, all);
             all.forEach(this::scanWithOwnClient);
             evidence.tell("  all %d kept partitions are read; so far %d readings have had %d records"
@@ -93,9 +91,9 @@ final class KeptReaders {
                             record.value(),
                             record.headers().lastHeader("h").value(),
                             record.timestamp()))));
-            return behind(consumer, ends).isEmpty();
+            return StockClients.behind(consumer, ends).isEmpty();
         })) {
-            throw new TimeoutException("it never reached the end of " + behind(consumer, ends));
+            throw new TimeoutException("it never reached the end of " + StockClients.behind(consumer, ends));
         }
         Map<TopicPartition, Integer> counts = new HashMap<>();
         open.forEach((name, scan) -> {
@@ -103,13 +101,6 @@ final class KeptReaders {
             counts.put(name, scan.seen.size());
         });
         return counts;
-    }
-
-    private static List<String> behind(KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> ends) {
-        return ends.entrySet().stream()
-                .filter(end -> consumer.position(end.getKey()) < end.getValue())
-                .map(end -> end + " from " + consumer.position(end.getKey()))
-                .toList();
     }
 
     private void scanWithOwnClient(KeptPartition partition) {
@@ -147,11 +138,5 @@ final class KeptReaders {
             long offset, byte @Nullable [] key, byte @Nullable [] value, byte @Nullable [] header, long timestamp) {
         String name = new String(Objects.requireNonNull(key), StandardCharsets.US_ASCII);
         return new Seen(offset, Content.of(name, value, header, timestamp));
-    }
-
-    private static KafkaConsumer<byte[], byte[]> consumer(StockClients way) throws IOException {
-        Properties settings = way.settings();
-        settings.putAll(Map.of("auto.offset.reset", "earliest", "fetch.max.wait.ms", 20, "request.timeout.ms", 5000));
-        return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 }

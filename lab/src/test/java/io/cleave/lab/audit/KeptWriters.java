@@ -89,7 +89,8 @@ final class KeptWriters {
     /** More than a node with a heap of 512 MiB can hold in one pass of compaction. */
     void writeManyKeys() throws Exception {
         Writer writer = new Writer("lz4", 3_000_000, 8);
-        KeptPartition partition = writer.createKept("kept-keys-" + partitions.size(), 1, COMPACT).get(0);
+        KeptPartition partition =
+                writer.createKept("kept-keys-" + partitions.size(), 1, COMPACT).get(0);
         AtomicInteger turns = new AtomicInteger();
         repeat(partition.name.topic(), 20, () -> writer.write(partition, turns.incrementAndGet() <= 1000 ? 1000 : 1));
     }

@@ -133,8 +133,10 @@ final class Stage {
             Workers.rest(random.nextLong(random.nextInt(3) == 0 ? 3 * RETENTION.toMillis() : 3000));
         });
         addFault("restart", injector::restartAll);
-        addFault("damage", () -> Workers.any(List.<Runnable>of(corrupter::whileDown, corrupter::whileRunning), random)
-                .run());
+        addFault(
+                "damage",
+                () -> Workers.any(List.<Runnable>of(corrupter::whileDown, corrupter::whileRunning), random)
+                        .run());
         addFault("full", () -> volumes.fillDisks(RETENTION.multipliedBy(2)));
         addFault("shed", volumes::shedCopies);
         addFault("grow", () -> operator.standBackFor(this::strikeTheRebalancer));
@@ -143,7 +145,8 @@ final class Stage {
 
     /** Returns once the last faults are undone, and the {@link #workers} have finished. */
     void playEpisodes(Duration calmBefore) throws Exception {
-        List<String> unknown = turns.stream().filter(name -> !episodes.containsKey(name)).toList();
+        List<String> unknown =
+                turns.stream().filter(name -> !episodes.containsKey(name)).toList();
         if (!unknown.isEmpty()) {
             throw new IllegalArgumentException("no episodes are called " + unknown);
         }
@@ -158,10 +161,6 @@ final class Stage {
         }
         evidence.tell("no more faults");
         workers.finish();
-    }
-
-    boolean isCalm() {
-        return List.of("calm", "keep").containsAll(turns);
     }
 
     void setRetention(Duration age) {
@@ -179,10 +178,12 @@ final class Stage {
     private void strikeTheRebalancer() {
         ServerProcess added = cluster.addNode();
         evidence.tell(added + " is added");
-        injector.await(added + " has joined", () -> !added.folder().logged("joined as").isEmpty());
+        injector.await(
+                added + " has joined", () -> !added.folder().logged("joined as").isEmpty());
         for (int strikes = 0; strikes < 3; strikes++) {
             List<SplitView> open = new ArrayList<>();
-            if (!Threads.await(Duration.ofSeconds(15), Duration.ofMillis(5), () -> open.addAll(injector.openSplits()))) {
+            if (!Threads.await(
+                    Duration.ofSeconds(15), Duration.ofMillis(5), () -> open.addAll(injector.openSplits()))) {
                 evidence.tell("  nothing more moves");
                 return;
             }
@@ -197,10 +198,12 @@ final class Stage {
     /** strace holds each of the node's reads, writes and syncs of a file, and lets go when it ends. */
     private void hangADisk() {
         ServerProcess node = Workers.any(cluster.nodes(), random);
-        String calls = Workers.any(List.of("fsync,fdatasync,pwrite64", "pread64", "fsync,fdatasync,pwrite64,pread64"), random);
+        String calls =
+                Workers.any(List.of("fsync,fdatasync,pwrite64", "pread64", "fsync,fdatasync,pwrite64,pread64"), random);
         evidence.tell("the disk of %s hangs in %s".formatted(node, calls));
         String command = "strace -f -qq -o /dev/null -e trace=%s -e inject=%<s:delay_enter=50s -p %d";
-        Process holder = Programs.startTied(new ProcessBuilder(command.formatted(calls, node.pid()).split(" ", -1)));
+        Process holder = Programs.startTied(
+                new ProcessBuilder(command.formatted(calls, node.pid()).split(" ", -1)));
         Workers.rest(random.nextInt(8_000, 20_000));
         evidence.tell("  the status says " + cluster.admin().status().problems());
         if (!holder.isAlive()) {

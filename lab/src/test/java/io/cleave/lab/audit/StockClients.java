@@ -59,6 +59,11 @@ final class StockClients {
         this.seed = seed;
     }
 
+    /** The same way in, with the settings in another folder. */
+    StockClients with(Path otherKeys) {
+        return new StockClients(bootstrap, otherKeys, evidence, seed);
+    }
+
     void startWriters(Workers workers) throws IOException {
         produce(workers, "none", "none");
         String codec = Workers.any(List.of("gzip", "snappy", "lz4", "zstd"), new SplittableRandom(seed));
@@ -255,13 +260,49 @@ final class StockClients {
     }
 
     private Process kcat(String... arguments) {
-        List<String> command = new ArrayList<>(
-                List.of("kcat", "-q", "-F", keys.resolve("client.kcat").toString()));
-        command.addAll(List.of("-b", bootstrap, "-t", ValueSource.HOT.get(0)));
+        return kcatOn(ValueSource.HOT.get(0), arguments);
+    }
+
+    Process kcatOn(String topic, String... arguments) {
+        return start(List.of("kcat", "-q", "-F", kcatSettings(), "-b", bootstrap, "-t", topic), arguments);
+    }
+
+    /** Starts one of interop/python, with a file of librdkafka's settings and then further ones. */
+    Process python(String script, String... settings) {
+        return start(
+                List.of(
+                        "/usr/bin/python3",
+                        "interop/python/" + script,
+                        kcatSettings(),
+                        "bootstrap.servers=" + bootstrap),
+                settings);
+    }
+
+    private String kcatSettings() {
+        return keys.resolve("client.kcat").toString();
+    }
+
+    private Process start(List<String> program, String... arguments) {
+        List<String> command = new ArrayList<>(program);
         command.addAll(List.of(arguments));
         return Programs.startTied(new ProcessBuilder(command)
                 .redirectError(ProcessBuilder.Redirect.appendTo(
-                        keys.resolveSibling("kcat.log").toFile())));
+                        keys.resolveSibling("librdkafka.log").toFile())));
+    }
+
+    /** It goes to the start of a partition whose records have gone, and soon gives up on a silent node. */
+    KafkaConsumer<byte[], byte[]> consumer(Map<String, Object> more) throws IOException {
+        Properties settings = settings();
+        settings.putAll(Map.of("auto.offset.reset", "earliest", "fetch.max.wait.ms", 20, "request.timeout.ms", 5000));
+        settings.putAll(more);
+        return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    }
+
+    static List<String> behind(KafkaConsumer<byte[], byte[]> consumer, Map<TopicPartition, Long> ends) {
+        return ends.entrySet().stream()
+                .filter(end -> consumer.position(end.getKey()) < end.getValue())
+                .map(end -> end + " from " + consumer.position(end.getKey()))
+                .toList();
     }
 
     Properties settings() throws IOException {

@@ -68,7 +68,7 @@ final class Verdict {
                 count(evidence.commits, commit -> Long.toString(commit.fence())).size());
     }
 
-    private static <T> Map<String, Long> count(Collection<T> things, Function<T, String> kind) {
+    static <T> Map<String, Long> count(Collection<T> things, Function<T, String> kind) {
         return things.stream().collect(Collectors.groupingBy(kind, TreeMap::new, Collectors.counting()));
     }
 }

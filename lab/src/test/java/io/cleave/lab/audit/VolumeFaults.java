@@ -147,7 +147,9 @@ final class VolumeFaults {
     /** Two full disks give their copies to emptier ones and delete them. Somebody is struck whenever one has just moved. */
     void shedCopies() {
         List<ServerProcess> givers = some(2);
-        IntSupplier moved = () -> givers.stream().mapToInt(node -> timesLogged(node, "whose disk is emptier")).sum();
+        IntSupplier moved = () -> givers.stream()
+                .mapToInt(node -> timesLogged(node, "whose disk is emptier"))
+                .sum();
         whileFull(givers, () -> {
             evidence.tell(cluster.addNode() + " is added");
             for (int strikes = 0; strikes < 6; strikes++) {
@@ -156,7 +158,8 @@ final class VolumeFaults {
                     break;
                 }
                 Workers.rest(random.nextInt(100));
-                injector.strike(Workers.any(Workers.any(List.of(givers, cluster.nodes(), cluster.processes()), random), random));
+                injector.strike(Workers.any(
+                        Workers.any(List.of(givers, cluster.nodes(), cluster.processes()), random), random));
                 Workers.rest(random.nextInt(5000));
                 injector.undoFaults();
             }

@@ -59,6 +59,10 @@ final class Workers {
                 .toList();
     }
 
+    boolean isFinishing() {
+        return finishing.get();
+    }
+
     void finish() throws InterruptedException {
         finishing.set(true);
         long deadline = System.nanoTime() + TIMEOUT.toNanos();
