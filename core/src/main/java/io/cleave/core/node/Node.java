@@ -14,6 +14,7 @@ import io.cleave.core.node.serve.RingFetcher;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
+import io.cleave.core.ordering.Attempt;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
@@ -24,6 +25,7 @@ import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
+import io.cleave.core.protocol.Transacted;
 import io.cleave.core.relay.RelayAdvisor;
 import io.cleave.core.relay.RelayReceiver;
 import io.cleave.core.relay.RelaySender;
@@ -41,6 +43,10 @@ import io.cleave.core.topic.PartitionPage;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicStateResult;
+import io.cleave.core.transaction.TransactionBroker;
+import io.cleave.core.transaction.TransactionError;
+import io.cleave.core.transaction.TransactionRequest;
+import io.cleave.core.transaction.TransactorView;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -58,7 +64,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One thread makes every call, and calls {@link #tick} after each batch of other calls and mailbox tasks.
  */
-public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.Owner {
+public final class Node implements Broker, GroupBroker, TransactionBroker, Relaying, RelayReceiver.Owner {
     private static final long BRISK_HEARTBEAT_NANOS = Duration.ofMillis(200).toNanos();
 
     private static final int OUT_OF_TOUCH_HEARTBEATS = 3;
@@ -245,10 +251,11 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         } else if (message instanceof Carried.Errands errands && current != null) {
             current.members.receive(from, errands);
         } else if (message instanceof Carried.Replies replies && current != null) {
-            if (replies.ringVersion() > table.ringVersion()) {
-                catchUp.shown(replies.ringVersion());
-            }
+            heardOfRing(replies.ringVersion());
             current.carriers.receive(replies);
+        } else if (message instanceof Transacted transacted && current != null) {
+            heardOfRing(transacted instanceof Transacted.Replies replies ? replies.ringVersion() : NO_RING);
+            current.receive(from, transacted);
         } else if (message instanceof Directory.AskUptime question && current != null) {
             current.uptime.receive(from, question);
         } else if (message instanceof Directory.Uptime answer && current != null) {
@@ -394,16 +401,57 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         }
     }
 
+    @Override
+    public void transact(
+            long ringVersion,
+            TransactionRequest request,
+            Attempt attempt,
+            IntConsumer written,
+            Consumer<TransactionRequest.Answer> answer) {
+        Owner current = ownerFor(ringVersion);
+        if (current == null) {
+            answer.accept(TransactionRequest.Answer.failed(TransactionError.NOT_COORDINATOR));
+        } else {
+            current.transactors.transact(ringVersion, request, attempt, written, answer);
+        }
+    }
+
+    @Override
+    public void describeTransactions(List<String> ids, Consumer<List<TransactorView>> answer) {
+        Owner current = owner();
+        if (current == null) {
+            answer.accept(ids.stream()
+                    .map(id -> TransactorView.failed(id, TransactionError.NOT_COORDINATOR))
+                    .toList());
+        } else {
+            current.transactors.describe(ids, answer);
+        }
+    }
+
+    @Override
+    public void listTransactions(Consumer<Optional<TransactionBroker.Listing>> answer) {
+        Owner current = owner();
+        if (current == null) {
+            answer.accept(Optional.empty());
+        } else {
+            current.transactors.list(answer);
+        }
+    }
+
     private @Nullable RequestHandler handlerFor(long ringVersion) {
         Owner current = ownerFor(ringVersion);
         return current == null ? null : current.handler;
     }
 
     private @Nullable Owner ownerFor(long ringVersion) {
+        heardOfRing(ringVersion);
+        return owner();
+    }
+
+    private void heardOfRing(long ringVersion) {
         if (ringVersion > table.ringVersion()) {
             catchUp.shown(ringVersion);
         }
-        return owner();
     }
 
     /** By log id, how many entries this node has taken for durable, in its present log and in the one before. */
