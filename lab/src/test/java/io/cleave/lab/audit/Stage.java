@@ -201,6 +201,7 @@ final class Stage {
         String calls =
                 Workers.any(List.of("fsync,fdatasync,pwrite64", "pread64", "fsync,fdatasync,pwrite64,pread64"), random);
         evidence.tell("the disk of %s hangs in %s".formatted(node, calls));
+        int complaints = node.folder().logged("check that disk").size();
         String command = "strace -f -qq -o /dev/null -e trace=%s -e inject=%<s:delay_enter=50s -p %d";
         Process holder = Programs.startTied(
                 new ProcessBuilder(command.formatted(calls, node.pid()).split(" ", -1)));
@@ -211,5 +212,10 @@ final class Stage {
         }
         holder.destroyForcibly();
         Programs.exitCodeOf(holder);
+        if (node.folder().logged("check that disk").size() > complaints) {
+            evidence.tell("  it has given its disk up, and is restarted");
+            node.awaitExit();
+            node.start();
+        }
     }
 }
