@@ -31,6 +31,10 @@ final class ControlMapper {
             proto.setNothingToShed(ControlProto.NothingToShed.newBuilder()
                     .setGiver(spent.giver())
                     .setTaker(spent.taker()));
+        } else if (control instanceof Control.RetentionPoll poll) {
+            proto.setRetentionPoll(ControlProto.RetentionPoll.newBuilder().setTableVersion(poll.tableVersion()));
+        } else if (control instanceof Control.RetentionPledge pledge) {
+            proto.setRetentionPledge(RoundsMapper.toProto(pledge));
         } else if (control instanceof Control.InZone placed) {
             proto.setInZone(ControlProto.InZone.newBuilder()
                     .setFrom(TableMapper.toProto(placed.from()))
@@ -82,6 +86,9 @@ final class ControlMapper {
                 new Control.NothingToShed(
                         proto.getNothingToShed().getGiver(),
                         proto.getNothingToShed().getTaker());
+            case RETENTION_POLL ->
+                new Control.RetentionPoll(proto.getRetentionPoll().getTableVersion());
+            case RETENTION_PLEDGE -> RoundsMapper.fromProto(proto.getRetentionPledge());
             case JOIN -> fromProto(proto.getJoin());
             case JOIN_DEFERRED ->
                 new Control.JoinDeferred(proto.getJoinDeferred().getWhy());
@@ -112,6 +119,7 @@ final class ControlMapper {
                 .setRefusesLists(symptoms.turnedAway().lists())
                 .setRefusesConnections(symptoms.turnedAway().connections())
                 .setLossReports(symptoms.lossReports())
+                .setFeedTrouble(symptoms.feedTrouble())
                 .build();
     }
 
@@ -123,7 +131,8 @@ final class ControlMapper {
                 proto.getDiskHangs(),
                 proto.getExpiryFails(),
                 proto.getLossReports(),
-                new TurnedAway(proto.getRefusesLists(), proto.getRefusesConnections()));
+                new TurnedAway(proto.getRefusesLists(), proto.getRefusesConnections()),
+                proto.getFeedTrouble());
     }
 
     private static ControlProto.Heartbeat toProto(Control.Heartbeat heartbeat) {

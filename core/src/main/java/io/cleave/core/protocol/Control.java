@@ -138,6 +138,16 @@ public sealed interface Control extends Message {
     /** The answer to {@link Shed} of a node that has no file left whose ledgers could all go there. */
     record NothingToShed(int giver, int taker) implements Control {}
 
+    /** Tells an owner that the commit after this version may change the cluster's retention. */
+    record RetentionPoll(long tableVersion) implements Control {}
+
+    /**
+     * While its table has this version, the owner neither trims by the cluster's retention nor relies on it for a topic's own.
+     *
+     * @param longestOwnMs the longest {@code retention.ms} among its topics, or 0
+     */
+    record RetentionPledge(Incarnation from, long tableVersion, long longestOwnMs) implements Control {}
+
     /** Tells a leaving node not to wait, because too few would stay to take its partitions. */
     record NoDestinations(Incarnation leaver) implements Control {}
 
@@ -159,6 +169,7 @@ public sealed interface Control extends Message {
      * @param diskHangs whether a write to its own disk has gone unanswered for seconds
      * @param expiryFails whether its passes over old records keep failing
      * @param lossReports how many of its reports that acknowledged records are gone stand
+     * @param feedTrouble what holds a feed up there, in words, or nothing
      */
     record Symptoms(
             boolean cutFromStore,
@@ -167,9 +178,10 @@ public sealed interface Control extends Message {
             boolean diskHangs,
             boolean expiryFails,
             int lossReports,
-            TurnedAway turnedAway)
+            TurnedAway turnedAway,
+            String feedTrouble)
             implements Control {
-        public static final Symptoms NONE = new Symptoms(false, List.of(), 0, false, false, 0, TurnedAway.NOBODY);
+        public static final Symptoms NONE = new Symptoms(false, List.of(), 0, false, false, 0, TurnedAway.NOBODY, "");
     }
 
     /** Repeated by an owner in a cluster whose expiry goes in rounds, or should. It stays true however late it arrives. */
