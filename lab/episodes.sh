@@ -7,7 +7,7 @@
 #   full     most disks fill up                       shed     two full disks give copies away, under strikes
 #   grow     a node is added, under strikes           move     the store is moved
 #   lengthen the retention is longer for a while      keep     the retention goes from 10 s to a week
-#   calm     nothing fails
+#   calm     nothing fails                            rewrite  the reclaim age becomes 10 s
 # Only for kept, which is about compacted and long-lived topics:
 #   restore       the store is lost, and restored
 #   shed-restore  so is a backup from before copies were given away; play it after keep

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -52,6 +53,7 @@ public final class FamilyAudit {
     }
 
     private void run() throws Exception {
+        stage.setRetention(Duration.ofDays(7));
         Path shipper = addTenant(FAMILY, new Quota(150_000, Quota.UNLIMITED, Quota.UNLIMITED));
         Path cramped = addTenant(CRAMPED, new Quota(Quota.UNLIMITED, Quota.UNLIMITED, 100));
         startWriters("direct", stage.direct.with(shipper), stage.direct.with(cramped));
@@ -61,12 +63,22 @@ public final class FamilyAudit {
         stage.workers.repeat("own", 3, () -> {
             var unused = own.append(client, values.to(anyMember(FAMILY)));
         });
+        // It must also get what was written before it was declared.
+        Workers.rest(2000);
+        FeedCheck feed = new FeedCheck(stage, FAMILY);
+        FeedCheck.declare(stage, FAMILY);
+        feed.startBriefMembers(client);
+        Workers watchers = new Workers(evidence);
+        feed.follow(watchers, "direct", stage.direct.with(shipper));
+        feed.follow(watchers, "gateway", stage.gateway.with(shipper));
         stage.playEpisodes(Stage.RETENTION.dividedBy(2));
 
         stage.injector.await("every append is answered", () -> evidence.answers.size() == evidence.sent.size());
+        watchers.finish();
         stage.injector.playOnceServing(stage.injector::restartAll);
         stage.injector.awaitWhole();
         own.readBack();
+        feed.readBackWithKcat(stage.gateway.with(shipper));
     }
 
     /** Returns the folder with its clients' settings. The tenant creates its carrier itself. */

@@ -123,6 +123,9 @@ final class Stage {
         add("move", restores::moveTheStore);
         add("gateway", () -> disturb(cluster.gateways().get(0)));
         add("keep", () -> setRetention(Duration.ofDays(7)));
+        add(
+                "rewrite",
+                () -> cluster.admin().setRetention(new RetentionOrder(null, null, RETENTION.toMillis(), true, false)));
         add("lengthen", () -> {
             setRetention(random.nextBoolean() ? Duration.ofDays(7) : RETENTION.multipliedBy(2));
             Workers.rest(random.nextLong(RETENTION.toMillis()));
