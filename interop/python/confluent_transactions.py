@@ -13,7 +13,7 @@ SECONDS = 150
 lines = Path(sys.argv[1]).read_text().splitlines() + sys.argv[2:]
 settings = dict(line.split("=", 1) for line in lines)
 # It soon gives a request up, so that copies of its requests arrive late.
-producer = Producer({"socket.timeout.ms": 3000, "reconnect.backoff.max.ms": 1000, **settings})
+producer = Producer({"socket.timeout.ms": "3000", "reconnect.backoff.max.ms": "1000", **settings})
 # This consumer never connects. Only it can make the object that names a group.
 group = Consumer({"group.id": settings["transactional.id"], "log_level": 0}).consumer_group_metadata()
 

@@ -125,7 +125,8 @@ final class Stage {
         add("keep", () -> setRetention(Duration.ofDays(7)));
         add(
                 "rewrite",
-                () -> cluster.admin().setRetention(new RetentionOrder(null, null, RETENTION.toMillis(), true, false)));
+                () -> cluster.admin()
+                        .setRetention(new RetentionOrder(null, null, RETENTION.toMillis(), true, false, false)));
         add("lengthen", () -> {
             setRetention(random.nextBoolean() ? Duration.ofDays(7) : RETENTION.multipliedBy(2));
             Workers.rest(random.nextLong(RETENTION.toMillis()));
