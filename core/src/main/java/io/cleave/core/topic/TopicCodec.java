@@ -1,6 +1,7 @@
 package io.cleave.core.topic;
 
 import static io.cleave.core.ring.ItemFlags.DELETED;
+import static io.cleave.core.ring.ItemFlags.HAS_ABORTS;
 import static io.cleave.core.ring.ItemFlags.HAS_ARCHIVE;
 import static io.cleave.core.ring.ItemFlags.HAS_CHANGES;
 import static io.cleave.core.ring.ItemFlags.HAS_COUNT;
@@ -10,6 +11,7 @@ import static io.cleave.core.ring.ItemFlags.HAS_FED_OFFSET;
 import static io.cleave.core.ring.ItemFlags.HAS_FORGOTTEN;
 import static io.cleave.core.ring.ItemFlags.HAS_MARKS;
 import static io.cleave.core.ring.ItemFlags.HAS_SETTINGS;
+import static io.cleave.core.ring.ItemFlags.HAS_TRANSACTIONS;
 import static io.cleave.core.ring.ItemFlags.PARTITIONED;
 
 import io.cleave.core.archive.Archive;
@@ -35,6 +37,8 @@ public final class TopicCodec {
             | HAS_CHANGES
             | HAS_ARCHIVE
             | HAS_COUNTERS
+            | HAS_TRANSACTIONS
+            | HAS_ABORTS
             | HAS_MARKS
             | HAS_FED_OFFSET
             | HAS_CURSOR;
@@ -68,7 +72,9 @@ public final class TopicCodec {
             topic.changes = ChangeRecord.read(in);
         }
         topic.archive = (flags & HAS_ARCHIVE) != 0 ? Archive.read(in) : null;
-        topic.counters = (flags & HAS_COUNTERS) != 0 ? TopicCounters.read(in) : null;
+        topic.setRareParts(
+                (flags & HAS_COUNTERS) != 0 ? TopicCounters.read(in) : null,
+                (flags & (HAS_TRANSACTIONS | HAS_ABORTS)) != 0 ? TopicTransactions.read(flags, in) : null);
         if ((flags & HAS_MARKS) != 0) {
             topic.family = CarrierMarks.read(in);
         } else if ((flags & HAS_CURSOR) != 0) {
@@ -93,13 +99,15 @@ public final class TopicCodec {
     }
 
     static int flagsOf(Topic topic, int formatLevel) {
+        TopicTransactions transactions = topic.transactions();
         return (topic.isDeleted() ? DELETED : 0)
+                | (transactions == null ? 0 : transactions.flags())
                 | (topic.settings.version() > 0 || topic.deletedBefore > 0 ? HAS_SETTINGS : 0)
                 | (topic.partition() > 0 || topic.partitioning.target() > 1 ? PARTITIONED : 0)
                 | (topic.changes != null && formatLevel >= FormatLevel.SECOND ? HAS_CHANGES : 0)
                 | (topic.settings.partitions() > 0 && formatLevel >= FormatLevel.SECOND ? HAS_COUNT : 0)
                 | (topic.archive != null ? HAS_ARCHIVE : 0)
-                | (topic.counters != null && formatLevel >= FormatLevel.THIRD ? HAS_COUNTERS : 0)
+                | (topic.countersIfAny() != null && formatLevel >= FormatLevel.THIRD ? HAS_COUNTERS : 0)
                 | (CarrierMarks.in(topic) != null ? HAS_MARKS : 0)
                 | (topic.family instanceof FedOffset ? HAS_FED_OFFSET : 0)
                 | (topic.family instanceof CarrierCursor ? HAS_CURSOR : 0)
@@ -136,6 +144,9 @@ public final class TopicCodec {
         }
         if ((flags & HAS_COUNTERS) != 0) {
             topic.counters().writeTo(out);
+        }
+        if ((flags & (HAS_TRANSACTIONS | HAS_ABORTS)) != 0) {
+            Objects.requireNonNull(topic.transactions()).writeTo(out);
         }
         if (topic.family instanceof FedOffset fed) {
             if (fed.marks != null) {
