@@ -5,6 +5,7 @@ import io.cleave.server.util.IntervalLimiter;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.timeout.TimeoutException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -49,7 +50,7 @@ public abstract class HelloReader extends ByteToMessageDecoder {
         } else if (cause.getCause() instanceof SSLException failure) {
             // Not its message, which may quote what a stranger sent.
             refuse(context, failure.getClass().getSimpleName() + "; check that both ends have keys from one authority");
-        } else if (cause instanceof IOException) {
+        } else if (cause instanceof IOException || cause instanceof TimeoutException) {
             context.close();
         } else {
             refuse(context, cause.toString());

@@ -6,6 +6,9 @@ import io.cleave.core.log.DiskUsage;
 import io.cleave.core.log.ExpiryWish;
 import io.cleave.core.log.KnownStarts;
 import io.cleave.core.log.Logs;
+import io.cleave.core.log.RecordPosition;
+import io.cleave.core.log.RecordRequest;
+import io.cleave.core.log.RecordSink;
 import io.cleave.core.metrics.LatencyTotal;
 import io.cleave.core.protocol.Network;
 import io.cleave.core.protocol.Records;
@@ -20,11 +23,9 @@ import io.cleave.server.log.CoordinatorLogs;
 import io.cleave.server.log.LedgerExtent;
 import io.cleave.server.log.builtin.bookie.BookieHost;
 import io.cleave.server.log.builtin.bookie.LocalBookie;
-import io.cleave.server.log.builtin.bookie.RecordServer;
 import io.cleave.server.log.builtin.close.LogCloser;
 import io.cleave.server.log.builtin.pace.Deadline;
 import io.cleave.server.log.builtin.pace.Pacer;
-import io.cleave.server.log.builtin.read.BulkReader;
 import io.cleave.server.log.builtin.read.DurableProbe;
 import io.cleave.server.log.builtin.read.EntryReader;
 import io.cleave.server.log.builtin.read.ReadWarmup;
@@ -40,7 +41,6 @@ import io.cleave.server.log.builtin.space.DiskSweeper;
 import io.cleave.server.log.builtin.wire.AddLinks;
 import io.cleave.server.log.builtin.wire.AddSender;
 import io.cleave.server.log.builtin.wire.Bookies;
-import io.cleave.server.log.builtin.wire.EntryIds;
 import io.cleave.server.log.builtin.wire.LogResources;
 import io.cleave.server.log.builtin.wire.ReservedMemory;
 import io.cleave.server.log.builtin.write.LogWriter;
@@ -59,6 +59,7 @@ import io.cleave.server.log.time.Scheduler;
 import io.cleave.server.loss.Losses;
 import io.cleave.server.metrics.Metric;
 import io.cleave.server.metrics.Samples;
+import io.cleave.server.peer.Peers;
 import io.cleave.server.store.StoreSession;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
@@ -83,6 +84,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private final AddSender writing;
     private final Bookies reading;
     private final EntryReader reader;
+    private final LogReads reads;
     private final LogCloser closer;
     private final LatencyTotal writeLatency = new LatencyTotal();
     private final LogStarts starts;
@@ -96,8 +98,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     private volatile @Nullable Scrubber scrubber;
     private volatile Scheduler.Task damageReporter = () -> {};
     private volatile @Nullable ChainFollower follower;
-    private volatile @Nullable BulkReader bulkReader;
-    private volatile @Nullable RecordServer recordServer;
+
     private Set<Long> preparedLogs = Set.of();
 
     /** @param appender the thread that appends. It also carries the entries to the bookies, which saves waking another */
@@ -133,6 +134,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         budget = LogResources.of(config);
         starts = new LogStarts(chains, scheduler);
         reader = new EntryReader(chains, reading, budget.readsInFlight());
+        reads = new LogReads(chains, reader, () -> newestWriter, budget);
         closer = new LogCloser(chains, tables, reading);
         everyChain = new WatchedChains(chains);
         census = new CopyCensus(everyChain, tables, scheduler::compute);
@@ -180,15 +182,22 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     @Override
     public CompletableFuture<byte[]> readEntry(long logId, long entry) {
-        return read(logId, entry);
+        return reads.entry(logId, entry);
     }
 
     @Override
     public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
-        if (position < 0 || position > EntryIds.MAX_ENTRY_BYTES) {
-            return CompletableFuture.failedFuture(new IllegalArgumentException("no entry has a position " + position));
-        }
-        return read(logId, EntryIds.record(entry, position));
+        return reads.record(new RecordPosition(logId, entry, position));
+    }
+
+    @Override
+    public CompletableFuture<byte[]> readIndexNode(RecordPosition position) {
+        return reads.indexNode(position);
+    }
+
+    @Override
+    public CompletableFuture<Void> readRecords(RecordRequest request, RecordSink sink) {
+        return reads.records(request, sink);
     }
 
     @Override
@@ -211,24 +220,24 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         starts.learn(known);
     }
 
-    /** From now on records are read in bulk and chains borrowed, and this node serves others so. Returns where their messages go. */
-    public BiConsumer<Address, Records> startBulkReads(BookieHost bookie, Network network) {
-        RecordServer server = new RecordServer(bookie.records(), network, budget);
-        BulkReader client = new BulkReader(chains, tables, network, reader, reading.loop());
-        recordServer = server;
-        bulkReader = client;
+    /** From now on records are read in bulk and chains borrowed, and this node serves others so.  */
+    public void startBulkReads(BookieHost bookie, Peers peers) {
+        reads.startBulk(config.number(Setting.NODE_ID), bookie.records(), peers, tables, reading.loop());
+        peers.on(Records.class, shareChains(peers));
+    }
+
+    /** Returns where other nodes' messages about logs go. */
+    public BiConsumer<Address, Records> shareChains(Network network) {
         chains.borrowed().connect(network, tables);
         return (from, message) -> {
             if (message instanceof Records.Wanted wanted) {
-                server.receive(from, wanted);
+                network.send(from, Records.Found.of(wanted.id(), List.of()));
             } else if (message instanceof Records.ChainWanted wanted) {
                 ChainFollower following = follower;
                 chains.borrowed()
                         .lend(from, wanted.logId(), following == null ? 0 : following.currentAt(wanted.logId()));
             } else if (message instanceof Records.ChainFound found) {
                 chains.borrowed().receive(found);
-            } else {
-                client.receive((Records.Found) message);
             }
         };
     }
@@ -251,10 +260,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     /** Readers who follow their topics to this node may be a few records behind, and those are in the source's log. */
     public synchronized void prepareForReaders(Table table) {
-        BulkReader bulk = bulkReader;
-        if (bulk == null) {
-            return;
-        }
+
         int self = config.number(Setting.NODE_ID);
         Set<Long> sources = new HashSet<>();
         for (Split split : table.openSplits()) {
@@ -262,7 +268,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
                 sources.add(split.source().logId());
             }
         }
-        Sets.difference(sources, preparedLogs).forEach(bulk::prepare);
+        Sets.difference(sources, preparedLogs).forEach(reads::prepare);
         preparedLogs = sources;
     }
 
@@ -420,10 +426,7 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
         if (writer != null) {
             writer.abandon();
         }
-        RecordServer serving = recordServer;
-        if (serving != null) {
-            serving.close();
-        }
+        reads.close();
         writing.close();
         reading.close();
     }
@@ -450,19 +453,5 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     private long repairBytesPerSecond() {
         return (long) Math.max(1, config.number(Setting.REPAIR_RATE)) << 20;
-    }
-
-    private CompletableFuture<byte[]> read(long logId, long id) {
-        LogWriter writer = newestWriter;
-        byte[] recent = writer != null
-                        && writer.logId() == logId
-                        && EntryIds.entryOf(id) >= chains.remembered(logId).firstKept()
-                ? writer.tail().read(id)
-                : null;
-        if (recent != null) {
-            return CompletableFuture.completedFuture(recent);
-        }
-        BulkReader bulk = bulkReader;
-        return bulk != null && EntryIds.isRecord(id) ? bulk.read(logId, id) : reader.read(logId, id);
     }
 }

@@ -8,7 +8,9 @@ import io.cleave.server.util.IntervalLimiter;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -125,8 +128,19 @@ public final class EntryStore implements Entries, AutoCloseable {
     }
 
     /** As {@link #read(long, long)}, for one of a request's many reads. */
-    public Optional<ByteBuf> read(ReadAheadBuffer readAhead, long ledgerId, long id) throws IOException {
-        return read(readAhead, index.find(ledgerId, id));
+    Optional<ByteBuf> read(ReadAheadBuffer readAhead, long ledgerId, long id) throws IOException {
+        return read(readAhead, find(ledgerId, id));
+    }
+
+    public Optional<FileLocation> find(long ledgerId, long id) throws IOException {
+        return index.find(ledgerId, id);
+    }
+
+    /** Reads past the page cache, into aligned memory of the span's size, and checks nothing. */
+    public void read(EntrySpan span, ByteBuffer blocks, IntConsumer beforeRequest) throws IOException {
+        try (FileChannel channel = reader.open(span.file())) {
+            span.read(channel, blocks, beforeRequest);
+        }
     }
 
     /** The ledger's entry with the highest id up to the given one. The caller releases it. */
@@ -136,8 +150,11 @@ public final class EntryStore implements Entries, AutoCloseable {
     }
 
     public Optional<Location> locate(long ledgerId, long id) throws IOException {
-        return index.find(ledgerId, id)
-                .map(place -> new Location(place.file().in(folder), place.offset() + Frames.HEADER_BYTES));
+        return find(ledgerId, id).map(this::locate);
+    }
+
+    public Location locate(FileLocation place) {
+        return new Location(place.file().in(folder), place.offset() + Frames.HEADER_BYTES);
     }
 
     /**
@@ -290,7 +307,8 @@ public final class EntryStore implements Entries, AutoCloseable {
         return place.isEmpty() ? Optional.empty() : Optional.of(read(readAhead, place.get()));
     }
 
-    private ByteBuf read(ReadAheadBuffer readAhead, FileLocation place) throws IOException {
+    /** As {@link #read(long, long)}, for one of a request's many reads. */
+    public ByteBuf read(ReadAheadBuffer readAhead, FileLocation place) throws IOException {
         try {
             return reader.read(readAhead, place).retainedSlice();
         } catch (ClosedByInterruptException e) {
