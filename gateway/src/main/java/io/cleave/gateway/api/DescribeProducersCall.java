@@ -3,19 +3,22 @@ package io.cleave.gateway.api;
 import io.cleave.gateway.forward.Call;
 import io.cleave.gateway.forward.RawMessage;
 import io.cleave.gateway.forward.RetryPolicy;
+import io.cleave.server.kafka.common.Unkeyed;
 import io.cleave.server.kafka.transaction.ProducerQuestions;
 import io.cleave.server.kafka.transaction.ProducerQuestions.Question;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.List;
 import java.util.OptionalLong;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
-import org.apache.kafka.common.message.DescribeProducersRequestData.TopicRequest;
 import org.apache.kafka.common.message.DescribeProducersResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
 /** Asks each topic's owner for its producers. */
 public final class DescribeProducersCall implements Call<Question> {
+    /** So many fit into what a node reads by its schema, even with the longest names. */
+    private static final int QUESTIONS_PER_REQUEST = 2048;
+
     private final KafkaRequest request;
     private final ProducerQuestions questions;
 
@@ -36,7 +39,7 @@ public final class DescribeProducersCall implements Call<Question> {
 
     @Override
     public int itemsPerRequest() {
-        return PARTITIONS_PER_REQUEST;
+        return QUESTIONS_PER_REQUEST;
     }
 
     @Override
@@ -46,11 +49,14 @@ public final class DescribeProducersCall implements Call<Question> {
 
     @Override
     public ApiMessage request(List<Question> asked) {
-        List<TopicRequest> topics = asked.stream()
-                .map(Question::partition)
-                .map(each -> new TopicRequest().setName(each.topic()).setPartitionIndexes(List.of(each.index())))
-                .toList();
-        return RawMessage.of(new DescribeProducersRequestData().setTopics(topics), request.version());
+        var message = new DescribeProducersRequestData();
+        for (Question question : asked) {
+            message.topics()
+                    .add(Unkeyed.producersTopic(message.topics().size())
+                            .setName(question.partition().topic())
+                            .setPartitionIndexes(List.of(question.partition().index())));
+        }
+        return RawMessage.of(message, request.version());
     }
 
     /** A node answers in the order asked. */

@@ -24,9 +24,11 @@ import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData.DescribedGroup;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData;
+import org.apache.kafka.common.message.DescribeTransactionsResponseData.TransactionState;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.common.protocol.types.Struct;
 
 /**
  * A request that names several groups or transactional ids, each of which goes to its own owner.
@@ -95,14 +97,37 @@ final class ManyGroupsCall<R> implements Call<String> {
                 request,
                 request.parse(new DescribeTransactionsRequestData()).transactionalIds(),
                 GroupRouter.PROMPT,
-                new Shape<DescribeTransactionsResponseData.TransactionState>(
+                new Shape<TransactionState>(
                         ids -> new DescribeTransactionsRequestData().setTransactionalIds(ids),
-                        raw -> raw.parse(new DescribeTransactionsResponseData()).transactionStates(),
-                        DescribeTransactionsResponseData.TransactionState::errorCode,
-                        id -> new DescribeTransactionsResponseData.TransactionState()
-                                .setTransactionalId(id)
-                                .setErrorCode(NOT_AVAILABLE),
+                        ManyGroupsCall::transactionsIn,
+                        TransactionState::errorCode,
+                        id -> new TransactionState().setTransactionalId(id).setErrorCode(NOT_AVAILABLE),
                         states -> new DescribeTransactionsResponseData().setTransactionStates(states)));
+    }
+
+    private static List<TransactionState> transactionsIn(RawMessage raw) {
+        Struct response = DescribeTransactionsResponseData.SCHEMAS[raw.version()].read(raw.body());
+        return SchemaReader.structs(response, "transaction_states").stream()
+                .map(ManyGroupsCall::transactionIn)
+                .toList();
+    }
+
+    private static TransactionState transactionIn(Struct read) {
+        var state = new TransactionState()
+                .setErrorCode(read.getShort("error_code"))
+                .setTransactionalId(read.getString("transactional_id"))
+                .setTransactionState(read.getString("transaction_state"))
+                .setTransactionTimeoutMs(read.getInt("transaction_timeout_ms"))
+                .setTransactionStartTimeMs(read.getLong("transaction_start_time_ms"))
+                .setProducerId(read.getLong("producer_id"))
+                .setProducerEpoch(read.getShort("producer_epoch"));
+        for (Struct topic : SchemaReader.structs(read, "topics")) {
+            state.topics()
+                    .add(Unkeyed.transactionsTopic(state.topics().size())
+                            .setTopic(topic.getString("topic"))
+                            .setPartitions(SchemaReader.integers(topic, "partitions")));
+        }
+        return state;
     }
 
     private static List<DeletableGroupResult> deletionsIn(RawMessage raw) {

@@ -175,7 +175,9 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
                 bulk.arrived();
             }
         };
-        postForClient(task, now, timeoutNanos(bytes));
+        // A transaction waits for three writes in a row, so it waits for no linger.
+        boolean isTransactional = !appends.isEmpty() && appends.get(0).transaction() != null;
+        postForClient(task, now, isTransactional ? 0 : timeoutNanos(bytes));
     }
 
     /** The log writes sooner once it has enough, but a sleeping node can't see a burst arrive, such as a split's child. */

@@ -24,6 +24,12 @@ public final class SchemaReader {
         return schemas[request.version()].read(body);
     }
 
+    public static List<Integer> integers(Struct parent, String field) {
+        return Arrays.stream((Object[]) parent.get(field))
+                .map(Integer.class::cast)
+                .toList();
+    }
+
     /** Empty also for null. */
     public static List<Struct> structs(Struct parent, String field) {
         return parent.get(field) instanceof Object[] array

@@ -8,6 +8,7 @@ import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupRe
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
@@ -133,6 +134,15 @@ public final class Unkeyed {
 
     public static DescribeTransactionsResponseData.TopicData transactionsTopic(int place) {
         return new DescribeTransactionsResponseData.TopicData() {
+            @Override
+            public int hashCode() {
+                return scatter(place);
+            }
+        };
+    }
+
+    public static DescribeProducersRequestData.TopicRequest producersTopic(int place) {
+        return new DescribeProducersRequestData.TopicRequest() {
             @Override
             public int hashCode() {
                 return scatter(place);

@@ -25,8 +25,8 @@ public record AddPartitionsRequest(String transactionalId, ProducerEpoch produce
         Struct asked = SchemaReader.read(request, AddPartitionsToTxnRequestData.SCHEMAS);
         List<OffsetKey> partitions = new ArrayList<>();
         for (Struct topic : SchemaReader.structs(asked, "v3_and_below_topics")) {
-            for (Object index : (Object[]) topic.get("partitions")) {
-                partitions.add(new OffsetKey(topic.getString("name"), (Integer) index));
+            for (int index : SchemaReader.integers(topic, "partitions")) {
+                partitions.add(new OffsetKey(topic.getString("name"), index));
             }
         }
         return new AddPartitionsRequest(

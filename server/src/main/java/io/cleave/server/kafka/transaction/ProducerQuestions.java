@@ -5,6 +5,7 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.KnownProducers;
 import io.cleave.server.kafka.common.Entries;
 import io.cleave.server.kafka.common.Refusal;
+import io.cleave.server.kafka.common.SchemaReader;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,7 +45,12 @@ public record ProducerQuestions(List<Question> open, DescribeProducersResponseDa
 
     public static ProducerQuestions parse(KafkaRequest request) {
         List<TopicRequest> topics =
-                request.parse(new DescribeProducersRequestData()).topics();
+                SchemaReader.structs(SchemaReader.read(request, DescribeProducersRequestData.SCHEMAS), "topics")
+                        .stream()
+                        .map(topic -> new TopicRequest()
+                                .setName(topic.getString("name"))
+                                .setPartitionIndexes(SchemaReader.integers(topic, "partition_indexes")))
+                        .toList();
         Entries.hold(request, topics, TopicRequest::partitionIndexes);
         ProducerQuestions questions = new ProducerQuestions(new ArrayList<>(), new DescribeProducersResponseData());
         for (TopicRequest topic : topics) {
