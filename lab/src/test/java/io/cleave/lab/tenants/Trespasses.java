@@ -165,11 +165,14 @@ record Trespasses(String topic, Uuid id, String group, String ownGroup) {
                         new AddOffsetsToTxnRequestData()
                                 .setTransactionalId(ownGroup)
                                 .setGroupId(group));
-            case DESCRIBE_PRODUCERS ->
-                List.of(new DescribeProducersRequestData()
-                        .setTopics(List.of(new DescribeProducersRequestData.TopicRequest()
+            case DESCRIBE_PRODUCERS -> {
+                var request = new DescribeProducersRequestData();
+                request.topics()
+                        .add(new DescribeProducersRequestData.TopicRequest()
                                 .setName(topic)
-                                .setPartitionIndexes(List.of(0)))));
+                                .setPartitionIndexes(List.of(0)));
+                yield List.of(request);
+            }
             case END_TXN -> List.of(new EndTxnRequestData().setTransactionalId(group));
             case TXN_OFFSET_COMMIT ->
                 List.of(
