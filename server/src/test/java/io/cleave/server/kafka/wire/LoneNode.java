@@ -109,7 +109,7 @@ final class LoneNode implements ConnectionHandler, Clock {
         this(() -> 0);
     }
 
-    /** @param random draws topics' lives, among other things */
+    /** @param random draws topics' lives, among other things. Its first number must be 0, the run that the table names */
     LoneNode(RandomGenerator random) {
         node = new Node(
                 INFO,

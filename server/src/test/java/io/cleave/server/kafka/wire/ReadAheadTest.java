@@ -8,8 +8,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
@@ -34,7 +34,8 @@ class ReadAheadTest {
     private static final int RECORDS = 60;
     private static final int RECORD_BYTES = 30_000;
 
-    private final LoneNode node = new LoneNode(new Random(1));
+    private final AtomicLong draws = new AtomicLong();
+    private final LoneNode node = new LoneNode(() -> draws.getAndAdd(2));
     private final Map<String, Long> offsets = new TreeMap<>(Map.of("t", 0L));
     private final Map<String, Errors> errors = new HashMap<>();
     private int maxBytes = 50 << 20;
