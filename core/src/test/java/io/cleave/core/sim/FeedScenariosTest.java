@@ -49,7 +49,11 @@ class FeedScenariosTest {
         }
 
         static void run(Consumer<Family> script) {
-            Scenario.idle(s -> {
+            run(ClusterShape.plain(), script);
+        }
+
+        static void run(ClusterShape shape, Consumer<Family> script) {
+            Scenario.idle(shape, s -> {
                 Family family = new Family(s);
                 family.clients.declareToAll();
                 script.accept(family);
@@ -101,7 +105,9 @@ class FeedScenariosTest {
 
     @Test
     void aDeposedOwnerCannotVouchForWhatItsHeirHasFed() {
-        Family.run(f -> {
+        // A checkpoint's write would stop it by itself.
+        NodeSettings seldomWriting = new NodeSettings(Duration.ofMillis(1), 16 << 20, Duration.ofHours(1), 3);
+        Family.run(ClusterShape.plain().withLimits(seldomWriting), f -> {
             f.hold(Fed.Offers.class::isInstance);
             f.append();
             f.s.world.runFor(100 * MS);
