@@ -362,7 +362,7 @@ class AppendRouterTest {
                 TopicProduceData data = new TopicProduceData()
                         .setName(topic)
                         .setPartitionData(List.of(new PartitionProduceData().setRecords(records)));
-                ProduceRequest request = new ProduceRequest((short) -1, 30_000, List.of(data), null);
+                ProduceRequest request = new ProduceRequest((short) -1, 30_000, List.of(data), null, null);
                 router.add(
                         new PendingProduce(this, request, false, REQUEST_BYTES, owners.nanos - ageNanos, response -> {
                             PartitionProduceResponse answer = response.responses()

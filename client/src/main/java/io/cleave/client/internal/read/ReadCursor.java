@@ -12,6 +12,8 @@ import io.cleave.core.ring.TopicId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -21,7 +23,7 @@ import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
 import org.apache.kafka.common.utils.Utils;
 
-/** A reader's place in one topic. Whichever node answers, and however often, each record passes it exactly once. */
+/** A reader's place in one topic. Whichever node answers, and however often, each committed record passes it exactly once. */
 public abstract class ReadCursor extends TopicRequest {
     public static final long EARLIEST = -2;
 
@@ -48,6 +50,12 @@ public abstract class ReadCursor extends TopicRequest {
 
     /** What to do after an answer. Only a tail may not have been told where the topic ends. */
     abstract Next reached(long end);
+
+    static FetchRequestData newFetch() {
+        return new FetchRequestData()
+                .setMaxBytes(MAX_RESPONSE_BYTES)
+                .setIsolationLevel(IsolationLevel.READ_COMMITTED.id());
+    }
 
     FetchTopic asked() {
         return new FetchTopic()
@@ -84,7 +92,14 @@ public abstract class ReadCursor extends TopicRequest {
         }
         try {
             if (answer.records() instanceof Records records) {
-                records.batches().forEach(this::deliverNew);
+                AbortedProducers aborted = new AbortedProducers(answer.abortedTransactions());
+                for (RecordBatch batch : records.batches()) {
+                    batch.ensureValid();
+                    if (!aborted.skips(batch)) {
+                        deliverNew(batch);
+                    }
+                    offset = Math.max(offset, batch.nextOffset());
+                }
             }
         } catch (RuntimeException e) {
             CleaveException failure = new CleaveException(subject() + ", offset " + offset + ": " + e);
@@ -92,7 +107,7 @@ public abstract class ReadCursor extends TopicRequest {
             fail(failure);
             return Next.DONE;
         }
-        return reached(end);
+        return reached(missing || answer.lastStableOffset() == UNTOLD ? end : answer.lastStableOffset());
     }
 
     /** A reader at offset 0 skips nothing in a new topic. */
@@ -127,7 +142,6 @@ public abstract class ReadCursor extends TopicRequest {
 
     /** A compacted topic has gaps between its offsets. */
     private void deliverNew(RecordBatch batch) {
-        batch.ensureValid();
         for (Record record : batch) {
             if (record.offset() >= offset) {
                 offset = record.offset();
@@ -146,6 +160,5 @@ public abstract class ReadCursor extends TopicRequest {
                 maySkip = false;
             }
         }
-        offset = Math.max(offset, batch.nextOffset());
     }
 }

@@ -13,11 +13,13 @@ import io.cleave.core.node.state.Transfer;
 import io.cleave.core.node.state.TransferLog;
 import io.cleave.core.ring.HashRange;
 import io.cleave.core.ring.HashRanges;
+import io.cleave.core.ring.TransactionRef;
 import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.AppendRecord;
 import io.cleave.core.topic.CarrierMarks;
 import io.cleave.core.topic.FedOffset;
 import io.cleave.core.topic.Topic;
+import io.cleave.core.topic.TopicTransactions;
 import io.cleave.core.transaction.Transactor;
 import io.cleave.core.transaction.TransactorChange;
 import java.util.ArrayList;
@@ -30,6 +32,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -139,13 +142,12 @@ public final class Replay {
                     CarrierMarks.set(topic, record.int64(), record.varint());
                 }
             }
-            case FED -> {
-                Topic topic = topics.get(record.int64());
-                if (topic != null) {
-                    FedOffset.read(topic, record);
-                    topics.put(topic, header.stamp());
-                }
-            }
+            case BEGIN ->
+                withTopic(record.int64(), topic -> TopicTransactions.applyBegin(topic, TransactionRef.read(record)));
+            case COMMIT -> withTopic(record.int64(), topic -> TopicTransactions.applyCommit(topic, record.int64()));
+            case ABORT ->
+                withTopic(record.int64(), topic -> TopicTransactions.applyAbort(topic, record.int64(), position));
+            case FED -> withTopic(record.int64(), topic -> FedOffset.read(topic, record));
             case TOPICS -> topics.putAll(record, wanted);
             case BLOCK, EXTENTS -> {}
             case GROUP -> {
@@ -182,6 +184,14 @@ public final class Replay {
                     apply(Transfer.read(record));
                 }
             }
+        }
+    }
+
+    private void withTopic(long hash, Consumer<Topic> change) {
+        Topic topic = topics.get(hash);
+        if (topic != null) {
+            change.accept(topic);
+            topics.put(topic, lastStamp);
         }
     }
 
