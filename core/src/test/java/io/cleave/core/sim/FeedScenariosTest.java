@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.coordinator.request.OperatorRequest;
 import io.cleave.core.node.Node;
 import io.cleave.core.node.state.Broker;
+import io.cleave.core.node.state.NodeSettings;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Fed;
 import io.cleave.core.protocol.Message;

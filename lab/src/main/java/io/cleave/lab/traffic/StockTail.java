@@ -54,7 +54,8 @@ final class StockTail implements AutoCloseable {
         } catch (RuntimeException e) {
             onFailure.accept(new CleaveException(e.toString()));
         } finally {
-            consumer.close(CloseOptions.timeout(consumer.subscription().isEmpty() ? Duration.ZERO : Duration.ofSeconds(2)));
+            consumer.close(
+                    CloseOptions.timeout(consumer.subscription().isEmpty() ? Duration.ZERO : Duration.ofSeconds(2)));
         }
     }
 

@@ -134,6 +134,32 @@ class FeedIT {
     }
 
     @Test
+    void onlyCommittedRecordsAreCopiedAndNoneOvertakesAnOpenTransaction() throws Exception {
+        cleave(0, "family", "add", "atomic.", "--feed", "1");
+        try (var plain = stock.producer(Map.of());
+                var atomic = stock.producer(Map.of("transactional.id", "atomic"))) {
+            atomic.initTransactions();
+            for (String ending : List.of("aborted", "committed")) {
+                atomic.beginTransaction();
+                atomic.send(new ProducerRecord<>("atomic.1", ending)).get();
+                plain.send(new ProducerRecord<>("atomic.1", "beside " + ending)).get();
+                if (ending.equals("aborted")) {
+                    atomic.abortTransaction();
+                } else {
+                    atomic.commitTransaction();
+                }
+            }
+        }
+        try (var consumer = stock.consumerOf(List.of("atomic._all"));
+                Admin admin = stock.admin()) {
+            admin.deleteTopics(List.of("atomic.1")).all().get();
+            assertThat(read(consumer, 3))
+                    .extracting(ConsumerRecord::value)
+                    .containsExactly("beside aborted", "committed", "beside committed");
+        }
+    }
+
+    @Test
     void theStatusNamesADeletedFeedAndANewOneStartsAgain() throws Exception {
         try (var producer = stock.producer(Map.of());
                 Admin admin = stock.admin()) {

@@ -5,6 +5,7 @@ import io.cleave.core.log.LogReader;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.protocol.Fed;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.BatchFormat;
 import io.cleave.core.topic.BatchPass;
 import io.cleave.core.topic.FeedBatch;
 import java.util.List;
@@ -22,16 +23,18 @@ record Draft(List<Stretch> stretches, List<Fed.Span> spans, int records, long ma
     /** One pass in log order reads them all. */
     static CompletableFuture<Draft> read(List<Stretch> stretches, NodeEnvironment environment) {
         LogReader logs = environment.logs();
+        BatchFormat format = environment.batches();
         long wallMillis = environment.clock().wallMillis();
         AtomicLong room = new AtomicLong(2L * FULL_BYTES);
         return CompletableFuture.completedFuture(stretches)
                 .thenComposeAsync(
                         all -> Futures.all(all, stretch -> stretch.locate(logs, room)), environment.background())
                 .thenCompose(runs -> BatchPass.read(logs, runs, room.get()))
-                .thenCompose(passed -> Futures.all(stretches, stretch -> stretch.readAroundFailure(logs)))
-                .thenApplyAsync(
-                        done -> of(stretches, environment.batches().newFeedBatch(), wallMillis),
-                        environment.background());
+                .thenCompose(passed -> Futures.all(
+                        stretches,
+                        stretch -> stretch.dropUncommitted(logs, format)
+                                .thenCompose(left -> stretch.readAroundFailure(logs, format))))
+                .thenApplyAsync(done -> of(stretches, format.newFeedBatch(), wallMillis), environment.background());
     }
 
     private static Draft of(List<Stretch> stretches, FeedBatch batch, long wallMillis) {

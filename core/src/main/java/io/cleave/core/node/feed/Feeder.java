@@ -118,7 +118,8 @@ final class Feeder {
                 break;
             }
         }
-        passed.forEach(place -> requeue(place, 0, nowNanos));
+        // Their bytes hold nobody back, or an open transaction could keep its own producer from finishing it.
+        passed.forEach(place -> requeue(place, Long.MAX_VALUE, nowNanos));
         return stretches;
     }
 

@@ -8,6 +8,7 @@ import io.cleave.core.node.state.UnfedQueue;
 import io.cleave.core.protocol.Fed;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.AppendRecord;
+import io.cleave.core.topic.BatchFormat;
 import io.cleave.core.topic.BatchPass;
 import io.cleave.core.topic.CopiedBatches;
 import io.cleave.core.topic.FedOffset;
@@ -44,10 +45,11 @@ final class Stretch {
     /** What lies before it has gone. */
     private long readFrom;
 
-    /** Where nothing but the batches is left before. */
+    /** Up to here, the batches are all that the feed is to get. */
     private long readTo;
 
     private long to;
+    private long readBytes;
     private long copiedBytes;
     private @Nullable Throwable failure;
 
@@ -65,8 +67,9 @@ final class Stretch {
         to = from;
     }
 
+    /** Also while all that is unfed lies behind an open transaction. */
     boolean isEmpty() {
-        return from >= logged.end();
+        return from >= logged.stable();
     }
 
     long estimatedBytes() {
@@ -104,6 +107,7 @@ final class Stretch {
             @Override
             public boolean accept(AppendRecord header, ByteBuffer batch) {
                 int bytes = batch.remaining();
+                readBytes += bytes;
                 batches.add(CopiedBatches.copy(header, batch));
                 return room.addAndGet(-bytes) > 0;
             }
@@ -118,7 +122,7 @@ final class Stretch {
         return logged.locate(
                         logs,
                         from,
-                        Math.min(logged.end() - from, 1 + (long) (Draft.FULL_BYTES / bytesPerRecord)),
+                        Math.min(logged.stable() - from, 1 + (long) (Draft.FULL_BYTES / bytesPerRecord)),
                         MAX_BATCHES)
                 .exceptionally(cause -> {
                     failure = cause;
@@ -127,21 +131,42 @@ final class Stretch {
                 .thenApply(places -> new BatchPass.Run(places, bytesPerRecord, Draft.FULL_BYTES, receiver));
     }
 
+    CompletableFuture<Void> dropUncommitted(LogReader logs, BatchFormat format) {
+        return keepCommitted(logged, List.copyOf(batches), logs, format).exceptionally(cause -> {
+            failure = cause;
+            return null;
+        });
+    }
+
+    private CompletableFuture<Void> keepCommitted(
+            TopicView view, List<StoredBatch> read, LogReader logs, BatchFormat format) {
+        batches.clear();
+        List<StoredBatch> decided =
+                read.stream().filter(batch -> batch.end() <= view.stable()).toList();
+        return view.committedAmong(logs, format, decided).thenAccept(committed -> {
+            batches.addAll(committed);
+            readTo =
+                    decided.isEmpty() ? readTo : decided.get(decided.size() - 1).end();
+        });
+    }
+
     /** Only a failure that is final lets it pass over records. */
-    CompletableFuture<Void> readAroundFailure(LogReader logs) {
+    CompletableFuture<Void> readAroundFailure(LogReader logs, BatchFormat format) {
         Throwable cause = failure;
         if (cause == null || !(Expired.caused(cause) || LostEntryException.caused(cause))) {
             return CompletableFuture.completedFuture(null);
         }
         CompletableFuture<Long> nextLogged =
                 Expired.caused(cause) ? logged.start(logs) : kept.endOfLoss(logs, from, LostEntryException::caused);
-        return nextLogged.thenCompose(next -> readArchiveBefore(next, logs)).handle((done, thrown) -> {
-            failure = thrown != null ? thrown : batches.isEmpty() && readTo <= from ? cause : null;
-            return null;
-        });
+        return nextLogged
+                .thenCompose(next -> readArchiveBefore(next, logs, format))
+                .handle((done, thrown) -> {
+                    failure = thrown != null ? thrown : batches.isEmpty() && readTo <= from ? cause : null;
+                    return null;
+                });
     }
 
-    private CompletableFuture<Void> readArchiveBefore(long nextLogged, LogReader logs) {
+    private CompletableFuture<Void> readArchiveBefore(long nextLogged, LogReader logs, BatchFormat format) {
         long first = Math.max(from, kept.deletedBefore());
         if (first >= Math.min(nextLogged, kept.archive().archivedTo())) {
             readFrom = Math.max(from, nextLogged);
@@ -149,11 +174,10 @@ final class Stretch {
             return CompletableFuture.completedFuture(null);
         }
         return kept.read(logs, first, (int) Math.min(estimatedBytes(), Draft.FULL_BYTES))
-                .thenAccept(found -> {
-                    batches.addAll(found);
+                .thenCompose(found -> keepCommitted(kept, found, logs, format).thenRun(() -> {
                     readFrom = first;
-                    readTo = found.isEmpty() ? kept.archive().archivedTo() : first;
-                });
+                    readTo = found.isEmpty() ? kept.archive().archivedTo() : Math.max(first, readTo);
+                }));
     }
 
     /** Returns false if the feed's batch is full. */
@@ -162,14 +186,16 @@ final class Stretch {
         if (missingFrom < readFrom && !feed.addGap(member, missingFrom, readFrom, wallMillis)) {
             return false;
         }
-        to = readTo;
+        to = readFrom;
         for (StoredBatch batch : batches) {
             to = feed.add(member, batch, to);
-            if (to < batch.offset() + batch.records()) {
+            if (to < batch.end()) {
                 return false;
             }
             copiedBytes += batch.batch().length;
         }
+        to = readTo;
+        copiedBytes = Math.max(copiedBytes, readBytes);
         batches.clear();
         return true;
     }
