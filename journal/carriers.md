@@ -32,3 +32,5 @@ Each was taken out in turn, and `CarrierSimulationTest` was run.
 
 The manual's commands ran once on `cleave up`'s four nodes, on a machine with a load average of over 100. With its default settings, kcat wrote one record to each of 100,000 new topics in 1.5 s, and then one to each of a million in 5.3 s.
 A new group read all 1,100,000 from the carrier in 6.4 s, its join included, and none twice.
+
+`stock-hot-split.yaml` ran four times at commit b4ec7dc7, before it had a feed. In three, the host withheld 1,100 to 1,700 core-seconds, and the worst second was 28 to 42 s, before the split too. The fourth, on a quieter machine, had 130 ms, a median of 21 ms and 11.9 cores.

@@ -15,3 +15,24 @@
 | A gap stops the copying until an operator accepts it. | More records would expire meanwhile, and the reader would still not learn of it. A notice in the feed tells the one who needs to know. |
 | The notice has a null value. | Sinks take that for a deletion of the key's row. |
 | A declared feed can't be deleted. | An owner with an old table would allow it anyway. Naming the feed's life in the table makes its deletion plain to every sender, so nobody waits for it. |
+
+## Removing safeguards
+
+Each was taken out in turn, and the simulation's 100 seeds and its scripted cases were run.
+
+| without | found by |
+| --- | --- |
+| the feed's memory of its members | seed 0 |
+| the refusal of an offer that is older than that memory | seed 4 |
+| the heir's reading before it takes an offer | seed 21 |
+| the wait for the feed's write before the receipts | seed 1 |
+| the wait for the receipts before the cursor | seed 1 |
+| the second look at the members before an offer is repeated | seed 0 |
+| the member's new stamp after a receipt | seed 0 |
+| the new owner's sweep | seed 0 |
+| the deletion's wait | seed 1 |
+| the receipt's version of losses | a scripted case |
+| the feeder's proof of ownership | nothing at first, because a checkpoint's write stopped the deposed owner. A scripted case without checkpoints finds it. |
+| the new stamp when a receipt is replayed | nothing. It takes a copy that is resumed after its source has died. |
+
+**A wrong turn.** The backlog at first counted the bytes behind an open transaction. A transaction of over 256 MiB would then have had its own appends refused until it timed out. That was seen while reading, and such bytes no longer count.
