@@ -33,6 +33,8 @@ public final class Fetcher {
     private final FetchApi api;
     private final Executor thread;
     private final EventExecutor timer;
+    private final Appetite appetite;
+    private final ReadAhead ahead;
 
     /** Least recently used first. */
     private final Map<Integer, Session> sessions = new LinkedHashMap<>(MAX_SESSIONS, 1, true);
@@ -50,6 +52,8 @@ public final class Fetcher {
         this.timer = timer;
         this.api = api;
         this.thread = thread;
+        appetite = new Appetite(api.limits().fetchBytes());
+        ahead = new ReadAhead(api, timer);
     }
 
     public void handle(KafkaRequest request) {
@@ -79,6 +83,7 @@ public final class Fetcher {
         }
         if (ended && current == null && !authorizing) {
             List.copyOf(sessions.keySet()).forEach(this::closeSession);
+            ahead.drop();
         }
     }
 
@@ -153,7 +158,13 @@ public final class Fetcher {
             }
         });
         Poll poll = new Poll(
-                new PollReport(api, request, session, mode, response), asked, thread, timer, () -> finished(session));
+                new PollReport(api, request, session, mode, response),
+                asked,
+                appetite,
+                ahead,
+                thread,
+                timer,
+                () -> finished(session));
         current = poll;
         if (!waiting.isEmpty() || hurriedWhileAuthorizing) {
             poll.hurry();

@@ -4,13 +4,16 @@ import io.cleave.common.SystemClock;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
+import io.cleave.server.kafka.memory.MemoryPool;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RequestMetrics;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +26,9 @@ final class Poll {
     /** Keeps each turn on the node's thread short. */
     private static final int TOPICS_PER_LOOK = 1024;
 
+    /** The more topics share a pass over the log, the fewer passes their reader needs to catch up. */
+    private static final int TOPICS_WHEN_BEHIND = 8192;
+
     private final FetchApi api;
     private final KafkaRequest request;
     private final Session session;
@@ -33,11 +39,17 @@ final class Poll {
     private final boolean incremental;
     private final FetchMode mode;
     private final int maxBytes;
+    private final int hopedBytes;
+    private final int askedBytes;
+    private final Appetite appetite;
+    private final ReadAhead ahead;
+    private final FetchedBytes fetched = new FetchedBytes(ByteBufAllocator.DEFAULT);
     private final int minBytes;
     private final long waitNanos;
     private final Map<SessionCursor, PollResult> findings = new LinkedHashMap<>();
 
     private @Nullable Future<?> timeout;
+    private @Nullable NextResponse prepared;
     private int taken;
     private int reservedBytes;
     private long backlogBytes;
@@ -47,7 +59,14 @@ final class Poll {
     private boolean tookAllDue;
     private boolean provedOwner;
 
-    Poll(PollReport report, FetchRequestData asked, Executor thread, EventExecutor timer, Runnable finished) {
+    Poll(
+            PollReport report,
+            FetchRequestData asked,
+            Appetite appetite,
+            ReadAhead ahead,
+            Executor thread,
+            EventExecutor timer,
+            Runnable finished) {
         this.report = report;
         api = report.api();
         request = report.request();
@@ -57,7 +76,11 @@ final class Poll {
         this.thread = task -> request.on(thread, () -> orFinish(task));
         this.finished = finished;
         incremental = asked.sessionEpoch() > 0;
-        maxBytes = Math.max(0, Math.min(asked.maxBytes(), api.limits().fetchBytes()));
+        this.appetite = appetite;
+        this.ahead = ahead;
+        askedBytes = Math.max(0, asked.maxBytes());
+        maxBytes = Math.min(askedBytes, api.limits().fetchBytes());
+        hopedBytes = Math.min(askedBytes, appetite.bytesFor(request.arrivedAtNanos()));
         minBytes = Math.max(1, Math.min(asked.minBytes(), maxBytes));
         waitNanos = TimeUnit.MILLISECONDS.toNanos(FetchMessages.waitMillis(asked));
         worthAnswering = report.holdsRefusals();
@@ -95,8 +118,12 @@ final class Poll {
         return switch (mode) {
             case LIVE -> true;
             case CHECK -> tookAllDue || taken >= session.size();
-            case STOCK, GATEWAY -> incremental || findings.size() >= session.size();
+            case STOCK, GATEWAY -> (incremental && !isFarBehind()) || findings.size() >= session.size();
         };
+    }
+
+    private boolean isFarBehind() {
+        return hopedBytes > maxBytes && !tookAllDue && taken < TOPICS_WHEN_BEHIND;
     }
 
     private List<SessionCursor> takeDue() {
@@ -170,23 +197,67 @@ final class Poll {
             }
         }
         if (backlogs.isEmpty()) {
-            answer();
+            send();
+            finish();
             return;
         }
         long startNanos = System.nanoTime();
-        RecordReader reading = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, backlogs, maxBytes, () -> {
-            RequestMetrics.READS.recordShared(System.nanoTime() - startNanos);
-            answer();
-        });
+        Runnable reading = () -> adoptThenRead(backlogs, startNanos);
         reservedBytes = maxBytes;
-        if (request.memory().shareOf(api.responses()).take(maxBytes, () -> thread.execute(reading::run))) {
+        if (request.memory().shareOf(api.responses()).take(maxBytes, () -> thread.execute(reading))) {
             reading.run();
         }
     }
 
-    private void answer() {
+    private void adoptThenRead(List<PollResult> backlogs, long startNanos) {
+        NextResponse next = ahead.take();
+        if (next == null) {
+            readReserved(backlogs, startNanos);
+            return;
+        }
+        prepared = next;
+        Executor onThread = next.read().isDone() ? this::guarded : thread;
+        var unused = next.read()
+                .whenComplete((read, failure) -> onThread.execute(() -> {
+                    ahead.wasOfUse(next.giveTo(backlogs, askedBytes));
+                    readReserved(backlogs, startNanos);
+                }));
+    }
+
+    private void readReserved(List<PollResult> backlogs, long startNanos) {
+        MemoryPool pool = request.memory().shareOf(api.responses());
+        int adoptedBytes = PollResult.bytesOf(backlogs);
+        if (adoptedBytes == 0 && hopedBytes > maxBytes && pool.isMostlyFree() && pool.tryTake(hopedBytes - maxBytes)) {
+            reservedBytes = hopedBytes;
+        }
+        int limitBytes = Math.min(askedBytes, adoptedBytes + reservedBytes);
+        var unused = new RecordReader(api.logs(), SystemClock.INSTANCE, thread, fetched, limitBytes)
+                .read(backlogs)
+                .whenComplete((read, failure) -> guarded(() -> {
+                    if (failure != null) {
+                        throw new CompletionException(failure);
+                    }
+                    long now = System.nanoTime();
+                    RequestMetrics.READS.recordShared(now - startNanos);
+                    appetite.answered(PollResult.bytesOf(backlogs), now);
+                    send();
+                    release();
+                    // The rest of the next response is for topics that have news by then.
+                    ahead.answered(
+                            backlogs,
+                            request.arrivedAtNanos(),
+                            Math.min(hopedBytes, askedBytes - askedBytes / 8),
+                            pool);
+                    finish();
+                }));
+    }
+
+    private void send() {
         report.send(findings.values(), tookAllDue && provedOwner);
-        finish();
+    }
+
+    private void guarded(Runnable step) {
+        request.guarded(() -> orFinish(step));
     }
 
     private void orFinish(Runnable step) {
@@ -202,8 +273,16 @@ final class Poll {
         if (timeout != null) {
             timeout.cancel(false);
         }
+        release();
+        finished.run();
+    }
+
+    private void release() {
+        fetched.close();
+        if (prepared != null) {
+            prepared.close();
+        }
         request.memory().shareOf(api.responses()).giveBack(reservedBytes);
         reservedBytes = 0;
-        finished.run();
     }
 }

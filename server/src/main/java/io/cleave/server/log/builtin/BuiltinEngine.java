@@ -2,7 +2,6 @@ package io.cleave.server.log.builtin;
 
 import io.cleave.core.Invariant;
 import io.cleave.core.log.Logs;
-import io.cleave.core.protocol.Records;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
@@ -132,7 +131,7 @@ public final class BuiltinEngine implements LogEngine {
 
         @Override
         public void start(Peers peers, TableFeed tables) {
-            peers.on(Records.class, logs.startBulkReads(bookie, peers));
+            logs.startBulkReads(bookie, peers);
             tables.onChange(logs::prepareForReaders);
             logs.startFollowingChains();
             tables.onChange(table -> logs.tableChanged());

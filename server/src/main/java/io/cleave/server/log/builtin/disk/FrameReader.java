@@ -5,8 +5,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
 import java.nio.channels.ClosedByInterruptException;
+import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 
 /** Reads the entry at a {@link FileLocation}, and checks it. Thread-safe. */
 final class FrameReader {
@@ -22,6 +24,10 @@ final class FrameReader {
 
     ReadAheadBuffer beginVisit() {
         return new ReadAheadBuffer(allocator);
+    }
+
+    FileChannel open(FileId file) throws IOException {
+        return access.open(file.in(folder), StandardOpenOption.READ);
     }
 
     /** A view that lasts until the visit's next read. */
