@@ -59,9 +59,9 @@ public final class TransactionCoordinator {
     /** They wait for the participants of the unfinished transaction. Oldest first. */
     private final List<Call> held = new ArrayList<>(0);
 
-    // By when the present producer had asked for the id, and the open transaction had begun.
+    // By when the present producer had asked for the id, and had made its last request of the old protocol.
     private long sessionAskedByNanos;
-    private long openedByNanos;
+    private long heardByNanos;
 
     private Transactor.@Nullable Decision sent;
     private int unconfirmed;
@@ -73,7 +73,7 @@ public final class TransactionCoordinator {
         this.site = site;
         editor = new TransactorEditor(transactor, site);
         sessionAskedByNanos = adoptedAtNanos;
-        openedByNanos = adoptedAtNanos;
+        heardByNanos = adoptedAtNanos;
     }
 
     public Transactor transactor() {
@@ -121,7 +121,7 @@ public final class TransactionCoordinator {
         if (!missing.isEmpty() && !enlist.adds()) {
             return Reply.of(Verdict.UNLISTED);
         }
-        if (list(missing, ClientConnection.NOBODY) != TransactionError.NONE) {
+        if (list(missing) != TransactionError.NONE) {
             return Reply.of(site.hasRoomOnDisk() ? Verdict.TOO_MANY_PARTICIPANTS : Verdict.DISK_FULL);
         }
         return new Reply(Verdict.OK, transactor.requireOpen().serial());
@@ -191,10 +191,12 @@ public final class TransactionCoordinator {
         TransactionError error;
         if (call.request instanceof TransactionRequest.Init init) {
             error = init(init, call);
+        } else if (isLateInTheOldProtocol(call)) {
+            error = TransactionError.LATE;
         } else if (call.request instanceof TransactionRequest.Add add) {
-            error = add(add, call.attempt);
+            error = add(add);
         } else {
-            error = end((TransactionRequest.End) call.request, call.attempt);
+            error = end((TransactionRequest.End) call.request);
         }
         if (error == TransactionError.CONCURRENT_TRANSACTIONS) {
             return false;
@@ -237,21 +239,22 @@ public final class TransactionCoordinator {
         editor.end(LastEnd.NONE);
         editor.raiseEpoch(isSameProducer);
         sessionAskedByNanos = call.askedAtNanos;
+        heardByNanos = call.askedAtNanos;
         return TransactionError.NONE;
     }
 
     /** It waits for the last transaction's markers, since a batch that came before its marker would join that transaction. */
-    private TransactionError add(TransactionRequest.Add add, Attempt attempt) {
+    private TransactionError add(TransactionRequest.Add add) {
         TransactionError standing = standingOf(add.producer());
         if (standing != TransactionError.NONE) {
             return standing;
         }
         return editor.awaitsParticipants()
                 ? TransactionError.CONCURRENT_TRANSACTIONS
-                : list(unlisted(add.participants()), attempt.connection());
+                : list(unlisted(add.participants()));
     }
 
-    private TransactionError end(TransactionRequest.End end, Attempt attempt) {
+    private TransactionError end(TransactionRequest.End end) {
         Transaction open = transactor.open;
         TransactionError standing = standingOf(end.producer());
         // The client can't know whether a batch that failed has opened a transaction, or still will.
@@ -267,12 +270,7 @@ public final class TransactionCoordinator {
         if (standing != TransactionError.NONE) {
             return standing;
         }
-        // A transaction that a participant has opened has an epoch of its own.
-        ClientConnection opener =
-                open == null ? ClientConnection.NOBODY : open.beginning().connection();
-        if (!opener.isSameAs(ClientConnection.NOBODY) && mayPrecede(attempt, opener, openedByNanos)) {
-            return TransactionError.LATE;
-        }
+
         if (open != null && editor.awaitsParticipants()) {
             return TransactionError.CONCURRENT_TRANSACTIONS;
         }
@@ -292,6 +290,23 @@ public final class TransactionCoordinator {
         return end.commits() == (ending == Ending.COMMITTED)
                 ? TransactionError.NONE
                 : TransactionError.INVALID_TXN_STATE;
+    }
+
+    /** Its requests have the same bytes in every transaction. One that isn't late makes all of the producer's earlier connections void. */
+    private boolean isLateInTheOldProtocol(Call call) {
+        if (!transactor.producer.equals(call.request.producer())
+                || transactor.producer.equals(ProducerEpoch.NONE)
+                || (call.request instanceof TransactionRequest.End end && end.raisesEpoch())) {
+            return false;
+        }
+        if (mayPrecede(call.attempt, transactor.connection, heardByNanos)) {
+            return true;
+        }
+        if (!call.attempt.connection().isSameAs(transactor.connection)) {
+            editor.apply(new TransactorChange.Reconnect(call.attempt.connection()));
+        }
+        heardByNanos = call.askedAtNanos;
+        return false;
     }
 
     /** Whether a request may have been sent before an earlier one, which came over that connection and by that time. */
@@ -316,7 +331,7 @@ public final class TransactionCoordinator {
                 .toList();
     }
 
-    private TransactionError list(List<Participant> missing, ClientConnection connection) {
+    private TransactionError list(List<Participant> missing) {
         if (missing.isEmpty()) {
             return TransactionError.NONE;
         }
@@ -327,8 +342,7 @@ public final class TransactionCoordinator {
             return TransactionError.COORDINATOR_NOT_AVAILABLE;
         }
         if (transactor.open == null) {
-            editor.open(connection);
-            openedByNanos = site.clock().nanos();
+            editor.open();
         }
         missing.forEach(participant -> editor.apply(new TransactorChange.Add(participant)));
         return TransactionError.NONE;

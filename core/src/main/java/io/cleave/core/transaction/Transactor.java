@@ -26,6 +26,7 @@ public final class Transactor implements RingItem {
     private final boolean deleted;
 
     TransactorChange.Session session = new TransactorChange.Session(0, 0, ClientConnection.NOBODY);
+    ClientConnection connection = ClientConnection.NOBODY;
     ProducerEpoch producer = ProducerEpoch.NONE;
     ProducerEpoch previous = ProducerEpoch.NONE;
     TransactorChange.LastEnd lastEnd = TransactorChange.LastEnd.NONE;
@@ -133,8 +134,11 @@ public final class Transactor implements RingItem {
     }
 
     private List<TransactorChange> asChanges() {
-        List<TransactorChange> changes =
-                new ArrayList<>(List.of(session, new TransactorChange.Epoch(producer, previous, lastSerial), lastEnd));
+        List<TransactorChange> changes = new ArrayList<>(List.of(
+                session,
+                new TransactorChange.Reconnect(connection),
+                new TransactorChange.Epoch(producer, previous, lastSerial),
+                lastEnd));
         if (unfinished != null) {
             addOpeningOf(unfinished.transaction(), changes);
             changes.add(new TransactorChange.Decide(unfinished.commits()));

@@ -18,12 +18,13 @@ public sealed interface TransactorChange {
             case Session.CODE -> new Session((int) in.varint(), in.varint(), connectionFrom(in));
             case Epoch.CODE -> new Epoch(ProducerEpoch.read(in), ProducerEpoch.read(in), in.varint());
             case LastEnd.CODE -> new LastEnd(ProducerEpoch.read(in), Ending.withOrdinal(in.int8()));
-            case Begin.CODE -> new Begin(in.int64(), in.varint(), in.signedVarint(), connectionFrom(in));
+            case Begin.CODE -> new Begin(in.int64(), in.varint(), in.signedVarint());
             case Add.CODE -> new Add(new Participant(in.string(), (int) in.signedVarint(), in.int64()));
             case Decide.CODE -> new Decide(in.int8() != 0);
             case Finish.CODE -> new Finish();
             case Forget.CODE -> new Forget();
             case Age.CODE -> new Age(in.varint());
+            case Reconnect.CODE -> new Reconnect(connectionFrom(in));
             default -> throw new MalformedException("a change to a transactional id of unknown kind " + code);
         };
     }
@@ -62,6 +63,7 @@ public sealed interface TransactorChange {
         @Override
         public void applyTo(Transactor transactor) {
             transactor.session = this;
+            transactor.connection = connection;
         }
 
         @Override
@@ -104,8 +106,7 @@ public sealed interface TransactorChange {
         }
     }
 
-    /** @param connection over which its client opened it, under the old protocol */
-    record Begin(long producer, long serial, long wallMillis, ClientConnection connection) implements TransactorChange {
+    record Begin(long producer, long serial, long wallMillis) implements TransactorChange {
         static final int CODE = 4;
 
         @Override
@@ -117,7 +118,7 @@ public sealed interface TransactorChange {
 
         @Override
         public void writeTo(ByteWriter out) {
-            write(connection, out.int8(CODE).int64(producer).varint(serial).signedVarint(wallMillis));
+            out.int8(CODE).int64(producer).varint(serial).signedVarint(wallMillis);
         }
     }
 
@@ -183,6 +184,21 @@ public sealed interface TransactorChange {
         @Override
         public void writeTo(ByteWriter out) {
             out.int8(CODE);
+        }
+    }
+
+    /** A producer of the old protocol has gone on to another connection. */
+    record Reconnect(ClientConnection connection) implements TransactorChange {
+        static final int CODE = 10;
+
+        @Override
+        public void applyTo(Transactor transactor) {
+            transactor.connection = connection;
+        }
+
+        @Override
+        public void writeTo(ByteWriter out) {
+            write(connection, out.int8(CODE));
         }
     }
 

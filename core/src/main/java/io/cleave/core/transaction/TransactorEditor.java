@@ -44,12 +44,11 @@ final class TransactorEditor {
         apply(new TransactorChange.Session(timeoutMs, site.lossVersion(), connection));
     }
 
-    void open(ClientConnection connection) {
+    void open() {
         apply(new TransactorChange.Begin(
                 transactor.producer.id(),
                 transactor.lastSerial + 1,
-                site.clock().wallMillis(),
-                connection));
+                site.clock().wallMillis()));
         countFromNow();
     }
 

@@ -32,6 +32,10 @@ final class TransactionLink {
     }
 
     <R> void insist(long hash, Request<R> request, Predicate<R> isRetriable, Consumer<R> answer) {
+        insist(hash, request, request, isRetriable, answer);
+    }
+
+    <R> void insist(long hash, Request<R> request, Request<R> repeat, Predicate<R> isRetriable, Consumer<R> answer) {
         int own = ++turn;
         long began = beganAt;
         Consumer<Optional<R>> ended = result -> {
@@ -46,7 +50,7 @@ final class TransactionLink {
             world.after(world.between(World.MS, 100 * World.MS), () -> {
                 if (turn == pause) {
                     beganAt = result.isEmpty() ? world.now() : beganAt;
-                    insist(hash, request, isRetriable, answer);
+                    insist(hash, repeat, isRetriable, answer);
                 }
             });
         };

@@ -90,11 +90,31 @@ final class TransactionalWriter {
         }
         if (participants.isEmpty()) {
             begin();
+        } else if (isOld && world.chance(all.abortChance / 2)) {
+            addAndAbortAtOnce(participants);
         } else if (isOld) {
             ask(new TransactionRequest.Add(id, producer, participants), () -> write(story, topics));
         } else {
             write(story, topics);
         }
+    }
+
+    /** As librdkafka does. If either is refused or unanswered, it repeats only the abort, and may then find nothing open. */
+    private void addAndAbortAtOnce(List<Participant> participants) {
+        var add = new TransactionRequest.Add(id, producer, participants);
+        var abort = new TransactionRequest.End(id, producer, false, false);
+        link.insist(
+                TransactionalIds.hash(id),
+                (node, attempt, answer) -> putting(add)
+                        .put(
+                                node,
+                                attempt,
+                                added -> node.after(
+                                        world.between(1, 500 * MS),
+                                        () -> putting(abort).put(node, attempt, answer))),
+                putting(abort),
+                TransactionalWriter::isRetriable,
+                told -> begin());
     }
 
     private void write(Story story, List<String> topics) {
@@ -187,28 +207,32 @@ final class TransactionalWriter {
     }
 
     private void ask(TransactionRequest request, Runnable then) {
-        link.<TransactionRequest.Answer>insist(
-                TransactionalIds.hash(id),
-                (node, attempt, answer) -> node.transactors()
-                        .transact(Broker.NO_RING, request, attempt, bytes -> {}, told -> {
-                            world.trace(() -> "%s answers %s to %s".formatted(node, told, request));
-                            answer.accept(Optional.of(told).filter(each -> each.error() != TransactionError.LATE));
-                        }),
-                told -> told.error() == TransactionError.NOT_COORDINATOR
-                        || told.error() == TransactionError.CONCURRENT_TRANSACTIONS,
-                told -> {
-                    if (!hasSucceeded(request, told.error(), TransactionError.NONE)) {
-                        startSuccessor();
-                        all.writers--;
-                        return;
-                    }
-                    if ((!isOld || request instanceof TransactionRequest.Init)
-                            && !told.producer().equals(producer)) {
-                        producer = told.producer();
-                        sequences.clear();
-                    }
-                    then.run();
+        link.insist(TransactionalIds.hash(id), putting(request), TransactionalWriter::isRetriable, told -> {
+            if (!hasSucceeded(request, told.error(), TransactionError.NONE)) {
+                startSuccessor();
+                all.writers--;
+                return;
+            }
+            if ((!isOld || request instanceof TransactionRequest.Init)
+                    && !told.producer().equals(producer)) {
+                producer = told.producer();
+                sequences.clear();
+            }
+            then.run();
+        });
+    }
+
+    private TransactionLink.Request<TransactionRequest.Answer> putting(TransactionRequest request) {
+        return (node, attempt, answer) -> node.transactors()
+                .transact(Broker.NO_RING, request, attempt, bytes -> {}, told -> {
+                    world.trace(() -> "%s answers %s to %s".formatted(node, told, request));
+                    answer.accept(Optional.of(told).filter(each -> each.error() != TransactionError.LATE));
                 });
+    }
+
+    private static boolean isRetriable(TransactionRequest.Answer told) {
+        return told.error() == TransactionError.NOT_COORDINATOR
+                || told.error() == TransactionError.CONCURRENT_TRANSACTIONS;
     }
 
     private <E> boolean hasSucceeded(Object request, E answer, E success) {

@@ -30,13 +30,13 @@ class TransactorExamplesTest {
     private static final String FILE = "transactors.txt";
     private static final long LOG = new Incarnation(1, 2).logId();
     private static final ClientConnection CONNECTION = new ClientConnection(0, 5, -6, ClientConnection.Route.DIRECT);
+    private static final ClientConnection LATER = new ClientConnection(0, 7, 8, ClientConnection.Route.DIRECT);
     private static final Participant TOPIC = Participant.of(PartitionRef.named("accounts", 2));
     private static final Participant GROUP = Participant.group("billing", 77);
     private static final TransactorChange.Session SESSION = new TransactorChange.Session(60_000, 1 << 21, CONNECTION);
     private static final TransactorChange.LastEnd END =
             new TransactorChange.LastEnd(new ProducerEpoch(9, 3), TransactorChange.Ending.TIMED_OUT);
-    private static final TransactorChange.Begin BEGIN =
-            new TransactorChange.Begin(9, 302, 1_800_000_000_000L, CONNECTION);
+    private static final TransactorChange.Begin BEGIN = new TransactorChange.Begin(9, 302, 1_800_000_000_000L);
 
     @BeforeAll
     static void write() throws IOException {
@@ -63,6 +63,7 @@ class TransactorExamplesTest {
                         .containsExactly(SESSION, new ProducerEpoch(9, 4), END.asker(), END, 302L, 1500L);
                 assertThat(read.requireOpen().beginning()).isEqualTo(BEGIN);
                 assertThat(read.requireOpen().participants()).containsExactly(TOPIC);
+                assertThat(read.connection).isEqualTo(LATER);
                 assertThat(decision.commits()).isTrue();
                 assertThat(decision.transaction().participants()).containsExactly(TOPIC, GROUP);
             }
@@ -74,7 +75,8 @@ class TransactorExamplesTest {
                 SESSION,
                 new TransactorChange.Forget(),
                 new TransactorChange.Finish(),
-                new TransactorChange.Begin(9, 301, 1, CONNECTION),
+                new TransactorChange.Reconnect(LATER),
+                new TransactorChange.Begin(9, 301, 1),
                 new TransactorChange.Add(TOPIC),
                 new TransactorChange.Add(GROUP),
                 new TransactorChange.Decide(true),

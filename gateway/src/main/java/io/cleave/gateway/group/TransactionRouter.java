@@ -21,11 +21,12 @@ import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
  * Carries one client connection's requests about transactions to their coordinators. To the client the gateway coordinates every
- * transaction, so a move is no news. A producer has one such request under way at a time.
+ * transaction, so a move is no news.
  */
 public final class TransactionRouter {
     /** A coordinator takes the requests of one client's connection to be in order, so none may be under way twice. */
@@ -66,14 +67,20 @@ public final class TransactionRouter {
 
     /** One that raises the epoch makes any copy of itself harmless. */
     public void end(KafkaRequest request) {
-        String id = request.parse(new EndTxnRequestData()).transactionalId();
+        EndTxnRequestData asked = request.parse(new EndTxnRequestData());
         RetryPolicy policy =
                 request.version() >= TransactionApis.FIRST_END_THAT_RAISES_THE_EPOCH ? GroupRouter.PROMPT : ONCE;
         forward(
                 request,
-                TransactionalIds.hash(id),
+                TransactionalIds.hash(asked.transactionalId()),
                 policy,
-                raw -> Stream.of(raw.parse(new EndTxnResponseData()).errorCode()));
+                raw -> Stream.of(raw.parse(new EndTxnResponseData()).errorCode()),
+                raw -> {
+                    EndTxnResponseData response = raw.parse(new EndTxnResponseData());
+                    return response.setErrorCode(
+                            TransactionApis.errorOfEnd(request, asked, Errors.forCode(response.errorCode()))
+                                    .code());
+                });
     }
 
     public void commitOffsets(KafkaRequest request) {
@@ -103,6 +110,15 @@ public final class TransactionRouter {
 
     private void forward(
             KafkaRequest request, long hash, RetryPolicy policy, Function<RawMessage, Stream<Short>> errorsOf) {
+        forward(request, hash, policy, errorsOf, response -> response);
+    }
+
+    private void forward(
+            KafkaRequest request,
+            long hash,
+            RetryPolicy policy,
+            Function<RawMessage, Stream<Short>> errorsOf,
+            Function<RawMessage, ApiMessage> answer) {
         // What a node says to a change that it refuses for the age of the client's connection, and would go on
         // refusing.
         Errors late = request.api() == Api.TXN_OFFSET_COMMIT
@@ -116,7 +132,7 @@ public final class TransactionRouter {
                             if (errorsOf.apply(response).anyMatch(error -> error == late.code())) {
                                 request.closeAfterAnswer();
                             }
-                            request.answer(response);
+                            request.answer(answer.apply(response));
                         }));
     }
 }

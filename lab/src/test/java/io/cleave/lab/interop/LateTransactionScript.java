@@ -16,12 +16,14 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.common.serialization.StringSerializer;
 
-/** Requests that the network holds up until their producer has repeated them and gone on. */
+/** Requests that the network holds up until their producer has repeated them and gone on, and aborts that wait for no answer. */
 final class LateTransactionScript implements Script {
     @Override
     public void before(Session session) throws Exception {
@@ -30,6 +32,7 @@ final class LateTransactionScript implements Script {
         }
         askOfTheOldProtocol(session);
         askOfJavasProducer(session);
+        askOfHastyAborts(session);
     }
 
     @Override
@@ -41,6 +44,7 @@ final class LateTransactionScript implements Script {
         return List.of(
                 Difference.of("what is committed after an old client's late commit", List.of("committed")),
                 Difference.of("the abort that follows an old client's late commit", Errors.NONE),
+                Difference.of("librdkafka aborts after a refused addition", Errors.NONE),
                 Difference.of("a producer goes on after its late InitProducerId", Errors.NONE));
     }
 
@@ -74,6 +78,27 @@ final class LateTransactionScript implements Script {
                         "a producer goes on after its late InitProducerId",
                         () -> second.addPartitions(producer, 0, name));
             }
+        }
+    }
+
+    private static void askOfHastyAborts(Session session) throws Exception {
+        String topic = session.name("old");
+        try (var wire = TransactionWire.connect(session.servers, session.name("hasty"))) {
+            ProducerEpoch producer =
+                    wire.init(ProducerEpoch.NONE, LONG_TIMEOUT_MS).producer();
+            session.ask("an abort behind an unanswered addition", () -> wire.addAndAbort(producer, topic));
+            wire.addPartitions(producer, 0, topic);
+            wire.end(producer, true, OLD_END);
+            wire.client()
+                    .call(
+                            new ApiVersionsRequestData()
+                                    .setClientSoftwareName("librdkafka")
+                                    .setClientSoftwareVersion("2.0.2"),
+                            new ApiVersionsResponseData(),
+                            3);
+            session.ask(
+                    "librdkafka aborts after a refused addition",
+                    () -> wire.addAndAbort(producer, session.name("none")));
         }
     }
 

@@ -89,6 +89,25 @@ record TransactionWire(String id, RawClient client) implements AutoCloseable {
 
     /** The first topic's error. */
     Errors addPartitions(ProducerEpoch producer, int partition, String... topics) {
+        var request = addition(producer, partition, topics);
+        return errorOf(() -> client.call(request, new AddPartitionsToTxnResponseData(), 3)
+                .resultsByTopicV3AndBelow()
+                .find(topics[0])
+                .resultsByPartition()
+                .find(partition)
+                .partitionErrorCode());
+    }
+
+    /** Sends both before either is answered, as librdkafka does, and returns the abort's error. */
+    Errors addAndAbort(ProducerEpoch producer, String topic) throws IOException {
+        client.send(RawClient.frame(addition(producer, 0, topic), (short) 3));
+        client.send(RawClient.frame(ending(producer, false), (short) OLD_END));
+        client.receiveFrame();
+        return Errors.forCode(
+                client.receive(new EndTxnResponseData(), (short) OLD_END).errorCode());
+    }
+
+    private AddPartitionsToTxnRequestData addition(ProducerEpoch producer, int partition, String... topics) {
         var request = new AddPartitionsToTxnRequestData()
                 .setV3AndBelowTransactionalId(id)
                 .setV3AndBelowProducerId(producer.id())
@@ -97,12 +116,7 @@ record TransactionWire(String id, RawClient client) implements AutoCloseable {
             request.v3AndBelowTopics()
                     .add(new AddPartitionsToTxnTopic().setName(topic).setPartitions(List.of(partition)));
         }
-        return errorOf(() -> client.call(request, new AddPartitionsToTxnResponseData(), 3)
-                .resultsByTopicV3AndBelow()
-                .find(topics[0])
-                .resultsByPartition()
-                .find(partition)
-                .partitionErrorCode());
+        return request;
     }
 
     Errors addOffsets(ProducerEpoch producer, String group) {
@@ -116,11 +130,7 @@ record TransactionWire(String id, RawClient client) implements AutoCloseable {
     }
 
     Told end(ProducerEpoch producer, boolean commits, int version) {
-        var request = new EndTxnRequestData()
-                .setTransactionalId(id)
-                .setProducerId(producer.id())
-                .setProducerEpoch((short) producer.epoch())
-                .setCommitted(commits);
+        var request = ending(producer, commits);
         return settled(() -> {
             var response = client.call(request, new EndTxnResponseData(), version);
             return new Told(
@@ -183,6 +193,14 @@ record TransactionWire(String id, RawClient client) implements AutoCloseable {
     @Override
     public void close() throws IOException {
         client.close();
+    }
+
+    private EndTxnRequestData ending(ProducerEpoch producer, boolean commits) {
+        return new EndTxnRequestData()
+                .setTransactionalId(id)
+                .setProducerId(producer.id())
+                .setProducerEpoch((short) producer.epoch())
+                .setCommitted(commits);
     }
 
     private static Errors errorOf(Callable<Short> call) {

@@ -133,7 +133,7 @@ public final class RawClient implements AutoCloseable {
         return receive(response, versionOf(response));
     }
 
-    <M extends ApiMessage> M receive(M response, short version) throws IOException {
+    public <M extends ApiMessage> M receive(M response, short version) throws IOException {
         ByteBufferAccessor frame = new ByteBufferAccessor(receiveFrame());
         new ResponseHeaderData(frame, ApiKeys.forId(response.apiKey()).responseHeaderVersion(version));
         response.read(frame, version);

@@ -29,8 +29,10 @@ import org.assertj.core.api.Assertions;
 
 /** Adds tenants to a secure cluster, and connects as them. {@code owner} has a token that opens everything. */
 record TenantCluster(LocalCluster cluster, KeyFolder keys, Address gateway, CleaveClient owner) {
-    private static final Set<Errors> REFUSALS =
-            Set.of(Errors.TOPIC_AUTHORIZATION_FAILED, Errors.GROUP_AUTHORIZATION_FAILED);
+    private static final Set<Errors> REFUSALS = Set.of(
+            Errors.TOPIC_AUTHORIZATION_FAILED,
+            Errors.GROUP_AUTHORIZATION_FAILED,
+            Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
 
     Credentials add(String name, Scope scope, Quota quota) {
         String secret = Tokens.newSecret();

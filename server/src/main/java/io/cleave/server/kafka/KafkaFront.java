@@ -286,9 +286,11 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
             }
             justFetched = request.api() == Api.FETCH;
             Runnable work = handlerOf(request);
-            if (request.api() == Api.PRODUCE || request.api() == Api.END_TXN || request.api() == Api.API_VERSIONS) {
+            if (request.api() == Api.PRODUCE || request.api() == Api.API_VERSIONS) {
                 work.run();
-            } else if (request.api().changesTopics()) {
+            } else if (request.api() == Api.END_TXN) {
+                request.after(turns.turnOf(request), Runnable::run, work);
+            } else if (request.api().changesTopics() || request.api().changesTransactions()) {
                 request.after(turns.turnOf(request), thread, work);
             } else {
                 request.on(thread, work);

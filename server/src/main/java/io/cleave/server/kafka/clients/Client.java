@@ -113,6 +113,11 @@ public final class Client {
         return isLibrdkafka() || hasSaramasVersion();
     }
 
+    /** It aborts a transaction whose only addition was refused, and stops for good if that is refused too. It never aborts one that it may have committed. */
+    public boolean abortsWhatNeverBegan() {
+        return isLibrdkafka();
+    }
+
     /** It never asks for its offsets again after a refusal, but does after a lost connection. */
     public boolean refetchesOffsetsOnlyAfterHangUp() {
         return isLibrdkafka();

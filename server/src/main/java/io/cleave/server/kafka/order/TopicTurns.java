@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one connection's changes to topics from overtaking those of another kind, as a deletion would the creation ahead of
- * it. Changes of one kind may be under way together, except for edits, of which the last must stand. For the I/O thread.
+ * it. Changes of one kind may be under way together, except for edits, of which the last must stand. Changes to transactions go one at a time. For the I/O thread.
  */
 public final class TopicTurns {
     private static final CompletableFuture<Void> AT_ONCE = CompletableFuture.completedFuture(null);
@@ -20,10 +20,12 @@ public final class TopicTurns {
 
     /** Returns when the request may begin. */
     public CompletableFuture<Void> turnOf(KafkaRequest request) {
-        if (!request.api().changesTopics()) {
+        if (!request.api().changesTopics() && !request.api().changesTransactions()) {
             return AT_ONCE;
         }
-        if (request.api() != kind || EDITS.contains(request.api())) {
+        if (request.api() != kind
+                || EDITS.contains(request.api())
+                || request.api().changesTransactions()) {
             kind = request.api();
             turn = allAnswered;
         }

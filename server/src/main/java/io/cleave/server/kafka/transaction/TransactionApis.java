@@ -127,9 +127,18 @@ public final class TransactionApis {
                         asked.committed(),
                         request.version() >= FIRST_END_THAT_RAISES_THE_EPOCH),
                 (error, next) -> new EndTxnResponseData()
-                        .setErrorCode(error.code())
+                        .setErrorCode(errorOfEnd(request, asked, error).code())
                         .setProducerId(next.id())
                         .setProducerEpoch((short) next.epoch()));
+    }
+
+    /** What the client is told. The coordinator gives an abort that error only if nothing is open. */
+    public static Errors errorOfEnd(KafkaRequest request, EndTxnRequestData asked, Errors error) {
+        return error == Errors.INVALID_TXN_STATE
+                        && !asked.committed()
+                        && request.client().abortsWhatNeverBegan()
+                ? Errors.NONE
+                : error;
     }
 
     /** Every request that may change a transactional id passes here. */

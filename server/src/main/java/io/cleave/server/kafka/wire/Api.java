@@ -230,6 +230,11 @@ public enum Api {
         return ordering.takesClaim() && target != GROUP_OWNER && target != TRANSACTION_OWNER && this != METADATA;
     }
 
+    /** Whether it changes a transaction, so that it must wait for the answers to the same connection's earlier ones. */
+    public boolean changesTransactions() {
+        return (target == TRANSACTION_OWNER && ordering.takesClaim()) || this == TXN_OFFSET_COMMIT;
+    }
+
     /**
      * Whether a request that is carried out long after its client gave up could bring a deleted topic back, grow a new
      * one, undo a later change of settings, or delete records that were appended since. The controller has its own check.
