@@ -55,6 +55,9 @@ final class FakeLogs implements LogLayer {
     /** The share of reads of records that take longer than a few short rounds of expiry. */
     double stalledReads;
 
+    /** By nodes, which read single records only for their kept topics and feeds. */
+    long recordsRead;
+
     private final World world;
     private final List<Runnable> whenFull = new ArrayList<>();
     private final SimulatedNetwork wire;
@@ -214,6 +217,7 @@ final class FakeLogs implements LogLayer {
             @Override
             public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
                 byte[] record = record(logId, entry, position);
+                recordsRead++;
                 if (world.chance(stalledReads)) {
                     CompletableFuture<Boolean> stall = new CompletableFuture<>();
                     world.after(8 * World.SECOND, () -> life.execute(() -> stall.complete(true)));

@@ -7,6 +7,7 @@ import io.cleave.core.rewrite.RewriteLimits;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +17,10 @@ import org.junit.jupiter.api.Test;
 class KeptSimulationTest {
     static final long LEAST_RETENTION_MS = 1000;
 
-    /** At the tiniest limits a pass reads a thousand batches one at a time, sixteen times over. */
-    private static final long REWRITING_BOUND = 900 * SECOND;
+    private static final long ROUND_TRIP = BackgroundFaults.FAIR.maxLatency();
+
+    /** A pass of compaction whose keys don't fit into memory reads its records this often. */
+    private static final int MOST_READS_OF_A_RECORD = 18;
 
     @Test
     void everyKeptRecordOutlivesItsLogAndNoDeletedKeyReturns() throws IOException {
@@ -59,12 +62,15 @@ class KeptSimulationTest {
         cluster.heal();
         cluster.fakeLogs().stalledReads = 0;
         int releases = expiry.releases();
-        cluster.await("rounds finish again", () -> expiry.releases() > releases + 2, REWRITING_BOUND);
+        awaitRewrites(
+                "rounds finish again", () -> expiry.releases() > releases + 2, Cluster.RECOVERY_BOUND, cluster, topics);
         awaitReads(cluster, topics);
-        for (int seconds = 0; !topics.stream().allMatch(KeptTopic::isClean); seconds++) {
-            world.require(seconds * SECOND < REWRITING_BOUND, () -> "old values or tombstones stay for ever");
-            world.runFor(SECOND);
-        }
+        awaitRewrites(
+                "old values and tombstones go",
+                () -> topics.stream().allMatch(KeptTopic::isClean),
+                90 * SECOND,
+                cluster,
+                topics);
         cluster.restartEverything();
         awaitReads(cluster, topics);
     }
@@ -84,11 +90,26 @@ class KeptSimulationTest {
                 world.between(256 << 10, 64 << 20));
     }
 
+    /** At tiny limits a rewrite reads one batch at a time. The bound leaves out those round trips, up to one pass's worth. */
+    private static void awaitRewrites(
+            String what, BooleanSupplier done, long bound, Cluster cluster, List<KeptTopic> topics) {
+        World world = cluster.world;
+        long deadline = world.now() + bound;
+        long readBefore = cluster.fakeLogs().recordsRead;
+        long mostReads = MOST_READS_OF_A_RECORD
+                * topics.stream().mapToLong(KeptTopic::recordsWritten).sum();
+        while (!done.getAsBoolean()) {
+            long reads = Math.min(mostReads, cluster.fakeLogs().recordsRead - readBefore);
+            world.require(world.now() < deadline + reads * ROUND_TRIP, () -> "stuck: waited too long until " + what);
+            world.runFor(100 * MS);
+        }
+    }
+
     private static void awaitReads(Cluster cluster, List<KeptTopic> topics) {
         long now = cluster.world.now();
         cluster.await(
                 "every topic is kept and has been read",
                 () -> topics.stream().allMatch(topic -> topic.wasReadSince(now)),
-                REWRITING_BOUND);
+                2 * Cluster.RECOVERY_BOUND);
     }
 }

@@ -87,6 +87,10 @@ final class KeptTopic {
         repeat(5 * SECOND, this::deleteRecords);
     }
 
+    long recordsWritten() {
+        return records.end();
+    }
+
     void stopChanging() {
         isChanging = false;
     }
