@@ -149,7 +149,7 @@ public final class AppendRouter implements Activity {
         before.stream().filter(ring::contains).forEach(recovering::add);
         for (Route route : ring.routesSince(old.version())) {
             Route was = old.routeOf(route.range().first());
-            if (before.contains(was) || (was.node() != route.node() && transport.isSilent(was.node()))) {
+            if (before.contains(was) || (was.node() != route.node() && transport.isLate(was.node()))) {
                 recovering.add(route);
             }
         }

@@ -202,7 +202,7 @@ public final class Appender implements Activity {
 
     private boolean isSilent(int node) {
         Outbox outbox = outboxes.get(node);
-        return transport.isSilent(node) || (outbox != null && outbox.relays.isSilent(transport));
+        return transport.isLate(node) || (outbox != null && outbox.relays.isSilent(transport));
     }
 
     private void wake(PartitionQueue queue) {

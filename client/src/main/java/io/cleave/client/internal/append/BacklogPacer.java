@@ -8,14 +8,16 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Lets one route's backlog through to its heir. A single queue goes ahead as a scout, and the others follow, oldest
+ * Lets one route's backlog through to its heir. The oldest queues go ahead as scouts, and the others follow, oldest
  * first, at a pace that doubles with each round trip.
  *
- * <p>Sent early, a backlog would cost the heir time that it needs for its replay, and come back refused. Sent at one go,
+ * <p>Sent early, a large backlog would cost the heir time that it needs for its replay, and come back refused. Sent at one go,
  * every client's newest appends would be served before the last client's oldest.
  */
 final class BacklogPacer {
-    private static final int QUEUES_AFTER_THE_SCOUT = 32;
+    /** Where there are a thousand clients, each one's whole backlog is about this large, and every round trip is slow. */
+    private static final int SCOUTS = 64;
+
     private static final int QUEUES_FOR_EACH_ANSWER = 2;
 
     private final Set<PartitionQueue> admitted = new HashSet<>();
@@ -32,7 +34,7 @@ final class BacklogPacer {
 
     /** Whether the queue may send. If not, {@link #admitMore} will name it in its turn. */
     boolean admits(PartitionQueue queue) {
-        if (admitted.isEmpty()) {
+        if (admitted.size() < SCOUTS) {
             admitted.add(queue);
         } else if (!admitted.contains(queue)) {
             waiting.add(queue);
@@ -43,10 +45,10 @@ final class BacklogPacer {
 
     /** A batch was stored or given up, which makes room. */
     List<PartitionQueue> admitMore() {
-        int room = scouting ? QUEUES_AFTER_THE_SCOUT : QUEUES_FOR_EACH_ANSWER;
         scouting = false;
         List<PartitionQueue> queues = new ArrayList<>();
-        for (Iterator<PartitionQueue> each = waiting.iterator(); each.hasNext() && queues.size() < room; ) {
+        for (Iterator<PartitionQueue> each = waiting.iterator();
+                each.hasNext() && queues.size() < QUEUES_FOR_EACH_ANSWER; ) {
             PartitionQueue queue = each.next();
             each.remove();
             // One that has timed out meanwhile would bring no answer.

@@ -118,7 +118,7 @@ final class RelayChoice {
 
     boolean isSilent(Transport direct) {
         return isOwnerInDoubt()
-                || (relaying && chosen != NONE && direct.toRelays().isSilent(chosen));
+                || (relaying && chosen != NONE && direct.toRelays().isLate(chosen));
     }
 
     private void avoid(int relay, long nowNanos) {

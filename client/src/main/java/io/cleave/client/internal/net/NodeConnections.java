@@ -23,6 +23,9 @@ final class NodeConnections implements Transport {
     /** There are other relays, but a silence is as likely to be the owner's, which a new ring ends sooner. */
     private static final int TIMEOUTS_BEFORE_LEAVING_A_RELAY = 2;
 
+    /** The search for a newer ring begins this long before an answer is overdue, so that it is in place when heirs are named. */
+    private static final long DOUBT_AHEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
     private final ClientLoop engine;
     private final Int2ObjectMap<Connection> byNode = new Int2ObjectOpenHashMap<>();
     private final int timeoutsBeforeClosing;
@@ -72,7 +75,7 @@ final class NodeConnections implements Transport {
             connection.introduce(timeoutNanos);
         }
         connection.send(request, timeoutNanos, reply);
-        engine.watchBy(System.nanoTime() + timeoutNanos);
+        engine.watchBy(System.nanoTime() + timeoutNanos - DOUBT_AHEAD_NANOS);
     }
 
     @Override
@@ -97,11 +100,20 @@ final class NodeConnections implements Transport {
 
     @Override
     public boolean isSilent(int node) {
+        return isSilentWithin(0, node);
+    }
+
+    @Override
+    public boolean isLate(int node) {
+        return isSilentWithin(DOUBT_AHEAD_NANOS, node);
+    }
+
+    private boolean isSilentWithin(long nanos, int node) {
         Connection connection = byNode.get(node);
         return connection != null
                 && (!connection.isOpen()
                         || (connection.isWaiting()
-                                && connection.quietNanos(System.nanoTime()) > connection.timeoutNanos()));
+                                && connection.quietNanos(System.nanoTime()) + nanos > connection.timeoutNanos()));
     }
 
     @Override
@@ -161,14 +173,15 @@ final class NodeConnections implements Transport {
             Connection connection = link.getValue();
             long quiet = connection.quietNanos(now);
             if (connection.isWaiting()) {
-                if (quiet > connection.timeoutNanos()) {
+                long lateNanos = connection.timeoutNanos() - DOUBT_AHEAD_NANOS;
+                if (quiet > lateNanos) {
                     engine.watch();
                 } else {
-                    engine.watchBy(now + connection.timeoutNanos() - quiet + 1);
+                    engine.watchBy(now + lateNanos - quiet + 1);
                 }
                 if (quiet > connection.timeoutNanos() * timeoutsBeforeClosing) {
                     connection.end();
-                } else if (!doubted && quiet > connection.timeoutNanos() && ownsAnything(link.getIntKey())) {
+                } else if (!doubted && quiet > lateNanos && ownsAnything(link.getIntKey())) {
                     doubted = true;
                     doubtRing();
                 }

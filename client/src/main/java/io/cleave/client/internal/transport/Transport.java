@@ -26,6 +26,11 @@ public interface Transport {
     /** Whether the node's connection has failed, or an answer from it is overdue. */
     boolean isSilent(int node);
 
+    /** Whether it is silent, or nearly so. A hot node may be replaced that soon. */
+    default boolean isLate(int node) {
+        return isSilent(node);
+    }
+
     /**
      * Whether the node has asked for a pause, because the token is over its quota. What is sent meanwhile is held back,
      * and the caller is polled when the pause ends.

@@ -231,22 +231,22 @@ class AppenderTest {
     }
 
     @Test
-    void anHeirGetsOneTopicOfABacklogFirstAndThenTheRestOldestFirst() {
+    void anHeirGetsAPartOfABacklogFirstAndThenTheRestOldestFirst() {
         List<Written> backlog = IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> "topic-" + i)
                 .filter(topic -> routeOf(topic).equals(routeOf("a")))
-                .limit(50)
+                .limit(300)
                 .map(writer::append)
                 .toList();
         cluster.move("a", 2);
         network.learn(cluster.ring());
 
         network.roundTrip(ModelNetwork.ASIDE + 2);
-        assertThat(backlog).filteredOn(Written::isAcknowledged).containsExactly(backlog.get(0));
+        assertThat(backlog).filteredOn(Written::isAcknowledged).containsExactlyElementsOf(backlog.subList(0, 64));
 
         network.roundTrip(2);
-        assertThat(backlog.get(1).isAcknowledged()).isTrue();
-        assertThat(backlog.get(49).isAcknowledged()).isFalse();
+        assertThat(backlog.get(64).isAcknowledged()).isTrue();
+        assertThat(backlog.get(299).isAcknowledged()).isFalse();
 
         network.roundTrip(2);
         assertThat(backlog).allMatch(Written::isAcknowledged);
