@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,10 +64,10 @@ public final class WriterWitness implements AutoCloseable {
         losses = new LossFolder(dataDir);
     }
 
-    /** @param acknowledged by log id, the entries that the node has taken for durable */
-    public WriterWitness start(Supplier<CompletableFuture<Map<Long, Long>>> acknowledged) {
+    /** @param acknowledged by log id, the entries that the node has taken for durable. While those are as given, it may take a second */
+    public WriterWitness start(Function<Map<Long, Long>, CompletableFuture<Map<Long, Long>>> acknowledged) {
         tasks = List.of(
-                repeat("log-note", NOTE_EVERY, () -> note(scheduler.await(acknowledged.get()))),
+                repeat("log-note", NOTE_EVERY, () -> note(scheduler.await(acknowledged.apply(lastSeen)))),
                 repeat("log-witness", COMPARE_EVERY, this::compare));
         return this;
     }

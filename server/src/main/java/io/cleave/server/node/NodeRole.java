@@ -57,6 +57,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeRole implements Monitored, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeRole.class);
     private static final Duration MAX_WARMUP_DELAY = Duration.ofMinutes(1);
+    private static final Duration IDLE_ANSWER_AFTER = Duration.ofMillis(800);
     private static final int MAX_QUEUED_MESSAGES = 1024;
 
     /** The warm-up's own nodes and topics take tens of megabytes, which the limit on topics doesn't count. */
@@ -82,6 +83,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
     private final MachineCpu machineCpu = new MachineCpu();
     private final IntervalLimiter machineSamples = new IntervalLimiter(Duration.ofSeconds(3));
     private final boolean measuresMachine;
+    private Runnable witnessQuestion = () -> {};
     private boolean joined;
     private boolean warmupReadsLeft;
     private List<Integer> lastRelays = List.of();
@@ -264,9 +266,17 @@ public final class NodeRole implements Monitored, AutoCloseable {
         }
     }
 
-    private CompletableFuture<Map<Long, Long>> acknowledged() {
+    /** An idle node answers only now and then, which spares both threads most of their wake-ups. */
+    private CompletableFuture<Map<Long, Long>> acknowledged(Map<Long, Long> known) {
         CompletableFuture<Map<Long, Long>> answer = new CompletableFuture<>();
-        thread.post(unused -> answer.complete(node.acknowledged()));
+        long askedAt = System.nanoTime();
+        thread.post(unused -> witnessQuestion = () -> {
+            Map<Long, Long> now = node.acknowledged();
+            if (!now.equals(known) || System.nanoTime() - askedAt > IDLE_ANSWER_AFTER.toNanos()) {
+                witnessQuestion = () -> {};
+                answer.complete(now);
+            }
+        });
         return answer;
     }
 
@@ -278,6 +288,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
     private void afterTick() {
         logs.checkHealth();
         monitor.afterTick();
+        witnessQuestion.run();
         if (measuresMachine && machineSamples.isDue()) {
             background.execute(this::sampleMachine);
         }

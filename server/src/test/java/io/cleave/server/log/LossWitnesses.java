@@ -34,7 +34,7 @@ final class LossWitnesses {
     /** The writer's process takes its note, and ends. */
     void writerNotes(WrittenLog log) {
         try (WriterWitness witness = writer(cluster.members.table())) {
-            witness.start(() -> CompletableFuture.completedFuture(Map.of(log.id, log.durable)));
+            witness.start(known -> CompletableFuture.completedFuture(Map.of(log.id, log.durable)));
             eventually().until(() -> noted().stream().anyMatch(note -> note.entries() == log.durable));
         }
     }
@@ -47,7 +47,7 @@ final class LossWitnesses {
 
     List<String> writerReports(Table table) throws IOException {
         try (WriterWitness witness = writer(table)) {
-            witness.start(() -> CompletableFuture.completedFuture(Map.of()));
+            witness.start(known -> CompletableFuture.completedFuture(Map.of()));
             eventually().until(() -> noted().isEmpty());
             List<String> reports = reports();
             eventually().until(() -> witness.reports() == reports.size());
