@@ -2,6 +2,7 @@ package io.cleave.core.group;
 
 import io.cleave.core.group.GroupResponse.Description;
 import io.cleave.core.ordering.Tenure;
+import io.cleave.core.ring.TransactionRef;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -24,6 +25,7 @@ public final class GroupCoordinator {
 
     final RebalanceProtocol membership;
     final Offsets offsets;
+    final GroupTransactions transactions;
     private final GroupEditor editor;
     private final Sessions sessions;
 
@@ -33,6 +35,7 @@ public final class GroupCoordinator {
         sessions = new Sessions(editor, random);
         membership = new RebalanceProtocol(editor, sessions);
         offsets = new Offsets(editor, membership);
+        transactions = new GroupTransactions(editor, membership, offsets);
         restartTimers(nowNanos);
     }
 
@@ -43,12 +46,24 @@ public final class GroupCoordinator {
     public void begin(long nowNanos, Room room) {
         editor.nowNanos = nowNanos;
         editor.room = room;
+        transactions.grant = null;
+    }
+
+    /** Lets the request that follows open this transaction. */
+    public void grant(TransactionRef transaction) {
+        transactions.grant = transaction;
+    }
+
+    /** For a transaction that is open in the group. */
+    public void endTransaction(long producer, boolean commits) {
+        transactions.end(producer, commits);
     }
 
     /** Removes members that have timed out, ends rebalances that are due, and expires offsets. */
     public void tick() {
         membership.tick();
         offsets.tick();
+        transactions.tick();
     }
 
     /** Gives every member its full timeout, since none could be heard until now. */
@@ -66,7 +81,9 @@ public final class GroupCoordinator {
 
     /** Whether it has no timer but that for its offsets' age, so that a tick now and then is enough. */
     public boolean isIdle() {
-        return editor.group.state() == GroupState.EMPTY && sessions.issuedIds() == 0;
+        return editor.group.state() == GroupState.EMPTY
+                && sessions.issuedIds() == 0
+                && editor.group.pending().isEmpty();
     }
 
     /** Serves the request unless it is late, in which case the answer is empty. */
@@ -93,6 +110,7 @@ public final class GroupCoordinator {
     /** The node no longer serves the group, so those who wait are sent to its new coordinator. */
     public void resign() {
         sessions.failAll(GroupError.NOT_COORDINATOR);
+        transactions.failAll(GroupError.NOT_COORDINATOR);
     }
 
     Description describe() {
@@ -112,7 +130,8 @@ public final class GroupCoordinator {
         if (!editor.exists) {
             return GroupError.GROUP_ID_NOT_FOUND;
         }
-        editor.deleted = editor.group.state() == GroupState.EMPTY;
+        editor.deleted = editor.group.state() == GroupState.EMPTY
+                && editor.group.pending().isEmpty();
         return editor.deleted ? GroupError.NONE : GroupError.NON_EMPTY_GROUP;
     }
 }

@@ -80,7 +80,7 @@ class PartitionQueueTest {
                 .setName("t")
                 .setPartitionData(Collections.nCopies(batches, new PartitionProduceData()));
         var production = new PendingProduce(
-                this, new ProduceRequest((short) -1, 30_000, List.of(topic), null), false, 0, 0, any -> {});
+                this, new ProduceRequest((short) -1, 30_000, List.of(topic), null, null), false, 0, 0, any -> {});
         PartitionQueue queue = new PartitionQueue(new PartitionQueue.Key(this, production.batches.get(0).partition));
         queue.batches.addAll(production.batches);
         return queue;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchRequestData.FetchPartition;
 import org.apache.kafka.common.message.FetchRequestData.FetchTopic;
@@ -31,7 +32,8 @@ public final class FetchMessages {
         return data.setDivergingEpoch(DEFAULTS.divergingEpoch())
                 .setCurrentLeader(DEFAULTS.currentLeader())
                 .setSnapshotId(DEFAULTS.snapshotId())
-                .setAbortedTransactions(List.of());
+                .setAbortedTransactions(
+                        data.abortedTransactions() == null ? null : List.copyOf(data.abortedTransactions()));
     }
 
     /** Java's consumer ends its session with a fetch for nothing, and its {@code close} waits for the answer. */
@@ -40,6 +42,10 @@ public final class FetchMessages {
         return request.minBytes() <= 0 || isForNothing
                 ? 0
                 : Math.max(0, Math.min(request.maxWaitMs(), MAX_WAIT_MILLIS));
+    }
+
+    public static boolean readsCommitted(FetchRequestData request) {
+        return request.isolationLevel() == IsolationLevel.READ_COMMITTED.id();
     }
 
     public static boolean usesIds(KafkaRequest request) {
