@@ -54,6 +54,16 @@ public final class Members {
         return incarnation;
     }
 
+    void setPeerPort(int node, Address peer) {
+        Member was = member(node);
+        put(new Member(
+                new NodeInfo(node, was.info().machine(), peer, peer, was.info().bookie()),
+                0,
+                was.incarnation(),
+                true,
+                false));
+    }
+
     public Incarnation rejoin(int node) {
         return join(node, member(node).info().machine(), member(node).info().bookie());
     }
