@@ -20,6 +20,16 @@
     <module>connect</module>
   </modules>
 
+  <!-- Only interop/accept runs it, so the build needn't fetch it. -->
+  <profiles>
+    <profile>
+      <id>flink</id>
+      <modules>
+        <module>flink</module>
+      </modules>
+    </profile>
+  </profiles>
+
   <build>
     <plugins>
       <plugin>

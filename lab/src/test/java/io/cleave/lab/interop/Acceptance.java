@@ -28,6 +28,7 @@ class Acceptance {
     private static final int PERIODS = 10;
     private static final int STEPS_PER_PERIOD = 10;
     private static final int PERIOD_OF_FULL_RESTART = 6;
+    private static final Duration FREEZE = Duration.ofSeconds(5);
 
     private final Deque<AutoCloseable> opened = new ArrayDeque<>();
     private final Map<String, Application> applications = new LinkedHashMap<>();
@@ -38,7 +39,10 @@ class Acceptance {
             ClusterSpec.ofAllRoles().withPartitions(3).with(Setting.RETENTION, retention.toSeconds() + "s");
     private final LocalCluster cluster = keep(LocalCluster.start(
             folder.resolve("cluster"), spec.with(Setting.LOG_ENGINE, System.getProperty("accept.engine"))));
-    private final Site site = keep(new Site(cluster.bootstrapServers()));
+    private final Site site = keep(new Site(
+            System.getProperty("accept.via").equals("gateway")
+                    ? cluster.startGateway().address().toString()
+                    : cluster.bootstrapServers()));
     private int steps;
 
     @AfterEach
@@ -52,6 +56,9 @@ class Acceptance {
         return switch (name) {
             case "streams" -> new StreamsApplication(folder, site);
             case "connect" -> new ConnectApplication(folder, site);
+            case "streams-bank" -> new Bank(Bank.Kind.STREAMS, folder, site.servers);
+            case "flink-bank" -> new Bank(Bank.Kind.FLINK, folder, site.servers);
+            case "confluent-bank" -> new Bank(Bank.Kind.CONFLUENT, folder, site.servers);
             case "migrate" -> new MirrorApplication(folder, name, startKafka(), site);
             case "mirror" -> {
                 LocalCluster second = keep(LocalCluster.start(folder.resolve("second-site"), spec));
@@ -103,7 +110,7 @@ class Acceptance {
         say("passed");
     }
 
-    private void disturb(int period) throws IOException {
+    private void disturb(int period) throws IOException, InterruptedException {
         Service.await("a split begins").untilAsserted(() -> cluster.admin().startSplit(SplitOrder.of("busiest", 2, 0)));
         String more = "";
         if (period == PERIOD_OF_FULL_RESTART) {
@@ -113,6 +120,15 @@ class Acceptance {
             ServerProcess victim = cluster.node(period / 2 % cluster.nodes().size());
             victim.kill();
             more = ", and " + victim + " was killed";
+        } else if (period % 4 == 1) {
+            ServerProcess victim = cluster.node(period / 4 % cluster.nodes().size());
+            victim.pause();
+            Thread.sleep(FREEZE.toMillis());
+            victim.resume();
+            more = ", and " + victim + " was frozen";
+        } else {
+            applications.values().forEach(Application::disturb);
+            more = ", and any banks were killed";
         }
         cluster.processes().forEach(ServerProcess::start);
         say("period " + period + " ended with a split" + more);

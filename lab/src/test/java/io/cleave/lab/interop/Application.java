@@ -5,6 +5,9 @@ interface Application extends AutoCloseable {
     /** Gives it a little more input. What the first step gives is never written again. */
     void feed(int step) throws Exception;
 
+    /** Has it suffer a fault of its own, if it promises to survive those. */
+    default void disturb() {}
+
     /** Waits until it has dealt with all its input as the model says. */
     void check() throws Exception;
 

@@ -126,7 +126,9 @@ public final class Fetcher {
             return;
         }
         Session session = sessions.get(asked.sessionId());
-        if (session == null || outgrowsNode(session, asked)) {
+        if (session == null
+                || outgrowsNode(session, asked)
+                || session.readsCommitted() != FetchMessages.readsCommitted(asked)) {
             endSession(request, asked, Errors.FETCH_SESSION_ID_NOT_FOUND);
         } else if (!session.suits(FetchMessages.usesIds(request))) {
             endSession(request, asked, Errors.FETCH_SESSION_TOPIC_ID_ERROR);
@@ -183,7 +185,7 @@ public final class Fetcher {
     /** When the node has no room, the client is left to name all of its topics every time. */
     private Session openSession(FetchRequestData asked) {
         if (asked.sessionEpoch() != OPENING_EPOCH || !hasRoomFor(FetchMessages.partitionCount(asked))) {
-            return new Session(NO_SESSION, false, api.watches(), thread);
+            return new Session(NO_SESSION, false, FetchMessages.readsCommitted(asked), api.watches(), thread);
         }
         if (sessions.size() == MAX_SESSIONS) {
             closeSession(sessions.keySet().iterator().next());
@@ -191,7 +193,7 @@ public final class Fetcher {
         int id = ThreadLocalRandom.current().nextInt(1, Integer.MAX_VALUE);
         closeSession(id);
         boolean live = asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.LIVE);
-        Session session = new Session(id, live, api.watches(), thread);
+        Session session = new Session(id, live, FetchMessages.readsCommitted(asked), api.watches(), thread);
         sessions.put(id, session);
         return session;
     }

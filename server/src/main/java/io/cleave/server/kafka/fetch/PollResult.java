@@ -2,18 +2,22 @@ package io.cleave.server.kafka.fetch;
 
 import io.cleave.core.load.Delivery;
 import io.cleave.core.log.LogReader;
+import io.cleave.core.topic.Abort;
 import io.cleave.core.topic.BatchPlace;
 import io.cleave.core.topic.StoredBatch;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.topic.TopicView;
+import io.cleave.server.kafka.common.Batches;
 import io.cleave.server.kafka.common.Refusal;
 import io.cleave.server.kafka.wire.OffHeapRecords;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -40,6 +44,11 @@ final class PollResult {
     private boolean adopted;
 
     private volatile long start = UNKNOWN;
+
+    /** The offset after the last transactional batch that a committed reader has been given, or 0. */
+    private long transactionalTo;
+
+    private List<AbortedTransaction> aborted = List.of();
 
     PollResult(SessionCursor cursor, TopicStateResult result) {
         this.cursor = cursor;
@@ -99,7 +108,7 @@ final class PollResult {
     }
 
     long end() {
-        return view == null ? -1 : view.end();
+        return view == null ? -1 : cursor.endOf(view);
     }
 
     @Nullable
@@ -180,6 +189,9 @@ final class PollResult {
         if (records == null) {
             records = new OffHeapRecords();
         }
+        if (cursor.session().readsCommitted() && Batches.isTransactional(batch.slice())) {
+            transactionalTo = first + count;
+        }
         memory.add(first, batch, records, expectedBytes);
         recordCount += count;
         batches++;
@@ -193,6 +205,7 @@ final class PollResult {
                 && view != null
                 && earlier.view.life() == view.life()
                 && earlier.offset == offset
+                && earlier.cursor.session().readsCommitted() == cursor.session().readsCommitted()
                 && earlier.maxBytes <= maxBytes
                 && offset >= view.deletedBefore()
                 && earlier.nextOffset() <= end();
@@ -204,10 +217,34 @@ final class PollResult {
         recordCount = earlier.recordCount;
         batches = earlier.batches;
         nextOffset = earlier.nextOffset;
+        // Only the view that the records were read through is sure to know them.
+        aborted = earlier.aborted;
     }
 
     boolean hasAdopted() {
         return adopted;
+    }
+
+    boolean mayHaveAbortedRecords() {
+        return hasRecords() && transactionalTo > 0;
+    }
+
+    /** If they can't be found, the records are withheld, and this fails. */
+    CompletableFuture<?> findAborts(LogReader logs) {
+        return Objects.requireNonNull(view)
+                .abortsIn(logs, offset, transactionalTo)
+                .whenComplete((found, failure) -> {
+                    if (failure != null) {
+                        records = null;
+                        return;
+                    }
+                    aborted = found.stream()
+                            .sorted(Comparator.comparingLong(Abort::first))
+                            .map(abort -> new AbortedTransaction()
+                                    .setProducerId(abort.producer())
+                                    .setFirstOffset(abort.first()))
+                            .toList();
+                });
     }
 
     /** For a topic whose read has met an expired record. What lies before that doesn't count. */
@@ -256,7 +293,8 @@ final class PollResult {
                 .setPartitionIndex(cursor.partition().index())
                 .setErrorCode((tooNewAnError ? Errors.NOT_LEADER_OR_FOLLOWER : error).code())
                 .setHighWatermark(end)
-                .setLastStableOffset(end)
+                .setLastStableOffset(endProved ? view.stable() : UNKNOWN)
+                .setAbortedTransactions(aborted)
                 .setLogStartOffset(start)
                 .setRecords(records == null ? MemoryRecords.EMPTY : records);
     }

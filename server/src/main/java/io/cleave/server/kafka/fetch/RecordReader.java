@@ -97,8 +97,22 @@ final class RecordReader {
             all = all.thenCompose(
                     before -> takeTurn(turn.getValue(), leavesRoom ? (keptBytes + maxBytes) / 2 : maxBytes));
         }
-        return all.thenCompose(read ->
-                after(allOf(expired.stream().map(topic -> topic.findStart(logs)).toList()), () -> DONE));
+        return all.thenCompose(read -> findAborts(backlogs))
+                .thenCompose(read -> after(
+                        allOf(expired.stream()
+                                .map(topic -> topic.findStart(logs))
+                                .toList()),
+                        () -> DONE));
+    }
+
+    private CompletableFuture<Void> findAborts(List<PollResult> topics) {
+        return after(
+                allOf(topics.stream()
+                        .filter(PollResult::mayHaveAbortedRecords)
+                        .map(topic ->
+                                topic.findAborts(logs).thenApply(found -> true).exceptionally(new Taker(topic)::failed))
+                        .toList()),
+                () -> DONE);
     }
 
     private CompletableFuture<Void> takeTurn(List<PollResult> topics, int limit) {
@@ -239,7 +253,7 @@ final class RecordReader {
         private boolean keep(long offset, int records, ByteBuffer batch) {
             synchronized (RecordReader.this) {
                 int size = batch.remaining();
-                closed |= topic.hasRecords() && topic.bytes() + size > topic.maxBytes();
+                closed |= offset >= topic.end() || (topic.hasRecords() && topic.bytes() + size > topic.maxBytes());
                 if (closed) {
                     wastedBytes += size;
                     full |= wastedBytes > keptBytes;

@@ -24,6 +24,7 @@ final class Session {
 
     private final int id;
     private final boolean live;
+    private final boolean readsCommitted;
     private final Watches watches;
     private final Executor thread;
     private Map<PartitionRef, SessionCursor> cursors = new HashMap<>();
@@ -37,7 +38,8 @@ final class Session {
     private final Queue<SessionCursor> signalled = new ConcurrentLinkedQueue<>();
     private final AtomicReference<@Nullable Runnable> sleeper = new AtomicReference<>();
 
-    Session(int id, boolean live, Watches watches, Executor thread) {
+    Session(int id, boolean live, boolean readsCommitted, Watches watches, Executor thread) {
+        this.readsCommitted = readsCommitted;
         this.id = id;
         this.live = live;
         this.watches = watches;
@@ -52,6 +54,10 @@ final class Session {
     /** Whether its reader takes records without being told where their topic ends, and so without a look. */
     boolean isLive() {
         return live;
+    }
+
+    boolean readsCommitted() {
+        return readsCommitted;
     }
 
     int size() {

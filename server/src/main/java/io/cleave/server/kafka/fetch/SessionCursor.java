@@ -29,6 +29,7 @@ final class SessionCursor {
     private long offset;
     private int maxBytes;
     private long reportedEnd = UNREPORTED;
+    private long reportedHighWatermark;
     private long bytesAtReportedEnd;
     private long reportedDeletedBefore;
     private boolean reportedMissing;
@@ -68,6 +69,11 @@ final class SessionCursor {
 
     boolean isLive() {
         return session.isLive();
+    }
+
+    /** Where the topic ends for this reader. */
+    long endOf(TopicView view) {
+        return session.readsCommitted() ? view.stable() : view.end();
     }
 
     /** From the node's thread: the topic needs a look. */
@@ -138,13 +144,13 @@ final class SessionCursor {
         TopicStateResult news = shown.getAndSet(null);
         TopicView view = news == null ? unread : news.view();
         boolean looked = reportedMissing || reportedEnd != UNREPORTED;
-        boolean hasRecords = looked && view != null && offset >= 0 && offset < view.end();
+        boolean hasRecords = looked && view != null && offset >= 0 && offset < endOf(view);
         unread = hasRecords && (news != null || !changed) ? view : null;
         if (unread != null) {
             return !forgotten;
         }
-        boolean upToDate = reportedMissing || (looked && offset == reportedEnd);
-        boolean surprising = news != null && (view == null ? UNREPORTED : view.end()) != reportedEnd;
+        boolean upToDate = reportedMissing || (looked && offset >= reportedEnd && offset <= reportedHighWatermark);
+        boolean surprising = news != null && (view == null ? UNREPORTED : endOf(view)) != reportedEnd;
         boolean needsLook = changed || owesReport || surprising || !upToDate;
         if (needsLook) {
             changed = false;
@@ -160,14 +166,16 @@ final class SessionCursor {
 
     /** Exact if the reader is at the end that it was last told of, and otherwise an estimate. */
     long bytesBehind(TopicView view) {
-        return offset == reportedEnd ? view.bytesAppended() - bytesAtReportedEnd : view.estimatedBytesFrom(offset);
+        long toTheEnd =
+                offset == reportedEnd ? view.bytesAppended() - bytesAtReportedEnd : view.estimatedBytesFrom(offset);
+        return toTheEnd - view.estimatedBytesFrom(endOf(view));
     }
 
     /** A guess at the size of the next records, of which there must be some. */
     double bytesPerRecord(TopicView view) {
         return offset != reportedEnd && lastBytesPerRecord > 0
                 ? lastBytesPerRecord
-                : (double) Math.max(1, bytesBehind(view)) / (double) (view.end() - offset);
+                : (double) Math.max(1, bytesBehind(view)) / (double) (endOf(view) - offset);
     }
 
     /** For a topic with a backlog that is about to be read. */
@@ -200,7 +208,8 @@ final class SessionCursor {
         TopicView view = finding.view();
         return owesReport
                 || finding.end() != reportedEnd
-                || (view != null && view.deletedBefore() != reportedDeletedBefore);
+                || (view != null
+                        && (view.deletedBefore() != reportedDeletedBefore || view.end() != reportedHighWatermark));
     }
 
     /**
@@ -218,7 +227,8 @@ final class SessionCursor {
             lastBytesPerRecord = finding.hasRecords() ? (float) finding.bytesPerRecord() : 0;
         }
         reportedDeletedBefore = view == null ? 0 : view.deletedBefore();
-        bytesAtReportedEnd = view == null ? 0 : view.bytesAppended();
+        reportedHighWatermark = view == null ? 0 : view.end();
+        bytesAtReportedEnd = view == null ? 0 : view.bytesAppended() - view.estimatedBytesFrom(finding.end());
         unread = isLive() && finding.hasBacklog() ? finding.view() : null;
     }
 }

@@ -63,6 +63,7 @@ import io.cleave.server.peer.Peers;
 import io.cleave.server.store.StoreSession;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.EventLoop;
+import java.io.Writer;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;

@@ -82,7 +82,7 @@ class IdleReadersTest {
 
     private List<Session> crowd(int count, boolean live, PartitionRef topic) {
         List<Session> crowd = IntStream.rangeClosed(1, count)
-                .mapToObj(id -> new Session(id, live, watches, readersThread::add))
+                .mapToObj(id -> new Session(id, live, false, watches, readersThread::add))
                 .toList();
         crowd.forEach(session -> session.follow(topic, 0, 1));
         assertThat(crowd).allMatch(IdleReadersTest::looks);

@@ -25,7 +25,7 @@ class LiveSessionTest {
     private static final TopicStateResult MISSING = new TopicStateResult(Outcome.NO_SUCH_TOPIC, null);
 
     private final Watches watches = new Watches();
-    private final Session session = new Session(1, true, watches, Runnable::run);
+    private final Session session = new Session(1, true, false, watches, Runnable::run);
     private final OwnLog log = new OwnLog(1, new MemoryLogs().open(1, new Deaf()), SystemClock.INSTANCE, Duration.ZERO);
 
     private static final class Deaf implements Logs.Listener {

@@ -25,7 +25,7 @@ class RecordReaderTest implements Clock, Logs.Listener {
 
     private final MemoryLogs logs = new MemoryLogs();
     private final OwnLog log = new OwnLog(1, logs.open(1, this), this, Duration.ZERO);
-    private final Session session = new Session(1, true, new Watches(), Runnable::run);
+    private final Session session = new Session(1, true, false, new Watches(), Runnable::run);
     private final FetchedBytes memory = new FetchedBytes(ByteBufAllocator.DEFAULT);
     private long nanos;
     private long nanosPerLook;

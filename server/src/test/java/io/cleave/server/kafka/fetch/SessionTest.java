@@ -19,7 +19,7 @@ class SessionTest {
             new TopicStateResult(Outcome.OK, Topic.created("any").view());
 
     private final Watches watches = new Watches();
-    private final Session session = new Session(1, false, watches, Runnable::run);
+    private final Session session = new Session(1, false, false, watches, Runnable::run);
 
     @Test
     void onlyTopicsThatChangedAreDue() {
@@ -85,7 +85,7 @@ class SessionTest {
 
     @Test
     void closingASessionLeavesTheOthersWatching() {
-        Session other = new Session(2, false, watches, Runnable::run);
+        Session other = new Session(2, false, false, watches, Runnable::run);
         other.follow(PartitionRef.named("a"), 0, 1);
         session.follow(PartitionRef.named("a"), 0, 1);
         poll(EMPTY_TOPIC);
@@ -100,7 +100,7 @@ class SessionTest {
     @Test
     void aTopicsReadersMayComeAndGoInAnyNumber() {
         List<Session> crowd = IntStream.range(2, 50_000)
-                .mapToObj(id -> new Session(id, false, watches, Runnable::run))
+                .mapToObj(id -> new Session(id, false, false, watches, Runnable::run))
                 .toList();
         for (int round = 0; round < 2; round++) {
             crowd.forEach(other -> other.follow(PartitionRef.named("a"), 0, 1));
