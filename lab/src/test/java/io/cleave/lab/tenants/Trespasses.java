@@ -173,9 +173,11 @@ record Trespasses(String topic, Uuid id, String group, String ownGroup) {
                         commitIn(ownGroup, ownGroup, topic));
             case DESCRIBE_PRODUCERS ->
                 List.of(new DescribeProducersRequestData()
-                        .setTopics(List.of(new DescribeProducersRequestData.TopicRequest()
-                                .setName(topic)
-                                .setPartitionIndexes(List.of(0)))));
+                        .setTopics(new DescribeProducersRequestData.TopicRequestCollection(
+                                List.of(new DescribeProducersRequestData.TopicRequest()
+                                                .setName(topic)
+                                                .setPartitionIndexes(List.of(0)))
+                                        .iterator())));
             case DESCRIBE_TRANSACTIONS ->
                 List.of(new DescribeTransactionsRequestData().setTransactionalIds(List.of(group)));
             // They name nothing, and their answers are filtered.
