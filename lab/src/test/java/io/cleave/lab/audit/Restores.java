@@ -8,7 +8,6 @@ import io.cleave.server.config.Setting;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,12 +37,13 @@ final class Restores {
     }
 
     /** What is acknowledged between the backup and the restore may be lost. */
-    void loseTheStore(Duration backupsAge) throws IOException {
+    void loseTheStoreAfter(Runnable meanwhile) throws IOException {
         injector.awaitWhole();
         count++;
         table("backup");
-        evidence.tell("a backup is taken, and the store is lost %d ms later".formatted(backupsAge.toMillis()));
-        Workers.rest(backupsAge.toMillis());
+        evidence.tell("a backup is taken");
+        meanwhile.run();
+        evidence.tell("the store is lost");
         stopAllButTheStore();
         restore("--accept-loss");
     }
