@@ -6,7 +6,6 @@ import io.cleave.core.Invariant;
 import io.cleave.gateway.api.DeleteRecordsCall;
 import io.cleave.gateway.api.Deletions;
 import io.cleave.gateway.api.DescribeLogDirsCall;
-import io.cleave.gateway.api.DescribeProducersCall;
 import io.cleave.gateway.api.EndsCall;
 import io.cleave.gateway.api.ListOffsetsCall;
 import io.cleave.gateway.api.SingleBroker;
@@ -28,7 +27,6 @@ import io.cleave.server.kafka.api.MetadataApi;
 import io.cleave.server.kafka.api.OwnerlessTopics;
 import io.cleave.server.kafka.order.Sender;
 import io.cleave.server.kafka.order.TopicTurns;
-import io.cleave.server.kafka.transaction.ProducerQuestions;
 import io.cleave.server.kafka.wire.Api;
 import io.cleave.server.kafka.wire.ApiVersionsApi;
 import io.cleave.server.kafka.wire.ConnectionHandler;
@@ -231,8 +229,7 @@ final class ClientSession implements ConnectionHandler {
             case TXN_OFFSET_COMMIT -> () -> transactions(upstream).commitOffsets(request);
             case LIST_TRANSACTIONS -> () -> transactions(upstream).list(request);
             case DESCRIBE_TRANSACTIONS -> () -> transactions(upstream).describe(request);
-            case DESCRIBE_PRODUCERS ->
-                () -> forward(upstream, request, new DescribeProducersCall(request, ProducerQuestions.of(request)));
+
             case PRODUCE -> () -> produce(upstream, request);
             case FETCH -> () -> fetches(upstream).handle(request);
             case LIST_OFFSETS -> () -> forward(upstream, request, new ListOffsetsCall(request));

@@ -37,7 +37,6 @@ import io.cleave.core.table.Table;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.PartitionPage;
-import io.cleave.core.topic.ProducerSummary;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicStateResult;
@@ -344,16 +343,6 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
     public void listPartitions(long firstHash, Consumer<PartitionPage> answer) {
         Owner current = owner();
         answer.accept(current == null ? PartitionPage.EMPTY : current.trimmer.partitionsFrom(firstHash));
-    }
-
-    @Override
-    public void describeProducers(List<PartitionRef> partitions, Consumer<List<ProducerSummary.OfTopic>> answer) {
-        RequestHandler handler = handlerFor(NO_RING);
-        if (handler == null) {
-            answer.accept(Collections.nCopies(partitions.size(), ProducerSummary.OfTopic.ELSEWHERE));
-        } else {
-            handler.describeProducers(partitions, answer);
-        }
     }
 
     @Override

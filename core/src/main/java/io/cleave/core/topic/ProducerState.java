@@ -77,11 +77,6 @@ final class ProducerState {
         return runs.length;
     }
 
-    ProducerSummary summary(long transactionStart) {
-        return new ProducerSummary(
-                id, epoch, (int) (written - 1) & SEQUENCE_MASK, lastWriteSeconds * 1000, transactionStart);
-    }
-
     long lastWriteSeconds() {
         return lastWriteSeconds;
     }

@@ -117,7 +117,8 @@ class CommittedReadsIT {
             client.readAll(List.of(topic), record -> read.add(valueOf(record))).get();
             assertThat(read).containsExactly("one");
             assertThat(client.read(topic, 3).get()).isEmpty();
-            assertThat(CleaveCommand.run(0, List.of("consume", topic, "--from", "earliest", "--bootstrap", servers)))
+            assertThat(CleaveCommand.run(
+                            0, List.of("topic", "consume", topic, "--from", "earliest", "--bootstrap", servers)))
                     .isEqualTo("one\n");
 
             producer.commitTransaction();

@@ -24,7 +24,6 @@ import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData.DescribeConfigsResource;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
-import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsRequestData;
 import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -171,13 +170,6 @@ record Trespasses(String topic, Uuid id, String group, String ownGroup) {
                         commitIn(group, ownGroup, ownGroup),
                         commitIn(ownGroup, group, ownGroup),
                         commitIn(ownGroup, ownGroup, topic));
-            case DESCRIBE_PRODUCERS ->
-                List.of(new DescribeProducersRequestData()
-                        .setTopics(new DescribeProducersRequestData.TopicRequestCollection(
-                                List.of(new DescribeProducersRequestData.TopicRequest()
-                                                .setName(topic)
-                                                .setPartitionIndexes(List.of(0)))
-                                        .iterator())));
             case DESCRIBE_TRANSACTIONS ->
                 List.of(new DescribeTransactionsRequestData().setTransactionalIds(List.of(group)));
             // They name nothing, and their answers are filtered.

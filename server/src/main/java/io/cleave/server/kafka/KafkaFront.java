@@ -48,7 +48,6 @@ import io.cleave.server.kafka.topic.CreatePartitionsApi;
 import io.cleave.server.kafka.topic.TopicAdminApi;
 import io.cleave.server.kafka.topic.TopicAuthorizer;
 import io.cleave.server.kafka.topic.TopicCreator;
-import io.cleave.server.kafka.transaction.DescribeProducersApi;
 import io.cleave.server.kafka.transaction.TransactionAdminApi;
 import io.cleave.server.kafka.transaction.TransactionApis;
 import io.cleave.server.kafka.wire.Api;
@@ -116,7 +115,6 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final CreatePartitionsApi createPartitions;
     private final TransactionApis transactions;
     private final TransactionAdminApi transactionAdmin;
-    private final DescribeProducersApi producers;
     private final Function<Executor, GroupApis> groupApis;
     private final Optional<NodeAuthenticator> authenticator;
     private final KafkaPort port;
@@ -173,7 +171,6 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         createPartitions = new CreatePartitionsApi(creator);
         transactions = new TransactionApis(transactors, directory);
         transactionAdmin = new TransactionAdminApi(transactors);
-        producers = new DescribeProducersApi(broker);
         GroupShares shares =
                 new GroupShares(self.id(), groups::listGroups, detours, SystemClock.INSTANCE, tables, listingThread);
         context.tables().onChange(table -> shares.tableChanged());
@@ -321,7 +318,6 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 case TXN_OFFSET_COMMIT -> () -> groups.commitInTransaction(request);
                 case LIST_TRANSACTIONS -> () -> transactionAdmin.list(request, thread);
                 case DESCRIBE_TRANSACTIONS -> () -> transactionAdmin.describe(request, thread);
-                case DESCRIBE_PRODUCERS -> () -> producers.handle(request, thread);
                 case FIND_COORDINATOR -> () -> groups.findCoordinator(request);
                 case JOIN_GROUP -> () -> groups.join(request);
                 case SYNC_GROUP -> () -> groups.sync(request);

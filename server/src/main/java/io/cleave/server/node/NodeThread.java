@@ -18,7 +18,6 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.PartitionPage;
-import io.cleave.core.topic.ProducerSummary;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.transaction.TransactionBroker;
@@ -210,11 +209,6 @@ final class NodeThread implements Broker, GroupBroker, TransactionBroker, Relayi
     @Override
     public void listPartitions(long firstHash, Consumer<PartitionPage> answer) {
         postForClient(node -> node.listPartitions(firstHash, answer), 0);
-    }
-
-    @Override
-    public void describeProducers(List<PartitionRef> partitions, Consumer<List<ProducerSummary.OfTopic>> answer) {
-        postForClient(node -> node.describeProducers(partitions, answer), 0);
     }
 
     @Override

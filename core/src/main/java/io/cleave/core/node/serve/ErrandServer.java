@@ -31,12 +31,9 @@ public final class ErrandServer<E, R> {
 
     /** It gives no answer while the log is stalled, since the senders' repeats would pile up. */
     public void receive(List<E> errands, Consumer<List<R>> answer) {
-        if (!handler.isStalled()) {
-            serve(errands, answer);
+        if (handler.isStalled()) {
+            return;
         }
-    }
-
-    void serve(List<E> errands, Consumer<List<R>> answer) {
         handler.submit(new ClientRequest<>(Broker.NO_RING, clock.nanos(), errands, askAgain, answer) {
             @Override
             long hashOf(E errand) {

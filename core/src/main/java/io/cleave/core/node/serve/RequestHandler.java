@@ -9,7 +9,6 @@ import io.cleave.core.ring.TransactionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
-import io.cleave.core.topic.ProducerSummary;
 import io.cleave.core.topic.Topic;
 import io.cleave.core.topic.TopicMemory;
 import io.cleave.core.topic.TopicStateResult;
@@ -144,16 +143,6 @@ public final class RequestHandler {
                 return REFUSED_LOOK;
             }
         });
-    }
-
-    public void describeProducers(List<PartitionRef> partitions, Consumer<List<ProducerSummary.OfTopic>> answer) {
-        new ErrandServer<PartitionRef, ProducerSummary.OfTopic>(
-                        this,
-                        environment.clock(),
-                        PartitionRef::hash,
-                        ProducerSummary.OfTopic.ELSEWHERE,
-                        (partition, local) -> ProducerSummary.OfTopic.of(store.find(partition)))
-                .serve(partitions, answer);
     }
 
     /** The table has changed, or a range has been adopted. */

@@ -8,7 +8,6 @@ import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.PartitionPage;
-import io.cleave.core.topic.ProducerSummary;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicStateResult;
 import java.util.List;
@@ -52,9 +51,6 @@ public interface Broker {
 
     /** Answers with each topic as it stands afterwards, once that is durable. */
     void deleteRecords(long ringVersion, List<RecordDeletion> deletions, Consumer<List<TopicStateResult>> answer);
-
-    /** It is as up to date as {@link #readState}. */
-    void describeProducers(List<PartitionRef> partitions, Consumer<List<ProducerSummary.OfTopic>> answer);
 
     /** Tells waiting readers when to look again. Called on the node's thread, for every append: be quick. */
     interface Watcher {

@@ -8,7 +8,6 @@ import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupRe
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsPartitionResult;
 import org.apache.kafka.common.message.DeleteRecordsResponseData.DeleteRecordsTopicResult;
 import org.apache.kafka.common.message.DeleteTopicsResponseData.DeletableTopicResult;
-import org.apache.kafka.common.message.DescribeProducersRequestData;
 import org.apache.kafka.common.message.DescribeTransactionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
@@ -26,15 +25,6 @@ public final class Unkeyed {
 
     public static TopicProduceData toProduce(int place) {
         return new TopicProduceData() {
-            @Override
-            public int hashCode() {
-                return scatter(place);
-            }
-        };
-    }
-
-    public static DescribeProducersRequestData.TopicRequest askedForProducers(int place) {
-        return new DescribeProducersRequestData.TopicRequest() {
             @Override
             public int hashCode() {
                 return scatter(place);

@@ -87,8 +87,7 @@ public enum Api {
     /** The next version filters by a pattern. */
     LIST_TRANSACTIONS(ApiKeys.LIST_TRANSACTIONS, 0, 1, EVERY_NODE, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME),
     DESCRIBE_TRANSACTIONS(
-            ApiKeys.DESCRIBE_TRANSACTIONS, 0, 0, TRANSACTION_OWNER, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME),
-    DESCRIBE_PRODUCERS(ApiKeys.DESCRIBE_PRODUCERS, 0, 0, TOPIC_OWNER, CHANGES_NOTHING, OTHER, BY_PARTITIONS, BY_NAME);
+            ApiKeys.DESCRIBE_TRANSACTIONS, 0, 0, TRANSACTION_OWNER, CHANGES_NOTHING, OTHER, BY_SIZE, BY_NAME);
 
     /**
      * Lets Kafka's clients use transactions. It is off until they have passed the acceptance that journal/transactions.md lists. To

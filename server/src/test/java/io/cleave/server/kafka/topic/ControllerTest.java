@@ -22,7 +22,6 @@ import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.PartitionPage;
-import io.cleave.core.topic.ProducerSummary;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicInfo;
@@ -173,11 +172,6 @@ class ControllerTest implements Broker {
 
     @Override
     public void listPartitions(long firstHash, Consumer<PartitionPage> answer) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void describeProducers(List<PartitionRef> partitions, Consumer<List<ProducerSummary.OfTopic>> answer) {
         throw new UnsupportedOperationException();
     }
 
