@@ -32,6 +32,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -130,6 +131,33 @@ class FeedIT {
             assertThat(copy.headers().lastHeader("cleave.origin").value())
                     .asString(UTF_8)
                     .matches("2 0 [0-9]+");
+        }
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "cleave.transactions", matches = "true")
+    void onlyCommittedRecordsAreCopiedAndNoneOvertakesAnOpenTransaction() throws Exception {
+        cleave(0, "family", "add", "atomic.", "--feed", "1");
+        try (var plain = stock.producer(Map.of());
+                var atomic = stock.producer(Map.of("transactional.id", "atomic"))) {
+            atomic.initTransactions();
+            for (String ending : List.of("aborted", "committed")) {
+                atomic.beginTransaction();
+                atomic.send(new ProducerRecord<>("atomic.1", ending)).get();
+                plain.send(new ProducerRecord<>("atomic.1", "beside " + ending)).get();
+                if (ending.equals("aborted")) {
+                    atomic.abortTransaction();
+                } else {
+                    atomic.commitTransaction();
+                }
+            }
+        }
+        try (var consumer = stock.consumerOf(List.of("atomic._all"));
+                Admin admin = stock.admin()) {
+            admin.deleteTopics(List.of("atomic.1")).all().get();
+            assertThat(read(consumer, 3))
+                    .extracting(ConsumerRecord::value)
+                    .containsExactly("beside aborted", "committed", "beside committed");
         }
     }
 
