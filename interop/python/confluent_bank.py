@@ -16,10 +16,11 @@ consumer = Consumer({
 })
 
 
-def retried(call: Callable[[], None]) -> None:
+def retried(call: Callable[[], object]) -> None:
     while True:
         try:
-            return call()
+            call()
+            return
         except KafkaException as failure:
             if not failure.args[0].retriable():
                 raise
