@@ -117,9 +117,9 @@ class CommittedReadsIT {
             client.readAll(List.of(topic), record -> read.add(valueOf(record))).get();
             assertThat(read).containsExactly("one");
             assertThat(client.read(topic, 3).get()).isEmpty();
-            assertThat(CleaveCommand.run(
-                            0, List.of("topic", "consume", topic, "--from", "earliest", "--bootstrap", servers)))
-                    .isEqualTo("one\n");
+            assertThat(CleaveCommand.run(0, List.of("topic", "consume", topic, "-o", "json", "--bootstrap", servers)))
+                    .hasLineCount(1)
+                    .contains("\"value\":\"one\"");
 
             producer.commitTransaction();
 
