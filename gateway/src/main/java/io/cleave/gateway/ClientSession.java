@@ -6,6 +6,7 @@ import io.cleave.core.Invariant;
 import io.cleave.gateway.api.DeleteRecordsCall;
 import io.cleave.gateway.api.Deletions;
 import io.cleave.gateway.api.DescribeLogDirsCall;
+import io.cleave.gateway.api.DescribeProducersCall;
 import io.cleave.gateway.api.EndsCall;
 import io.cleave.gateway.api.ListOffsetsCall;
 import io.cleave.gateway.api.SingleBroker;
@@ -17,6 +18,7 @@ import io.cleave.gateway.forward.RetryPolicy;
 import io.cleave.gateway.forward.VerbatimCall;
 import io.cleave.gateway.group.GroupRouter;
 import io.cleave.gateway.group.TransactionRouter;
+import io.cleave.gateway.produce.AppendRouter;
 import io.cleave.gateway.produce.ImpatientProducers;
 import io.cleave.gateway.produce.PendingProduce;
 import io.cleave.server.kafka.admin.AdminApis;
@@ -226,8 +228,12 @@ final class ClientSession implements ConnectionHandler {
             case ADD_OFFSETS_TO_TXN -> () -> transactions(upstream).addOffsets(request);
             case END_TXN -> () -> transactions(upstream).end(request);
             case TXN_OFFSET_COMMIT -> () -> transactions(upstream).commitOffsets(request);
+            case DESCRIBE_PRODUCERS ->
+                () -> forwarder(upstream)
+                        .inTurn(request, () -> forward(upstream, request, new DescribeProducersCall(request)));
             case LIST_TRANSACTIONS -> () -> transactions(upstream).list(request);
             case DESCRIBE_TRANSACTIONS -> () -> transactions(upstream).describe(request);
+
             case PRODUCE -> () -> produce(upstream, request);
             case FETCH -> () -> fetches(upstream).handle(request);
             case LIST_OFFSETS -> () -> forward(upstream, request, new ListOffsetsCall(request));
@@ -270,10 +276,9 @@ final class ClientSession implements ConnectionHandler {
     private void produce(Upstream upstream, KafkaRequest request) {
         hasAppended = true;
         PendingProduce production = PendingProduce.of(this, request, pauses.earliestArrival(request.arrivedAtNanos()));
+        AppendRouter router = production.isTransactional() ? upstream.transactionalAppends : upstream.appends;
         impatient.inTurn(
-                request,
-                production,
-                () -> submit(upstream.appendEngine, request, () -> upstream.appends.add(production)));
+                request, production, () -> submit(upstream.appendEngine, request, () -> router.add(production)));
     }
 
     private void describeCluster(Forwarder forwarder, KafkaRequest request) {
@@ -412,7 +417,12 @@ final class ClientSession implements ConnectionHandler {
             return;
         }
         if (hasAppended) {
-            upstream.appendEngine.submit(() -> upstream.appends.disconnected(this), () -> {});
+            upstream.appendEngine.submit(
+                    () -> {
+                        upstream.appends.disconnected(this);
+                        upstream.transactionalAppends.disconnected(this);
+                    },
+                    () -> {});
         }
         upstream.queryEngine.submit(() -> stopQueries(upstream), () -> {});
         upstreams.release(token, upstream);
