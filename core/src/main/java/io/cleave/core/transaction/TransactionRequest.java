@@ -7,6 +7,8 @@ import java.util.List;
 public sealed interface TransactionRequest {
     String transactionalId();
 
+    ProducerEpoch producer();
+
     /** @param producer what the producer has had, or none for a new one, which fences all earlier ones */
     record Init(String transactionalId, ProducerEpoch producer, int timeoutMs) implements TransactionRequest {}
 

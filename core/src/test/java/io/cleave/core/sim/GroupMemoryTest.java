@@ -18,13 +18,21 @@ import io.cleave.core.group.GroupRequest;
 import io.cleave.core.group.GroupResponse.Joined;
 import io.cleave.core.group.OffsetKey;
 import io.cleave.core.group.Subscriptions;
+import io.cleave.core.ordering.Attempt;
+import io.cleave.core.ordering.ClientConnection;
+import io.cleave.core.ring.TransactionalIds;
+import io.cleave.core.table.FormatLevel;
 import io.cleave.core.topic.Outcome;
 import io.cleave.core.topic.TopicMemory;
+import io.cleave.core.transaction.ProducerEpoch;
+import io.cleave.core.transaction.TransactionError;
+import io.cleave.core.transaction.TransactionRequest;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +61,35 @@ class GroupMemoryTest {
 
             assertThat(groupsAt(s, node, "b.", 5))
                     .allMatch(group -> commit(s, node, group, 0, 1, "") == GroupError.NONE);
+        });
+    }
+
+    @Test
+    void aTenantsTransactionalIdsLeaveRoomForAnothersIdsGroupsAndTopics() {
+        Scenario.idle(SMALL, s -> {
+            NodeHost node = addTenants(s);
+            assertThat(namesAt(s, node, "a.", 100, TransactionalIds::hash).stream()
+                            .map(id -> init(s, node, id)))
+                    .contains(TransactionError.NONE, TransactionError.COORDINATOR_NOT_AVAILABLE);
+            s.world.runFor(SECOND);
+
+            assertThat(namesAt(s, node, "b.", 3, TransactionalIds::hash))
+                    .allMatch(id -> init(s, node, id) == TransactionError.NONE);
+            assertThat(commit(s, node, groupsAt(s, node, "b.", 1).get(0), 0, 1, ""))
+                    .isEqualTo(GroupError.NONE);
+            assertThat(s.append(node, TOPIC)).isEqualTo(Outcome.OK);
+        });
+    }
+
+    @Test
+    void noTransactionalIdIsStoredBelowItsFormatLevel() {
+        Scenario.idle(SMALL.foundedAt(FormatLevel.THIRD), s -> {
+            NodeHost node = s.ownerOf(TOPIC);
+            assertThat(init(
+                            s,
+                            node,
+                            namesAt(s, node, "any", 1, TransactionalIds::hash).get(0)))
+                    .isEqualTo(TransactionError.CLUSTER_AUTHORIZATION_FAILED);
         });
     }
 
@@ -135,10 +172,15 @@ class GroupMemoryTest {
     }
 
     private static List<String> groupsAt(Scenario s, NodeHost node, String prefix, int count) {
+        return namesAt(s, node, prefix, count, GroupIds::hash);
+    }
+
+    private static List<String> namesAt(
+            Scenario s, NodeHost node, String prefix, int count, ToLongFunction<String> hash) {
         return IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> prefix + i)
                 .filter(id -> s.cluster
-                        .hostOf(s.table().partitionOf(GroupIds.hash(id)).owner())
+                        .hostOf(s.table().partitionOf(hash.applyAsLong(id)).owner())
                         .equals(node))
                 .limit(count)
                 .toList();
@@ -150,6 +192,14 @@ class GroupMemoryTest {
                 .forEach(partition -> offsets.put(new OffsetKey("t", partition), new CommittedOffset(1, -1, metadata)));
         var commit = new GroupRequest.CommitOffsets(group, GroupRequest.Sender.NO_MEMBER, offsets);
         return s.awaitAnswer(answer -> node.coordinate(commit, () -> {}, answer));
+    }
+
+    private static TransactionError init(Scenario s, NodeHost node, String id) {
+        var request = new TransactionRequest.Init(id, ProducerEpoch.NONE, 60_000);
+        Attempt attempt = Attempt.arrivingAt(node.nanos(), ClientConnection.NOBODY);
+        return s.<TransactionRequest.Answer>awaitAnswer(answer ->
+                        node.call(broker -> node.transactors().transact(0, request, attempt, bytes -> {}, answer)))
+                .error();
     }
 
     private static GroupError askForId(Scenario s, NodeHost node, String group) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +19,12 @@ class WorkloadsIT {
     @ValueSource(strings = {"hot-split", "stalled-coordinator", "slow-gossip", "stock-clients", "consumer-group"})
     void keepsEveryPromise(String name) throws Exception {
         CiWorkloads.assertKeepsEveryPromise(name, folder);
+    }
+
+    @Test
+    @EnabledIfSystemProperty(named = "cleave.transactions", matches = "true")
+    void abortsNoTransaction() throws Exception {
+        CiWorkloads.assertKeepsEveryPromise("transactions", folder);
     }
 
     @Test
