@@ -284,7 +284,8 @@ public final class TransactionCoordinator {
     /** After a timeout only an abort that learns the new epoch lets the producer go on. */
     private TransactionError repeat(TransactionRequest.End end) {
         Ending ending = transactor.lastEnd.ending();
-        if (ending == Ending.TIMED_OUT && (end.commits() || !end.raisesEpoch())) {
+        boolean hasTimedOut = ending == Ending.TIMED_OUT && !end.producer().equals(transactor.producer);
+        if (hasTimedOut && (end.commits() || !end.raisesEpoch())) {
             return TransactionError.PRODUCER_FENCED;
         }
         return end.commits() == (ending == Ending.COMMITTED)

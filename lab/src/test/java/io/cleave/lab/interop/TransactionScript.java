@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.cleave.core.transaction.ProducerEpoch;
 import io.cleave.lab.kafka.Stock;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.ListTransactionsOptions;
@@ -94,9 +95,19 @@ enum TransactionScript implements Script.Repeated {
         }
     }
 
-    /** Cleave knows a repeated EndTxn by the epoch that asked for it. Kafka works that out from the request's own protocol. */
+    /** Kafka's markers change a topic's producers, and it writes them where the transaction has stored nothing too. */
     @Override
     public List<Difference> differences() {
+        List<Difference> all = new ArrayList<>(differencesOfRepeats());
+        if (state.startsWith("Complete")) {
+            all.add(Difference.of(
+                    "*, its topic's producer", this == COMMITTED || this == ABORTED ? "[0 false]" : "[]"));
+        }
+        return all;
+    }
+
+    /** Cleave knows a repeated EndTxn by the epoch that asked for it. Kafka works that out from the request's own protocol. */
+    private List<Difference> differencesOfRepeats() {
         Errors fenced = Errors.PRODUCER_FENCED;
         return switch (this) {
             case COMMITTED ->
