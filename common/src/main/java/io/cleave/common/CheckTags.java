@@ -28,4 +28,6 @@ public final class CheckTags {
                 .mapToLong(field -> ByteBuffer.wrap(field.data()).getLong())
                 .findAny();
     }
+
+public static RawTaggedField readsUncommitted() { return new RawTaggedField(Tags.READS_UNCOMMITTED, new byte[0]); }
 }

@@ -131,7 +131,13 @@ public final class Tags {
     /** In a partition of a gateway's Produce request: a byte that is 1 if the batch adds its partition to its transaction, and the transactional id. */
     public static final int TRANSACTION = 10_085;
 
-    private Tags() {}
+    /**
+ * In a gateway's Fetch, and empty: its reader wants uncommitted records too. A Fetch that names a ring and says neither this nor
+ * read_committed is from a build that knows no transactions, and is refused their batches.
+ */
+public static final int READS_UNCOMMITTED = 10_086;
+
+private Tags() {}
 
     /** Whether it is in the range that these are taken from. A node or a gateway skips any other field of a request. */
     public static boolean isCleaves(int tag) {

@@ -31,7 +31,7 @@ enum QuietEnds {
     EVERY_SECOND {
         @Override
         boolean isOwed(ReaderCursor cursor, long nowNanos) {
-            boolean isAtEnd = cursor.highWatermark == cursor.offset && cursor.isKnownToOwner();
+            boolean isAtEnd = cursor.isAtEnd() && cursor.isKnownToOwner();
             return isAtEnd && nowNanos >= cursor.endOwedFromNanos;
         }
     },

@@ -33,7 +33,10 @@ public final class Grants {
     /** The question outlasts the writes that are held for it, so a slow coordinator's answer serves their retries. */
     private static final long KEPT_NANOS = Duration.ofSeconds(5).toNanos();
 
-    interface Write {
+    /** They pile up only while coordinators don't answer. */
+private static final int MAX_QUESTIONS = 50_000;
+
+interface Write {
         /** The participant is served here, and the producer has no other transaction open in it. */
         void proceed(TransactionRef transaction);
 
@@ -85,7 +88,7 @@ public final class Grants {
             question = null;
         }
         if (question == null) {
-            question = new Question(key, enlist);
+            if (questions.size() == MAX_QUESTIONS) { first(questions.values()).drop(Verdict.ASK_AGAIN); } question = new Question(key, enlist);
             questions.put(key, question);
             courier.add(question);
         }

@@ -130,8 +130,8 @@ public final class Batches {
         return batch.putInt(LENGTH, batch.limit() - LEADER_EPOCH).putInt(CHECKSUM, (int) checksum.getValue());
     }
 
-    public static boolean isTransactional(ByteBuffer batch) {
-        return batch.limit() >= RECORDS && (batch.getShort(ATTRIBUTES) & TRANSACTIONAL_BIT) != 0;
+    /** This batch may begin at its buffer's position. */
+public static boolean isTransactional(ByteBuffer batch) { return batch.remaining() >= RECORDS && (batch.getShort(batch.position() + ATTRIBUTES) & TRANSACTIONAL_BIT) != 0;
     }
 
     public static boolean isMarker(ByteBuffer batch) {

@@ -160,7 +160,7 @@ public final class Fetcher {
             }
         });
         Poll poll = new Poll(
-                new PollReport(api, request, session, mode, response),
+                new PollReport(api, request, session, mode, knowsTransactions(request, asked), response),
                 asked,
                 appetite,
                 ahead,
@@ -174,7 +174,10 @@ public final class Fetcher {
         poll.start();
     }
 
-    private void finished(Session session) {
+    private static boolean knowsTransactions(KafkaRequest request, FetchRequestData asked) {
+return request.tags().ringVersion().isEmpty() || FetchMessages.readsCommitted(asked) || asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.READS_UNCOMMITTED); }
+
+private void finished(Session session) {
         if (session.id() == NO_SESSION) {
             session.close();
         }

@@ -16,9 +16,10 @@ import org.apache.kafka.common.protocol.types.RawTaggedField;
 /**
  * Puts what a {@link Poll} has found into its answer, and tells the session what the reader now knows.
  *
+ * @param knowsTransactions false for a reader that would pass markers and aborted records off as committed ones
  * @param response already holds the topics that were refused for their names
  */
-record PollReport(FetchApi api, KafkaRequest request, Session session, FetchMode mode, FetchResponseData response) {
+record PollReport(FetchApi api, KafkaRequest request, Session session, FetchMode mode, boolean knowsTransactions, FetchResponseData response) {
     boolean holdsRefusals() {
         return !response.responses().isEmpty();
     }
@@ -55,7 +56,7 @@ record PollReport(FetchApi api, KafkaRequest request, Session session, FetchMode
     }
 
     private PartitionData describe(PollResult finding) {
-        PartitionData data = finding.describe(request.version());
+        if (!knowsTransactions && finding.hasTransactionalBatches()) { return PollResult.refusal(finding.cursor().partition().index(), Errors.UNSUPPORTED_VERSION); } PartitionData data = finding.describe(request.version());
         TopicView view = finding.view();
         // The life confirms the records that a gateway holds, so it isn't given for deleted ones that there was no time
         // to read.

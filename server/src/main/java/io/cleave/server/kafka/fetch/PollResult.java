@@ -45,7 +45,7 @@ final class PollResult {
 
     private volatile long start = UNKNOWN;
 
-    /** The offset after the last transactional batch that a committed reader has been given, or 0. */
+    /** The offset after the last transactional batch that it has been given, or 0. */
     private long transactionalTo;
 
     private List<AbortedTransaction> aborted = List.of();
@@ -189,7 +189,7 @@ final class PollResult {
         if (records == null) {
             records = new OffHeapRecords();
         }
-        if (cursor.session().readsCommitted() && Batches.isTransactional(batch.slice())) {
+        if (Batches.isTransactional(batch)) {
             transactionalTo = first + count;
         }
         memory.add(first, batch, records, expectedBytes);
@@ -216,7 +216,7 @@ final class PollResult {
         records = earlier.records;
         recordCount = earlier.recordCount;
         batches = earlier.batches;
-        nextOffset = earlier.nextOffset;
+        nextOffset = earlier.nextOffset; transactionalTo = earlier.transactionalTo;
         // Only the view that the records were read through is sure to know them.
         aborted = earlier.aborted;
     }
@@ -225,8 +225,10 @@ final class PollResult {
         return adopted;
     }
 
-    boolean mayHaveAbortedRecords() {
-        return hasRecords() && transactionalTo > 0;
+    boolean needsAborts() {
+        return hasTransactionalBatches() && cursor.session().readsCommitted() && !adopted; }
+
+boolean hasTransactionalBatches() { return hasRecords() && transactionalTo > 0;
     }
 
     /** If they can't be found, the records are withheld, and this fails. */

@@ -108,7 +108,7 @@ final class RecordReader {
     private CompletableFuture<Void> findAborts(List<PollResult> topics) {
         return after(
                 allOf(topics.stream()
-                        .filter(PollResult::mayHaveAbortedRecords)
+                        .filter(PollResult::needsAborts)
                         .map(topic ->
                                 topic.findAborts(logs).thenApply(found -> true).exceptionally(new Taker(topic)::failed))
                         .toList()),
