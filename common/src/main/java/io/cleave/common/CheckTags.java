@@ -29,5 +29,7 @@ public final class CheckTags {
                 .findAny();
     }
 
-public static RawTaggedField readsUncommitted() { return new RawTaggedField(Tags.READS_UNCOMMITTED, new byte[0]); }
+    public static RawTaggedField readsUncommitted() {
+        return new RawTaggedField(Tags.READS_UNCOMMITTED, new byte[0]);
+    }
 }

@@ -132,12 +132,12 @@ public final class Tags {
     public static final int TRANSACTION = 10_085;
 
     /**
- * In a gateway's Fetch, and empty: its reader wants uncommitted records too. A Fetch that names a ring and says neither this nor
- * read_committed is from a build that knows no transactions, and is refused their batches.
- */
-public static final int READS_UNCOMMITTED = 10_086;
+     * In a gateway's Fetch, and empty: its reader wants uncommitted records too. A Fetch that names a ring and says neither this nor
+     * read_committed is from a build that knows no transactions, and is refused their batches.
+     */
+    public static final int READS_UNCOMMITTED = 10_086;
 
-private Tags() {}
+    private Tags() {}
 
     /** Whether it is in the range that these are taken from. A node or a gateway skips any other field of a request. */
     public static boolean isCleaves(int tag) {

@@ -301,7 +301,9 @@ public final class FetchRouter implements Activity {
         FetchRequestData request = session.nextRequest(waitMillis, minBytes, maxBytes);
         if (subscription.readsCommitted()) {
             request.setIsolationLevel(IsolationLevel.READ_COMMITTED.id());
-        } else { request.unknownTaggedFields().add(CheckTags.readsUncommitted()); }
+        } else {
+            request.unknownTaggedFields().add(CheckTags.readsUncommitted());
+        }
         boolean isCheck = session.checksNext;
         if (isCheck) {
             request.unknownTaggedFields().add(CheckTags.checkOnly());

@@ -25,6 +25,8 @@ import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -129,18 +131,26 @@ class CommittedReadsIT {
     }
 
     @Test
-void aGatewayOrClientFromBeforeTransactionsIsRefusedTheirBatches() throws Exception {
-String topic = "old-reader";
-try (var producer = producer(stock.cluster().bootstrapServers(), topic)) { begin(producer, topic, "a", "aborted"); producer.abortTransaction(); }
-try (RawClient old = new RawClient(stock.cluster().kafkaAddresses().get(stock.ownerOf(topic)))) {
-var answer = old.call(RawClient.onRing(0, RawClient.fetchRequest(List.of(topic), 0)), new FetchResponseData()).responses().get(0).partitions().get(0);
+    void aGatewayOrClientFromBeforeTransactionsIsRefusedTheirBatches() throws Exception {
+        String topic = "old-reader";
+        try (var producer = producer(stock.cluster().bootstrapServers(), topic)) {
+            begin(producer, topic, "a", "aborted");
+            producer.abortTransaction();
+        }
+        try (RawClient old = new RawClient(stock.cluster().kafkaAddresses().get(stock.ownerOf(topic)))) {
+            var answer = old.call(
+                            RawClient.onRing(0, RawClient.fetchRequest(List.of(topic), 0)), new FetchResponseData())
+                    .responses()
+                    .get(0)
+                    .partitions()
+                    .get(0);
 
-assertThat(Errors.forCode(answer.errorCode())).isEqualTo(Errors.UNSUPPORTED_VERSION);
-assertThat(answer.records().sizeInBytes()).isZero();
-}
-}
+            assertThat(Errors.forCode(answer.errorCode())).isEqualTo(Errors.UNSUPPORTED_VERSION);
+            assertThat(answer.records().sizeInBytes()).isZero();
+        }
+    }
 
-@Test
+    @Test
     void compactionLetsNeitherAnAbortedNorAnOpenValueReplaceACommittedOne() throws Exception {
         String topic = "compacted";
         String servers = stock.cluster().bootstrapServers();

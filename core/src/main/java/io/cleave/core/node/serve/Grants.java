@@ -34,9 +34,9 @@ public final class Grants {
     private static final long KEPT_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** They pile up only while coordinators don't answer. */
-private static final int MAX_QUESTIONS = 50_000;
+    private static final int MAX_QUESTIONS = 50_000;
 
-interface Write {
+    interface Write {
         /** The participant is served here, and the producer has no other transaction open in it. */
         void proceed(TransactionRef transaction);
 
@@ -88,7 +88,10 @@ interface Write {
             question = null;
         }
         if (question == null) {
-            if (questions.size() == MAX_QUESTIONS) { first(questions.values()).drop(Verdict.ASK_AGAIN); } question = new Question(key, enlist);
+            if (questions.size() == MAX_QUESTIONS) {
+                first(questions.values()).drop(Verdict.ASK_AGAIN);
+            }
+            question = new Question(key, enlist);
             questions.put(key, question);
             courier.add(question);
         }

@@ -131,7 +131,8 @@ public final class Batches {
     }
 
     /** This batch may begin at its buffer's position. */
-public static boolean isTransactional(ByteBuffer batch) { return batch.remaining() >= RECORDS && (batch.getShort(batch.position() + ATTRIBUTES) & TRANSACTIONAL_BIT) != 0;
+    public static boolean isTransactional(ByteBuffer batch) {
+        return batch.remaining() >= RECORDS && (batch.getShort(batch.position() + ATTRIBUTES) & TRANSACTIONAL_BIT) != 0;
     }
 
     public static boolean isMarker(ByteBuffer batch) {

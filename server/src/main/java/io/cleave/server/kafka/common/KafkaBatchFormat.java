@@ -22,7 +22,9 @@ import org.apache.kafka.common.utils.Utils;
 public final class KafkaBatchFormat implements BatchFormat {
     @Override
     public long maxTimestamp(StoredBatch batch) {
-        return isMarker(batch) ? RecordBatch.NO_TIMESTAMP : ByteBuffer.wrap(batch.batch()).getLong(Batches.MAX_TIMESTAMP);
+        return isMarker(batch)
+                ? RecordBatch.NO_TIMESTAMP
+                : ByteBuffer.wrap(batch.batch()).getLong(Batches.MAX_TIMESTAMP);
     }
 
     @Override

@@ -175,9 +175,12 @@ public final class Fetcher {
     }
 
     private static boolean knowsTransactions(KafkaRequest request, FetchRequestData asked) {
-return request.tags().ringVersion().isEmpty() || FetchMessages.readsCommitted(asked) || asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.READS_UNCOMMITTED); }
+        return request.tags().ringVersion().isEmpty()
+                || FetchMessages.readsCommitted(asked)
+                || asked.unknownTaggedFields().stream().anyMatch(field -> field.tag() == Tags.READS_UNCOMMITTED);
+    }
 
-private void finished(Session session) {
+    private void finished(Session session) {
         if (session.id() == NO_SESSION) {
             session.close();
         }

@@ -11,6 +11,7 @@ import java.util.Collection;
 import java.util.List;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 
 /**
@@ -19,7 +20,13 @@ import org.apache.kafka.common.protocol.types.RawTaggedField;
  * @param knowsTransactions false for a reader that would pass markers and aborted records off as committed ones
  * @param response already holds the topics that were refused for their names
  */
-record PollReport(FetchApi api, KafkaRequest request, Session session, FetchMode mode, boolean knowsTransactions, FetchResponseData response) {
+record PollReport(
+        FetchApi api,
+        KafkaRequest request,
+        Session session,
+        FetchMode mode,
+        boolean knowsTransactions,
+        FetchResponseData response) {
     boolean holdsRefusals() {
         return !response.responses().isEmpty();
     }
@@ -56,7 +63,10 @@ record PollReport(FetchApi api, KafkaRequest request, Session session, FetchMode
     }
 
     private PartitionData describe(PollResult finding) {
-        if (!knowsTransactions && finding.hasTransactionalBatches()) { return PollResult.refusal(finding.cursor().partition().index(), Errors.UNSUPPORTED_VERSION); } PartitionData data = finding.describe(request.version());
+        if (!knowsTransactions && finding.hasTransactionalBatches()) {
+            return PollResult.refusal(finding.cursor().partition().index(), Errors.UNSUPPORTED_VERSION);
+        }
+        PartitionData data = finding.describe(request.version());
         TopicView view = finding.view();
         // The life confirms the records that a gateway holds, so it isn't given for deleted ones that there was no time
         // to read.

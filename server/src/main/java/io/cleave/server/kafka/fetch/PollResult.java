@@ -216,7 +216,8 @@ final class PollResult {
         records = earlier.records;
         recordCount = earlier.recordCount;
         batches = earlier.batches;
-        nextOffset = earlier.nextOffset; transactionalTo = earlier.transactionalTo;
+        nextOffset = earlier.nextOffset;
+        transactionalTo = earlier.transactionalTo;
         // Only the view that the records were read through is sure to know them.
         aborted = earlier.aborted;
     }
@@ -226,9 +227,11 @@ final class PollResult {
     }
 
     boolean needsAborts() {
-        return hasTransactionalBatches() && cursor.session().readsCommitted() && !adopted; }
+        return hasTransactionalBatches() && cursor.session().readsCommitted() && !adopted;
+    }
 
-boolean hasTransactionalBatches() { return hasRecords() && transactionalTo > 0;
+    boolean hasTransactionalBatches() {
+        return hasRecords() && transactionalTo > 0;
     }
 
     /** If they can't be found, the records are withheld, and this fails. */

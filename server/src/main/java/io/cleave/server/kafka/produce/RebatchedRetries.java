@@ -117,7 +117,12 @@ final class RebatchedRetries {
                 return CompletableFuture.completedFuture(shared == 0 ? DIFFERENT : new Appended(Outcome.OK, offset));
             }
             BatchChecker checker = new BatchChecker(1, true, 0);
-            if (checker.check(append.partition(), false, append.transaction(), Overlaps.withoutFirst(shared, append.batch())) != null) {
+            if (checker.check(
+                            append.partition(),
+                            false,
+                            append.transaction(),
+                            Overlaps.withoutFirst(shared, append.batch()))
+                    != null) {
                 return CompletableFuture.completedFuture(Appended.without(Outcome.TOO_LARGE));
             }
             Append rest = checker.accepted().get(0);
