@@ -55,7 +55,8 @@ class Acceptance {
     private Application start(String name) throws Exception {
         return switch (name) {
             case "streams" -> new StreamsApplication(folder, site);
-            case "connect" -> new ConnectApplication(folder, site);
+            case "connect" -> new ConnectApplication(folder, site, false);
+            case "connect-once" -> new ConnectApplication(folder, site, true);
             case "streams-bank" -> new Bank(Bank.Kind.STREAMS, folder, site.servers);
             case "flink-bank" -> new Bank(Bank.Kind.FLINK, folder, site.servers);
             case "confluent-bank" -> new Bank(Bank.Kind.CONFLUENT, folder, site.servers);

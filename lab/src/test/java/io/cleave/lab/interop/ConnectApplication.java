@@ -52,10 +52,12 @@ final class ConnectApplication implements Application {
     private final Map<Integer, Integer> rows = new TreeMap<>();
     private final Path folder;
     private final Site site;
+    private final boolean exactlyOnce;
     private final Postgres database;
     private final long snapshotByMs;
 
-    ConnectApplication(Path folder, Site site) throws Exception {
+    ConnectApplication(Path folder, Site site, boolean exactlyOnce) throws Exception {
+        this.exactlyOnce = exactlyOnce;
         this.folder = folder;
         this.site = site;
         start();
@@ -124,6 +126,10 @@ final class ConnectApplication implements Application {
                     .isEqualTo(Files.size(folder.resolve("quiet.txt")));
         });
         assertThat(site.values("quiet")).hasSize(1);
+        if (exactlyOnce) {
+            Service.await("each line is committed once")
+                    .untilAsserted(() -> assertThat(site.values("lines")).containsExactlyInAnyOrderElementsOf(lines));
+        }
         assertThat(capturedRows())
                 .as("rows from a second snapshot")
                 .noneMatch(row ->
@@ -140,8 +146,9 @@ final class ConnectApplication implements Application {
     public void start() throws IOException {
         for (int port : ports) {
             String name = "worker-" + (workers.size() + 1);
-            Path settings =
-                    Files.writeString(folder.resolve(name + ".properties"), WORKER.formatted(site.servers, port));
+            Path settings = Files.writeString(
+                    folder.resolve(name + ".properties"),
+                    WORKER.formatted(site.servers, port) + (exactlyOnce ? "exactly.once.source.support=enabled" : ""));
             workers.add(Service.java(
                     folder.resolve(name + ".log"),
                     "connect",
