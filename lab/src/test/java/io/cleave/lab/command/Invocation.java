@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** One run of the {@code cleave} command, in a JVM of its own as a person would run it. */
-record Invocation(int exitCode, String output) {
+public record Invocation(int exitCode, String output) {
     static Process start(Path output, String... arguments) {
         return start(List.of(), output, arguments);
     }
@@ -25,7 +25,7 @@ record Invocation(int exitCode, String output) {
                 .redirectOutput(output.toFile()));
     }
 
-    static Invocation of(String... arguments) throws IOException, InterruptedException {
+    public static Invocation of(String... arguments) throws IOException, InterruptedException {
         return of(List.of(), arguments);
     }
 
@@ -43,7 +43,7 @@ record Invocation(int exitCode, String output) {
         }
     }
 
-    Invocation succeeded() {
+    public Invocation succeeded() {
         assertThat(exitCode).as("the exit code, after:%n%s", output).isZero();
         return this;
     }

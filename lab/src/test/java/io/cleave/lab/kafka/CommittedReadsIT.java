@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.cleave.client.CleaveClient;
 import io.cleave.client.Tail;
 import io.cleave.client.TopicRecord;
-import io.cleave.lab.command.CleaveCommand;
+import io.cleave.lab.command.Invocation;
 import io.cleave.server.kafka.wire.Api;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -119,9 +119,11 @@ class CommittedReadsIT {
             client.readAll(List.of(topic), record -> read.add(valueOf(record))).get();
             assertThat(read).containsExactly("one");
             assertThat(client.read(topic, 3).get()).isEmpty();
-            assertThat(CleaveCommand.run(0, List.of("topic", "consume", topic, "-o", "json", "--bootstrap", servers)))
-                    .hasLineCount(1)
-                    .contains("\"value\":\"one\"");
+            assertThat(Invocation.of("topic", "consume", topic, "--bootstrap", servers)
+                            .succeeded()
+                            .output())
+                    .endsWith("one\n")
+                    .doesNotContain("aborted");
 
             producer.commitTransaction();
 
