@@ -5,6 +5,7 @@ import io.cleave.server.log.builtin.wire.AddSender;
 import io.cleave.server.log.builtin.wire.EntryIds;
 import io.cleave.server.log.builtin.wire.Envelope;
 import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.util.Alarm;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.ReferenceCounted;
@@ -33,6 +34,8 @@ final class LedgerWriter {
     private final Logs.Listener listener;
     private final FullDisks fullDisks;
     private final long startedAt;
+    private final OwnCopyDelay ownCopy;
+    private final Alarm ownCopyDue;
 
     /** Asked again only after the next tick, so that a dead bookie isn't dialled for every read. */
     private final Set<Integer> failedChecks = new HashSet<>();
@@ -56,6 +59,8 @@ final class LedgerWriter {
         this.durable = quorum.durable();
         this.startedAt = bookies.loop().nanos();
         durableEarlierAt = startedAt;
+        ownCopy = new OwnCopyDelay(quorum, startedAt);
+        ownCopyDue = new Alarm(bookies.loop(), this::send);
     }
 
     WriteQuorum quorum() {
@@ -84,23 +89,32 @@ final class LedgerWriter {
     void send() {
         long now = bookies.loop().nanos();
         long end = tail.end();
+        ownCopy.update(now);
         for (long entry = firstWanted(now); entry < end && !stopped; entry = firstWanted(now)) {
             ByteBuf payload = Objects.requireNonNull(tail.retain(entry));
             int bytes = payload.readableBytes();
+            if (entry >= sent) {
+                sent = entry + 1;
+                bytesSent += bytes;
+                ownCopy.newEntry(entry, bytes, now);
+            }
             ReferenceCounted request = envelope.wrap(entry, quorum.stamp(), payload, usingReserve);
             for (int place = 0; place < quorum.replicas().size(); place++) {
                 ReplicaWriter replica = quorum.replicas().get(place);
-                if (replica.next() == entry && replica.maySend(now)) {
+                if (replica.next() == entry && maySend(replica, now)) {
                     replica.sent(bytes, now);
                     add(quorum.ledger().copies().get(place).node(), replica, entry, request, bytes);
                 }
             }
             request.release();
-            if (entry >= sent) {
-                sent = entry + 1;
-                bytesSent += bytes;
-            }
         }
+        ownCopyDue.set(stopped ? Alarm.NEVER : ownCopy.dueAtNanos());
+    }
+
+    /** From now on every bookie gets each entry at once. */
+    void prepareToEnd() {
+        ownCopy.forbid();
+        send();
     }
 
     /**
@@ -171,10 +185,14 @@ final class LedgerWriter {
         return quorum.ended();
     }
 
+    private boolean maySend(ReplicaWriter replica, long now) {
+        return replica.maySend(now) && !ownCopy.holdsBack(replica);
+    }
+
     private long firstWanted(long now) {
         long first = Long.MAX_VALUE;
         for (ReplicaWriter replica : quorum.replicas()) {
-            if (replica.maySend(now)) {
+            if (maySend(replica, now)) {
                 first = Math.min(first, replica.next());
             }
         }

@@ -282,6 +282,9 @@ public final class LogWriter implements Logs.Writer {
 
     private void join(RollPolicy.Roll roll) {
         rolling = true;
+        if (current != null) {
+            current.prepareToEnd();
+        }
         LOG.info(
                 "log {} moves to ledger {} on nodes {}: {}",
                 Incarnation.ofLog(logId),

@@ -12,6 +12,8 @@ final class ReplicaWriter {
     static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     static final long STUCK_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
+    private static final int WAITS_AVERAGED = 32;
+
     private final int windowBytes;
     private final Set<Long> confirmedEarly = new HashSet<>();
     private final RecentPeak waits = new RecentPeak();
@@ -25,6 +27,7 @@ final class ReplicaWriter {
     private boolean paused;
     private boolean waiting;
     private long waitingSince;
+    private long usualWaitNanos;
 
     ReplicaWriter(long first, int windowBytes) {
         this.windowBytes = windowBytes;
@@ -64,6 +67,14 @@ final class ReplicaWriter {
         return waits.nanosAt(now);
     }
 
+    long usualWaitNanos() {
+        return usualWaitNanos;
+    }
+
+    boolean isSound() {
+        return !paused && !failing;
+    }
+
     boolean maySend(long now) {
         return !paused && (failing ? inFlight == 0 && now - failedAt >= RETRY_NANOS : bytesInFlight < windowBytes);
     }
@@ -90,6 +101,9 @@ final class ReplicaWriter {
     void stored(long entry, int bytes, long now) {
         answered(bytes);
         waits.note(now - waitingSince, now);
+        // One stall counts for little.
+        usualWaitNanos += Math.min(now - waitingSince - usualWaitNanos, usualWaitNanos + OwnCopyDelay.PATIENCE_NANOS)
+                / WAITS_AVERAGED;
         failing = false;
         waiting = inFlight > 0;
         waitingSince = now;

@@ -1,0 +1,91 @@
+package io.cleave.server.log.builtin.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.server.log.chain.Ledger;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class OwnCopyDelayTest {
+    private static final long SYNC_NANOS = 300_000;
+
+    private final WriteQuorum quorum =
+            new WriteQuorum(Ledger.on(Ledger.id(1, 7, 0), List.of(7, 8, 9)).startingAt(0), 1 << 20);
+    private final ReplicaWriter own = quorum.replicas().get(0);
+    private final OwnCopyDelay delay = new OwnCopyDelay(quorum, 0);
+    private long now;
+    private long entries;
+
+    @BeforeEach
+    void writeTheFirstEntryToAll() {
+        assertThat(isHeld(100)).isFalse();
+        answer(SYNC_NANOS);
+    }
+
+    @Test
+    void entriesThatTheOthersTakePromptlyAreHeldForABoundedTime() {
+        long since = now;
+        while (isHeld(100)) {
+            answer(SYNC_NANOS);
+        }
+        assertThat(now - since).isBetween(OwnCopyDelay.MAX_NANOS, OwnCopyDelay.MAX_NANOS + SYNC_NANOS);
+    }
+
+    @Test
+    void andForABoundedSize() {
+        assertThat(isHeld(OwnCopyDelay.MAX_BYTES / 2)).isTrue();
+        answer(SYNC_NANOS);
+        assertThat(isHeld(OwnCopyDelay.MAX_BYTES / 2)).isFalse();
+    }
+
+    @Test
+    void theOwnBookieStandsInForOneThatIsLate() {
+        assertThat(isHeld(100)).isTrue();
+        quorum.replicas().get(1).stored(1, 100, now + SYNC_NANOS);
+
+        assertThat(delay.dueAtNanos()).isLessThan(now + SYNC_NANOS + OwnCopyDelay.PATIENCE_NANOS);
+        delay.update(delay.dueAtNanos());
+        assertThat(delay.holdsBack(own)).isFalse();
+        assertThat(isHeld(100)).isFalse();
+    }
+
+    @Test
+    void andAtOnceForOneThatFails() {
+        assertThat(isHeld(100)).isTrue();
+        quorum.replicas().get(1).failed(100, now);
+        delay.update(now);
+        assertThat(delay.holdsBack(own)).isFalse();
+    }
+
+    @Test
+    void noEntryWaitsForABookieThatIsFurtherAway() {
+        for (int entry = 0; entry < 50; entry++) {
+            isHeld(100);
+            answer(SYNC_NANOS + 2 * OwnCopyDelay.MAX_SPREAD_NANOS);
+        }
+        assertThat(isHeld(100)).isFalse();
+    }
+
+    @Test
+    void nothingIsHeldWhileTheLedgerIsEnding() {
+        delay.forbid();
+        assertThat(isHeld(100)).isFalse();
+    }
+
+    private boolean isHeld(int bytes) {
+        delay.newEntry(entries++, bytes, now);
+        for (ReplicaWriter replica : quorum.replicas()) {
+            while (!delay.holdsBack(replica) && replica.next() < entries) {
+                replica.sent(bytes, now);
+            }
+        }
+        return delay.holdsBack(own);
+    }
+
+    private void answer(long slowerNanos) {
+        quorum.replicas().get(1).stored(entries - 1, 100, now + SYNC_NANOS);
+        now += slowerNanos;
+        quorum.replicas().get(2).stored(entries - 1, 100, now);
+    }
+}
