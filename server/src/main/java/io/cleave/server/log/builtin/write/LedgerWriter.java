@@ -34,8 +34,8 @@ final class LedgerWriter {
     private final Logs.Listener listener;
     private final FullDisks fullDisks;
     private final long startedAt;
-    private final OwnCopyDelay ownCopy;
-    private final Alarm ownCopyDue;
+    private final ThirdCopy thirdCopy;
+    private final Alarm thirdCopyDue;
 
     /** Asked again only after the next tick, so that a dead bookie isn't dialled for every read. */
     private final Set<Integer> failedChecks = new HashSet<>();
@@ -59,8 +59,8 @@ final class LedgerWriter {
         this.durable = quorum.durable();
         this.startedAt = bookies.loop().nanos();
         durableEarlierAt = startedAt;
-        ownCopy = new OwnCopyDelay(quorum, startedAt);
-        ownCopyDue = new Alarm(bookies.loop(), this::send);
+        thirdCopy = new ThirdCopy(quorum, startedAt);
+        thirdCopyDue = new Alarm(bookies.loop(), this::send);
     }
 
     WriteQuorum quorum() {
@@ -89,14 +89,14 @@ final class LedgerWriter {
     void send() {
         long now = bookies.loop().nanos();
         long end = tail.end();
-        ownCopy.update(now);
+        thirdCopy.update(now);
         for (long entry = firstWanted(now); entry < end && !stopped; entry = firstWanted(now)) {
             ByteBuf payload = Objects.requireNonNull(tail.retain(entry));
             int bytes = payload.readableBytes();
             if (entry >= sent) {
                 sent = entry + 1;
                 bytesSent += bytes;
-                ownCopy.newEntry(entry, bytes, now);
+                thirdCopy.newEntry(entry, bytes, now);
             }
             ReferenceCounted request = envelope.wrap(entry, quorum.stamp(), payload, usingReserve);
             for (int place = 0; place < quorum.replicas().size(); place++) {
@@ -108,12 +108,12 @@ final class LedgerWriter {
             }
             request.release();
         }
-        ownCopyDue.set(stopped ? Alarm.NEVER : ownCopy.dueAtNanos());
+        thirdCopyDue.set(stopped ? Alarm.NEVER : thirdCopy.dueAtNanos());
     }
 
     /** From now on every bookie gets each entry at once. */
     void prepareToEnd() {
-        ownCopy.forbid();
+        thirdCopy.forbid();
         send();
     }
 
@@ -186,7 +186,7 @@ final class LedgerWriter {
     }
 
     private boolean maySend(ReplicaWriter replica, long now) {
-        return replica.maySend(now) && !ownCopy.holdsBack(replica);
+        return replica.maySend(now) && !thirdCopy.holdsBack(replica);
     }
 
     private long firstWanted(long now) {

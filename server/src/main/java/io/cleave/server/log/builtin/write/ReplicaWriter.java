@@ -102,7 +102,7 @@ final class ReplicaWriter {
         answered(bytes);
         waits.note(now - waitingSince, now);
         // One stall counts for little.
-        usualWaitNanos += Math.min(now - waitingSince - usualWaitNanos, usualWaitNanos + OwnCopyDelay.PATIENCE_NANOS)
+        usualWaitNanos += Math.min(now - waitingSince - usualWaitNanos, usualWaitNanos + ThirdCopy.PATIENCE_NANOS)
                 / WAITS_AVERAGED;
         failing = false;
         waiting = inFlight > 0;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * make each entry durable by themselves. That saves up to a third of the syncs. It is the own copy that waits, because until
  * it is written the same node has the entries in its {@link Tail}: losing any two nodes still leaves one that has them.
  */
-final class OwnCopyDelay {
+final class ThirdCopy {
     static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
     static final int MAX_BYTES = 256 << 10;
 
@@ -31,7 +31,7 @@ final class OwnCopyDelay {
     private long newestAtNanos;
     private long end;
 
-    OwnCopyDelay(WriteQuorum quorum, long now) {
+    ThirdCopy(WriteQuorum quorum, long now) {
         others = new ArrayList<>(quorum.replicas());
         int place =
                 quorum.ledger().nodes().indexOf(Ledger.writer(quorum.ledger().id()));

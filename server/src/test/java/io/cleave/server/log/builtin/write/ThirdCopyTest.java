@@ -7,13 +7,13 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class OwnCopyDelayTest {
+class ThirdCopyTest {
     private static final long SYNC_NANOS = 300_000;
 
     private final WriteQuorum quorum =
             new WriteQuorum(Ledger.on(Ledger.id(1, 7, 0), List.of(7, 8, 9)).startingAt(0), 1 << 20);
     private final ReplicaWriter own = quorum.replicas().get(0);
-    private final OwnCopyDelay delay = new OwnCopyDelay(quorum, 0);
+    private final ThirdCopy delay = new ThirdCopy(quorum, 0);
     private long now;
     private long entries;
 
@@ -29,14 +29,14 @@ class OwnCopyDelayTest {
         while (isHeld(100)) {
             answer(SYNC_NANOS);
         }
-        assertThat(now - since).isBetween(OwnCopyDelay.MAX_NANOS, OwnCopyDelay.MAX_NANOS + SYNC_NANOS);
+        assertThat(now - since).isBetween(ThirdCopy.MAX_NANOS, ThirdCopy.MAX_NANOS + SYNC_NANOS);
     }
 
     @Test
     void andForABoundedSize() {
-        assertThat(isHeld(OwnCopyDelay.MAX_BYTES / 2)).isTrue();
+        assertThat(isHeld(ThirdCopy.MAX_BYTES / 2)).isTrue();
         answer(SYNC_NANOS);
-        assertThat(isHeld(OwnCopyDelay.MAX_BYTES / 2)).isFalse();
+        assertThat(isHeld(ThirdCopy.MAX_BYTES / 2)).isFalse();
     }
 
     @Test
@@ -44,7 +44,7 @@ class OwnCopyDelayTest {
         assertThat(isHeld(100)).isTrue();
         quorum.replicas().get(1).stored(1, 100, now + SYNC_NANOS);
 
-        assertThat(delay.dueAtNanos()).isLessThan(now + SYNC_NANOS + OwnCopyDelay.PATIENCE_NANOS);
+        assertThat(delay.dueAtNanos()).isLessThan(now + SYNC_NANOS + ThirdCopy.PATIENCE_NANOS);
         delay.update(delay.dueAtNanos());
         assertThat(delay.holdsBack(own)).isFalse();
         assertThat(isHeld(100)).isFalse();
@@ -62,7 +62,7 @@ class OwnCopyDelayTest {
     void noEntryWaitsForABookieThatIsFurtherAway() {
         for (int entry = 0; entry < 50; entry++) {
             isHeld(100);
-            answer(SYNC_NANOS + 2 * OwnCopyDelay.MAX_SPREAD_NANOS);
+            answer(SYNC_NANOS + 2 * ThirdCopy.MAX_SPREAD_NANOS);
         }
         assertThat(isHeld(100)).isFalse();
     }
