@@ -1,11 +1,18 @@
 package io.cleave.core.log;
 
+import java.util.stream.LongStream;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads any incarnation's log. Futures may complete on any thread, and fail if no copy can be reached in time. */
 public interface LogReader {
     /** A whole entry, which the caller knows to be durable. */
     CompletableFuture<byte[]> readEntry(long logId, long entry);
+
+    /** As {@link #readEntry}, for a run of entries that have become durable within the last moments. */
+    default List<CompletableFuture<byte[]>> readFreshEntries(long logId, long first, int count) {
+        return LongStream.range(first, first + count).mapToObj(entry -> readEntry(logId, entry)).toList();
+    }
 
     /** The bytes that follow, and are counted by, the big-endian 32-bit length at {@code position} in an entry. */
     CompletableFuture<byte[]> readRecord(long logId, long entry, int position);

@@ -218,7 +218,7 @@ public final class ReplayCache {
         (toTheEnd
                         ? environment.logs().close(writer.logId())
                         : environment.logs().knownDurable(writer.logId()))
-                .thenCompose(end -> replayer.advance(sofar, end))
+                .thenCompose(end -> toTheEnd ? replayer.advance(sofar, end) : replayer.keepUp(sofar, end))
                 .whenCompleteAsync(
                         (replay, failure) -> {
                             archive.reading = false;

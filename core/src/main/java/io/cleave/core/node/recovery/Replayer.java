@@ -13,6 +13,18 @@ record Replayer(LogReader logs, Executor background) {
     /** Enough to keep several bookies at work, and to spend few round trips on a quiet log's many small entries. */
     private static final int READS_AT_ONCE = 128;
 
+    /** About what the busiest log writes between two reads of its follower. */
+    private static final int MAX_FRESH_ENTRIES = 256;
+
+    /** As {@link #advance}, for a replay that is usually only a moment behind. */
+    CompletableFuture<Replay> keepUp(Replay sofar, long end) {
+        long from = sofar.next();
+        if (from == 0 || end <= from || end - from > MAX_FRESH_ENTRIES) {
+            return advance(sofar, end);
+        }
+        return applyFrom(sofar, new ArrayDeque<>(logs.readFreshEntries(sofar.logId(), from, (int) (end - from))), from, end);
+    }
+
     /**
      * Brings a replay up to {@code end}, before which all entries must be durable. If it has yet to reach the entry
      * where a replay may start by now, starting afresh from there is less work. If a read fails, the replay keeps what

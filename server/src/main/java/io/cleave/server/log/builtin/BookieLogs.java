@@ -186,6 +186,11 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
     }
 
     @Override
+    public List<CompletableFuture<byte[]>> readFreshEntries(long logId, long first, int count) {
+        return reads.freshEntries(logId, first, count).orElseGet(() -> Logs.super.readFreshEntries(logId, first, count));
+    }
+
+    @Override
     public CompletableFuture<byte[]> readRecord(long logId, long entry, int position) {
         return reads.record(new RecordPosition(logId, entry, position));
     }

@@ -1,5 +1,7 @@
 package io.cleave.server.log.builtin;
 
+import java.util.Optional;
+import java.util.List;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.cleave.core.log.RecordPosition;
@@ -71,6 +73,11 @@ final class LogReads implements AutoCloseable {
     CompletableFuture<byte[]> entry(long logId, long entry) {
         byte[] recent = copyFromTail(logId, entry);
         return recent == null ? singly.read(logId, entry) : CompletableFuture.completedFuture(recent);
+    }
+
+    /** Empty unless it reads in bulk. */
+    Optional<List<CompletableFuture<byte[]>>> freshEntries(long logId, long first, int count) {
+        return Optional.ofNullable(bulk).map(reader -> reader.readFreshEntries(logId, first, count));
     }
 
     CompletableFuture<byte[]> record(RecordPosition position) {

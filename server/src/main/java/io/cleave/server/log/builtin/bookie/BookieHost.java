@@ -159,15 +159,15 @@ public final class BookieHost implements LocalBookie, AutoCloseable {
         try {
             RecordCutter records = new RecordCutter(store, budget.checksumBytes());
             DistrustingBookie bookie = new DistrustingBookie(store, folder.space(), records);
+FreshEntries fresh = new FreshEntries(allocator, budget.windowBytes(), System::nanoTime);
             BookiePort server = new BookiePort(
                     config.address(Setting.BOOKIE_PORT),
                     bookie,
-                    store.syncer(),
-                    hello,
+store.syncer(), fresh::stored,                    hello,
                     config.keys(),
                     budget,
                     allocator);
-            return new BookieHost(folder, store, new LocalRecords(store, records, budget), bookie, server);
+            return new BookieHost(folder, store, new LocalRecords(store, records, fresh, budget), bookie, server);
         } catch (Exception e) {
             store.close();
             throw e;

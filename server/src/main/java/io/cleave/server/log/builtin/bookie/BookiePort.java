@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.bookie;
 
+import java.util.function.Consumer;
 import io.cleave.core.ring.Address;
 import io.cleave.server.log.builtin.disk.Syncer;
 import io.cleave.server.log.builtin.wire.LogResources;
@@ -49,6 +50,7 @@ final class BookiePort implements AutoCloseable {
     private final ServerConfiguration settings;
     private final DistrustingBookie bookie;
     private final Syncer syncer;
+private final Consumer<ByteBuf> whenStored;
     private final Optional<Keys> keys;
     private final Supplier<Hello> hello;
     private final Constructor<BookieRequestHandler> requestHandlers;
@@ -61,7 +63,7 @@ final class BookiePort implements AutoCloseable {
     BookiePort(
             Address local,
             DistrustingBookie bookie,
-            Syncer syncer,
+Syncer syncer, Consumer<ByteBuf> whenStored,
             Supplier<Hello> hello,
             Optional<Keys> keys,
             LogResources budget,
@@ -69,6 +71,7 @@ final class BookiePort implements AutoCloseable {
             throws Exception {
         this.bookie = bookie;
         this.syncer = syncer;
+this.whenStored = whenStored;
         this.keys = keys;
         this.hello = hello;
         keys.ifPresent(own -> own.prepare(Keys.Side.SERVING_MEMBERS));
@@ -110,7 +113,7 @@ final class BookiePort implements AutoCloseable {
     private void accept(Channel channel) throws ReflectiveOperationException {
         channel.pipeline()
                 .addLast(
-                        new WriterConnection(bookie, syncer),
+                        new WriterConnection(bookie, syncer, whenStored),
                         new FlushConsolidationHandler(FLUSHES_GATHERED, true),
                         ByteBufList.ENCODER,
                         new LengthFieldBasedFrameDecoder(

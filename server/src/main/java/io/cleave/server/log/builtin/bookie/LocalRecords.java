@@ -20,8 +20,10 @@ public final class LocalRecords implements AutoCloseable {
     private final Semaphore room = new Semaphore(MAX_RECORDS);
     private final ThreadPoolExecutor threads;
     private final DiskPass.Parts parts;
+private final FreshEntries fresh;
 
-    LocalRecords(EntryStore store, RecordCutter cutter, LogResources budget) {
+    LocalRecords(EntryStore store, RecordCutter cutter, FreshEntries fresh, LogResources budget) {
+this.fresh = fresh;
         threads = new ThreadPoolExecutor(
                 2 * budget.threads(),
                 2 * budget.threads(),
@@ -39,7 +41,12 @@ public final class LocalRecords implements AutoCloseable {
     public void serve(RecordOrder order, RecordOrder.Delivery delivery) {
         int cost = Math.max(LEAST_COST, order.size());
         if (!threads.isShutdown() && room.tryAcquire(cost)) {
-            threads.execute(new DiskPass(parts, order, delivery, () -> room.release(cost)));
+            Runnable finished = () -> room.release(cost);
+Runnable fromMemory = () -> {
+finished.run();
+fresh.serve(order, delivery);
+};
+threads.execute(order.isForFreshEntries() ? fromMemory : new DiskPass(parts, order, delivery, finished));
         } else {
             delivery.ended(RecordOrder.End.UNAVAILABLE);
         }
@@ -52,5 +59,6 @@ public final class LocalRecords implements AutoCloseable {
         threads.getQueue().clear();
         var unused = Uninterruptibles.awaitTerminationUninterruptibly(threads, 30, TimeUnit.SECONDS);
         parts.prefetcher().close();
+fresh.close();
     }
 }

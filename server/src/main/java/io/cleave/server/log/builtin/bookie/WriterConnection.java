@@ -1,5 +1,6 @@
 package io.cleave.server.log.builtin.bookie;
 
+import java.util.function.Consumer;
 import io.cleave.server.log.builtin.disk.Syncer;
 import io.cleave.server.log.builtin.wire.CompactAdds;
 import io.cleave.server.log.builtin.wire.EntryIds;
@@ -25,13 +26,16 @@ import org.jspecify.annotations.Nullable;
 final class WriterConnection extends ByteToMessageDecoder {
     private final DistrustingBookie bookie;
     private final Syncer syncer;
+private final Consumer<ByteBuf> whenStored;
     private boolean recognised;
     private boolean moving;
     private @Nullable ByteBuf answers;
 
-    WriterConnection(DistrustingBookie bookie, Syncer syncer) {
+/** @param whenStored is lent each entry once that is synced */
+WriterConnection(DistrustingBookie bookie, Syncer syncer, Consumer<ByteBuf> whenStored) {
         this.bookie = bookie;
         this.syncer = syncer;
+this.whenStored = whenStored;
     }
 
     @Override
@@ -97,7 +101,12 @@ final class WriterConnection extends ByteToMessageDecoder {
             return;
         }
         try {
-            WriteCallback stored = (status, ledger, entryId, self, none) -> answer(context, status, ledger, entryId);
+            WriteCallback stored = (status, ledger, entryId, self, none) -> {
+answer(context, status, ledger, entryId);
+if (status == BookieProtocol.EOK && !EntryIds.isProbe(id)) {
+whenStored.accept(entry);
+}
+};
             bookie.addEntry(entry.retain(), false, stored, this, Envelope.KEY);
         } catch (BookieException.LedgerFencedException e) {
             answer(context, BookieProtocol.EFENCED, ledgerId, id);

@@ -58,6 +58,11 @@ public final class BulkReader {
         return gathered.read(position);
     }
 
+    /** For a log's follower. */
+    public List<CompletableFuture<byte[]>> readFreshEntries(long logId, long first, int count) {
+        return new FreshRead(this, logId, first, count).start();
+    }
+
     /** Reads the log's chain and connects to its newest bookies, so that a first real read needn't. */
     public void prepare(long logId) {
         chains.read(logId)
@@ -119,6 +124,10 @@ public final class BulkReader {
         } else {
             ways.links().order(source.peer, order, delivery);
         }
+    }
+
+    CompletableFuture<byte[]> readSingly(long logId, long entry) {
+        return ways.singly().read(logId, entry);
     }
 
     CompletableFuture<byte[]> readSingly(RecordPosition position) {

@@ -20,7 +20,7 @@ public final class RecordFrames {
 
     private static final int READY = 0;
 
-    /** The number of wanted records, their likely size, and a ledger and an id for each record. */
+    /** The number of wanted records, their likely size, and a ledger and an id for each. All ids name records, or all entries. */
     private static final int ORDER = 1;
 
     /** Records, each behind its length. The next three kinds are the same, and end the answer. */
@@ -47,7 +47,7 @@ public final class RecordFrames {
             for (int i = 0; i < size; i++) {
                 order.ledgers()[i] = body.readLong();
                 order.ids()[i] = body.readLong();
-                require(EntryIds.isRecord(order.ids()[i]));
+                require(EntryIds.isRecord(order.ids()[i]) != order.isForFreshEntries());
             }
             return order;
         }

@@ -1,5 +1,7 @@
 package io.cleave.server.log.builtin.wire;
 
+import java.util.stream.LongStream;
+import java.util.Arrays;
 import java.nio.ByteBuffer;
 
 /**
@@ -27,6 +29,17 @@ public record RecordOrder(long[] ledgers, long[] ids, int wanted, int recordByte
         LACKING,
         /** It can't be reached, or is too busy. */
         UNAVAILABLE
+    }
+
+    /** For whole entries, which the bookie delivers only if it has them in memory. */
+    public static RecordOrder forFreshEntries(long ledgerId, long first, int count) {
+        long[] ledgers = new long[count];
+        Arrays.fill(ledgers, ledgerId);
+        return new RecordOrder(ledgers, LongStream.range(first, first + count).toArray(), count, EntryIds.MAX_ENTRY_BYTES);
+    }
+
+    public boolean isForFreshEntries() {
+        return !EntryIds.isRecord(ids[0]);
     }
 
     public int size() {

@@ -51,7 +51,7 @@ class WriterConnectionTest {
         try (LogCluster cluster = new LogCluster(folder, 3)) {
             for (int length : new int[] {-1, 0, 30, 5 << 20, Integer.MAX_VALUE}) {
                 EmbeddedChannel channel = new EmbeddedChannel(
-                        new WriterConnection(cluster.bookie(0).bookie(), syncerOf(cluster, 0)));
+                        new WriterConnection(cluster.bookie(0).bookie(), syncerOf(cluster, 0), stored -> {}));
                 ByteBuf request = (ByteBuf) Envelope.compactRequests(1, UnpooledByteBufAllocator.DEFAULT)
                         .wrap(0, Envelope.Watermarks.NONE, Unpooled.buffer(0));
                 channel.writeInbound(request.setInt(0, length));

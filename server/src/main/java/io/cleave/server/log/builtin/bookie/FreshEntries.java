@@ -1,0 +1,110 @@
+package io.cleave.server.log.builtin.bookie;
+
+import io.cleave.server.log.builtin.wire.Envelope;
+import io.cleave.server.log.builtin.wire.RecordOrder;
+import io.cleave.server.log.builtin.wire.RecordOrder.End;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps what the bookie has just stored of the ledgers that somebody follows, so that following a log costs no read of a
+ * disk. A ledger counts as followed for a moment after each order for its entries. Thread-safe.
+ */
+final class FreshEntries implements AutoCloseable {
+    static final long FOLLOWED_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final ByteBufAllocator allocator;
+    private final long maxBytes;
+    private final LongSupplier nanos;
+
+    // Guarded by this.
+    private final Map<Long, Long> orderedAtByLedger = new HashMap<>();
+    private final Map<EntryKey, ByteBuf> oldestFirst = new LinkedHashMap<>();
+    private long bytes;
+
+    FreshEntries(ByteBufAllocator allocator, long maxBytes, LongSupplier nanos) {
+        this.allocator = allocator;
+        this.maxBytes = maxBytes;
+        this.nanos = nanos;
+    }
+
+    /** The caller keeps the entry. */
+    synchronized void stored(ByteBuf entry) {
+        Long orderedAt = orderedAtByLedger.get(Envelope.ledgerOf(entry));
+        if (orderedAt != null && isRecent(orderedAt)) {
+            EntryKey key = new EntryKey(Envelope.ledgerOf(entry), Envelope.idOf(entry));
+            oldestFirst.computeIfAbsent(key, absent -> copyOf(entry));
+            shrinkTo(maxBytes);
+        }
+    }
+
+    /** Delivers the order's entries up to the first that isn't here. A log has one follower, so they are then forgotten. */
+    void serve(RecordOrder order, RecordOrder.Delivery delivery) {
+        noteOrder(order.ledgers()[0]);
+        End end = null;
+        for (int index = 0; end == null && index < order.wanted(); index++) {
+            end = deliver(new EntryKey(order.ledgers()[index], order.ids()[index]), delivery);
+        }
+        delivery.ended(end == null ? End.ENOUGH : end);
+    }
+
+    @Override
+    public synchronized void close() {
+        orderedAtByLedger.clear();
+        shrinkTo(0);
+    }
+
+    /** Null if the order goes on. */
+    private @Nullable End deliver(EntryKey key, RecordOrder.Delivery delivery) {
+        ByteBuf entry = take(key);
+        if (entry == null) {
+            return End.LACKING;
+        }
+        try {
+            ByteBuf payload = Envelope.stored(key.ledgerId()).unwrap(key.entry(), entry);
+            if (payload == null) {
+                return End.LACKING;
+            }
+            return delivery.record(payload.nioBuffer()) ? null : End.ENOUGH;
+        } finally {
+            entry.release();
+        }
+    }
+
+    private synchronized void noteOrder(long ledgerId) {
+        orderedAtByLedger.values().removeIf(orderedAt -> !isRecent(orderedAt));
+        orderedAtByLedger.put(ledgerId, nanos.getAsLong());
+    }
+
+    private synchronized @Nullable ByteBuf take(EntryKey key) {
+        ByteBuf entry = oldestFirst.remove(key);
+        bytes -= entry == null ? 0 : entry.capacity();
+        return entry;
+    }
+
+    private boolean isRecent(long orderedAt) {
+        return nanos.getAsLong() - orderedAt < FOLLOWED_NANOS;
+    }
+
+    private ByteBuf copyOf(ByteBuf entry) {
+        int length = entry.readableBytes();
+        ByteBuf copy = allocator.directBuffer(length, length).writeBytes(entry, entry.readerIndex(), length);
+        bytes += length;
+        return copy;
+    }
+
+    private void shrinkTo(long mostBytes) {
+        for (Iterator<ByteBuf> entries = oldestFirst.values().iterator(); bytes > mostBytes; entries.remove()) {
+            ByteBuf oldest = entries.next();
+            bytes -= oldest.capacity();
+            oldest.release();
+        }
+    }
+}
