@@ -27,6 +27,15 @@ final class WriteSchedule {
 
     private long shortenedNanos;
     private long usuallyShortenedNanos;
+    private static final double X_PRICE = Double.parseDouble(System.getProperty("x.price", "4"));
+    private double usualAppends;
+    private int appendsWaiting;
+    private long usualWriteNanos;
+
+    void durableAfter(long nanos) {
+        usualWriteNanos += (Math.min(2_000_000, nanos) - usualWriteNanos) / 16;
+    }
+
     private int requests;
     private boolean hurried;
 
@@ -40,6 +49,7 @@ final class WriteSchedule {
     /** @param duringWrite whether an earlier entry is still on its way to the disks */
     void requestWaits(int appends, boolean duringWrite) {
         shortenedNanos = Math.min(2 * lingerNanos, shortenedNanos + appends * NANOS_PER_APPEND);
+appendsWaiting += appends;
         if (++requests > 1 || duringWrite) {
             loneWrites = -1;
         }
@@ -51,7 +61,7 @@ final class WriteSchedule {
 
     void written() {
         usuallyShortenedNanos += (shortenedNanos - usuallyShortenedNanos) / ENTRIES_AVERAGED;
-        shortenedNanos = 0;
+shortenedNanos = 0;usualAppends += (Math.min(100, appendsWaiting) - usualAppends) / ENTRIES_AVERAGED; appendsWaiting = 0;
         loneWrites = Math.min(LONE_WRITES_BEFORE_SKIPPING, loneWrites + Math.min(1, requests));
         requests = 0;
         hurried = false;
@@ -72,12 +82,12 @@ final class WriteSchedule {
 
     /** Whether the next write waits only for the last. */
     boolean skipsLinger(int openBytes) {
-        return gatheringNanos(openBytes) <= lingerNanos / MOST_WRITES_PER_LINGER;
+        return gatheringNanos(openBytes) <= lingerNanos / 4;
     }
 
     private long gatheringNanos(int openBytes) {
         return hurried || openBytes >= BYTES_WORTH_A_WRITE
                 ? 0
-                : lingerNanos - Math.max(shortenedNanos, usuallyShortenedNanos);
+                : X_PRICE > 0 ? (long) (lingerNanos * Math.min(1, X_PRICE * usualWriteNanos / 1e6 / Math.max(1, Math.max(appendsWaiting, usualAppends)))) : lingerNanos - Math.max(shortenedNanos, usuallyShortenedNanos);
     }
 }

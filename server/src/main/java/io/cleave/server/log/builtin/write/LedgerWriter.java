@@ -49,7 +49,7 @@ final class LedgerWriter {
     private boolean usingReserve;
     private boolean stopped;
 
-    LedgerWriter(WriteQuorum quorum, Tail tail, AddSender bookies, FullDisks fullDisks, Logs.Listener listener) {
+    LedgerWriter(WriteQuorum quorum, Table table, Tail tail, AddSender bookies, FullDisks fullDisks, Logs.Listener listener) {
         this.fullDisks = fullDisks;
         this.quorum = quorum;
         this.tail = tail;
@@ -59,7 +59,7 @@ final class LedgerWriter {
         this.durable = quorum.durable();
         this.startedAt = bookies.loop().nanos();
         durableEarlierAt = startedAt;
-        thirdCopy = new ThirdCopy(quorum, startedAt);
+        thirdCopy = new ThirdCopy(quorum, table, startedAt);
         thirdCopyDue = new Alarm(bookies.loop(), this::send);
     }
 

@@ -299,7 +299,7 @@ public final class LogWriter implements Logs.Writer {
     private void switchTo(Ledger next) {
         Ledger ended = current == null ? null : current.stop();
         WriteQuorum quorum = new WriteQuorum(next.startingAt(ended == null ? 0 : ended.end()), budget.windowBytes());
-        current = new LedgerWriter(quorum, tail, bookies, policy.fullDisks(), new Logs.Listener() {
+        current = new LedgerWriter(quorum, tables.get(), tail, bookies, policy.fullDisks(), new Logs.Listener() {
             @Override
             public void durable(long entries) {
                 sampler.durable(entries, bookies.loop().nanos());

@@ -1,41 +1,52 @@
 package io.cleave.server.log.builtin.write;
 
+import io.cleave.core.table.Member;
+import io.cleave.core.table.Table;
 import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.log.chain.Placement;
 import io.cleave.server.util.Alarm;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Lets the bookie on the writer's own node take several entries with one sync, while the two others answer promptly and so
- * make each entry durable by themselves. That saves up to a third of the syncs. It is the own copy that waits, because until
- * it is written the same node has the entries in its {@link Tail}: losing any two nodes still leaves one that has them.
+ * Lets one bookie take several small entries with one sync, while the two others answer promptly and so make each entry
+ * durable by themselves. That saves nearly a third of the syncs and messages.
+ *
+ * <p>The copy that waits is the one nearest to the writer, whose {@link Tail} has the entries meanwhile. So they are on three
+ * machines all the time, and in as many zones as the ledger is.
  */
 final class ThirdCopy {
-    static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-    static final int MAX_BYTES = 256 << 10;
+    static final long MAX_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+    static final int MAX_BYTES = 48 << 10;
 
-    /** Beyond their usual time, after which the own bookie is asked to stand in for a late one. */
+    /** Beyond their usual time, after which the third bookie stands in for a late one. */
     static final long PATIENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    /** If one of the others is usually this much slower, as in a further zone, no entry should wait for it. */
-    static final long MAX_SPREAD_NANOS = TimeUnit.MICROSECONDS.toNanos(400);
+    /** If one of the others usually takes this much longer, as in a further zone, no entry should wait for it. */
+    static final long MAX_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private final @Nullable ReplicaWriter own;
+    private static final long X_MIN_GAP = Long.getLong("x.third", 0) * 1000;
+
+    private final ReplicaWriter third;
     private final List<ReplicaWriter> others;
-    private boolean allowed = true;
+    private boolean allowed;
     private boolean holding;
     private long heldSinceNanos;
     private long heldBytes;
     private long newestAtNanos;
+    private long usualGapNanos;
     private long end;
 
-    ThirdCopy(WriteQuorum quorum, long now) {
+    ThirdCopy(WriteQuorum quorum, Table table, long now) {
+        List<Integer> nodes = quorum.ledger().nodes();
+        int writer = Ledger.writer(quorum.ledger().id());
+        int nearest = Collections.min(nodes, Comparator.comparingInt(node -> distance(table, writer, node)));
         others = new ArrayList<>(quorum.replicas());
-        int place =
-                quorum.ledger().nodes().indexOf(Ledger.writer(quorum.ledger().id()));
-        own = place >= 0 && others.size() == Ledger.COPIES ? others.remove(place) : null;
+        third = others.remove(nodes.indexOf(nearest));
+        allowed = nodes.size() == Ledger.COPIES && Placement.hasMachineForEachCopy(table);
         newestAtNanos = now - MAX_NANOS;
     }
 
@@ -45,12 +56,13 @@ final class ThirdCopy {
     }
 
     boolean holdsBack(ReplicaWriter replica) {
-        return holding && replica.equals(own);
+        return holding && replica.equals(third);
     }
 
     /** Call it before an entry is first sent. */
     void newEntry(long entry, int bytes, long now) {
-        boolean busy = now - newestAtNanos < MAX_NANOS / 2;
+        long gap = now - newestAtNanos;
+        usualGapNanos += (gap - usualGapNanos) / 8;
         newestAtNanos = now;
         end = entry + 1;
         if (!holding) {
@@ -58,10 +70,12 @@ final class ThirdCopy {
             heldBytes = 0;
         }
         heldBytes += bytes;
-        holding = own != null
-                && busy
-                && (holding || own.next() == entry)
-                && heldBytes < MAX_BYTES
+        // What is held leaves with an entry if it can, since an alarm costs a wake-up.
+        boolean anotherComesInTime = now + 2 * gap - heldSinceNanos < MAX_NANOS;
+        holding = anotherComesInTime
+                && usualGapNanos >= X_MIN_GAP
+                && (holding || third.next() == entry)
+                && heldBytes + bytes <= MAX_BYTES
                 && othersSuffice(entry);
         update(now);
     }
@@ -85,11 +99,21 @@ final class ThirdCopy {
     }
 
     private boolean othersSuffice(long entry) {
-        return bothHave(entry)
+        return allowed
+                && bothHave(entry)
                 && Math.abs(others.get(0).usualWaitNanos() - others.get(1).usualWaitNanos()) < MAX_SPREAD_NANOS;
     }
 
     private boolean bothHave(long entries) {
         return others.get(0).whole() >= entries && others.get(1).whole() >= entries;
+    }
+
+    private static int distance(Table table, int from, int to) {
+        Member one = table.member(from);
+        Member other = table.member(to);
+        if (one != null && other != null && Placement.sameMachine(one, other)) {
+            return 0;
+        }
+        return table.zoneOf(from).equals(table.zoneOf(to)) ? 1 : 2;
     }
 }
