@@ -1,8 +1,8 @@
 package io.cleave.core.log;
 
-import java.util.stream.LongStream;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 
 /** Reads any incarnation's log. Futures may complete on any thread, and fail if no copy can be reached in time. */
 public interface LogReader {
@@ -11,7 +11,9 @@ public interface LogReader {
 
     /** As {@link #readEntry}, for a run of entries that have become durable within the last moments. */
     default List<CompletableFuture<byte[]>> readFreshEntries(long logId, long first, int count) {
-        return LongStream.range(first, first + count).mapToObj(entry -> readEntry(logId, entry)).toList();
+        return LongStream.range(first, first + count)
+                .mapToObj(entry -> readEntry(logId, entry))
+                .toList();
     }
 
     /** The bytes that follow, and are counted by, the big-endian 32-bit length at {@code position} in an entry. */

@@ -300,7 +300,7 @@ public final class OwnLog {
             InFlight written = inFlight.remove();
             long took = lastDurableNanos - written.sinceNanos();
             writeLatency.record(took, 1);
-schedule.durableAfter(took);
+            schedule.durableAfter(took);
             backlog.durable(written.bytes(), took, written.queued(), lastDurableNanos);
             durableStamp = written.stamp();
             durableCutNanos = written.sinceNanos();

@@ -49,7 +49,7 @@ final class WriteSchedule {
     /** @param duringWrite whether an earlier entry is still on its way to the disks */
     void requestWaits(int appends, boolean duringWrite) {
         shortenedNanos = Math.min(2 * lingerNanos, shortenedNanos + appends * NANOS_PER_APPEND);
-appendsWaiting += appends;
+        appendsWaiting += appends;
         if (++requests > 1 || duringWrite) {
             loneWrites = -1;
         }
@@ -61,7 +61,9 @@ appendsWaiting += appends;
 
     void written() {
         usuallyShortenedNanos += (shortenedNanos - usuallyShortenedNanos) / ENTRIES_AVERAGED;
-shortenedNanos = 0;usualAppends += (Math.min(100, appendsWaiting) - usualAppends) / ENTRIES_AVERAGED; appendsWaiting = 0;
+        shortenedNanos = 0;
+        usualAppends += (Math.min(100, appendsWaiting) - usualAppends) / ENTRIES_AVERAGED;
+        appendsWaiting = 0;
         loneWrites = Math.min(LONE_WRITES_BEFORE_SKIPPING, loneWrites + Math.min(1, requests));
         requests = 0;
         hurried = false;
@@ -88,6 +90,14 @@ shortenedNanos = 0;usualAppends += (Math.min(100, appendsWaiting) - usualAppends
     private long gatheringNanos(int openBytes) {
         return hurried || openBytes >= BYTES_WORTH_A_WRITE
                 ? 0
-                : X_PRICE > 0 ? (long) (lingerNanos * Math.min(1, X_PRICE * usualWriteNanos / 1e6 / Math.max(1, Math.max(appendsWaiting, usualAppends)))) : lingerNanos - Math.max(shortenedNanos, usuallyShortenedNanos);
+                : X_PRICE > 0
+                        ? (long) (lingerNanos
+                                * Math.min(
+                                        1,
+                                        X_PRICE
+                                                * usualWriteNanos
+                                                / 1e6
+                                                / Math.max(1, Math.max(appendsWaiting, usualAppends))))
+                        : lingerNanos - Math.max(shortenedNanos, usuallyShortenedNanos);
     }
 }

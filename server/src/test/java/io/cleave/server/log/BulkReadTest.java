@@ -28,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -164,6 +165,37 @@ class BulkReadTest {
         checkRead(reader(0), 0);
         checkRead(reader(STRANGER), 0);
         log.checkReadable(own, ENTRIES);
+    }
+
+    @Test
+    void aFollowerReadsFromTheBookiesMemoryAndOtherwiseFromTheirDisks() {
+        cluster.members.drain(STRANGER);
+        WrittenLog followed = cluster.write(1).save(1);
+        BookieLogs follower = reader(STRANGER);
+        followed.checkReadable(follower, 1);
+        for (Fault each : Fault.values()) {
+            fault = each;
+            BookieLogs another = reader(STRANGER);
+            IntStream.range(0, 5).forEach(round -> checkFresh(another, followed.save(40, 5000), 40));
+        }
+        assertThat(faults).hasPositiveValue();
+
+        fault = Fault.NONE;
+        LogCluster.eventually().untilAsserted(() -> {
+            IntStream.range(0, STRANGER).forEach(node -> cluster.gate(node).release());
+            checkFresh(follower, followed, 1);
+            followed.save(40, 5000);
+            holdSingleReads();
+            checkFresh(follower, followed, 40);
+        });
+    }
+
+    private void checkFresh(BookieLogs follower, WrittenLog followed, int count) {
+        long next = followed.appended - count;
+        for (CompletableFuture<byte[]> entry : follower.readFreshEntries(followed.id, next, count)) {
+            assertThat(entry).succeedsWithin(Duration.ofSeconds(30));
+            wrongRecords.addAndGet(Arrays.equals(entry.join(), followed.entry(next++)) ? 0 : 1);
+        }
     }
 
     private EntryStore storeOf(int node) {

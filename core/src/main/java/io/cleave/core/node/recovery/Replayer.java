@@ -22,7 +22,8 @@ record Replayer(LogReader logs, Executor background) {
         if (Boolean.getBoolean("x.nofresh") || from == 0 || end <= from || end - from > MAX_FRESH_ENTRIES) {
             return advance(sofar, end);
         }
-        return applyFrom(sofar, new ArrayDeque<>(logs.readFreshEntries(sofar.logId(), from, (int) (end - from))), from, end);
+        return applyFrom(
+                sofar, new ArrayDeque<>(logs.readFreshEntries(sofar.logId(), from, (int) (end - from))), from, end);
     }
 
     /**

@@ -187,7 +187,8 @@ public final class BookieLogs implements Logs, CoordinatorLogs {
 
     @Override
     public List<CompletableFuture<byte[]>> readFreshEntries(long logId, long first, int count) {
-        return reads.freshEntries(logId, first, count).orElseGet(() -> Logs.super.readFreshEntries(logId, first, count));
+        return reads.freshEntries(logId, first, count)
+                .orElseGet(() -> Logs.super.readFreshEntries(logId, first, count));
     }
 
     @Override

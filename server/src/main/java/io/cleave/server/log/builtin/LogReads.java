@@ -1,7 +1,5 @@
 package io.cleave.server.log.builtin;
 
-import java.util.Optional;
-import java.util.List;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import io.cleave.core.log.RecordPosition;
@@ -24,6 +22,8 @@ import io.cleave.server.net.Sockets;
 import io.cleave.server.peer.Peers;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;

@@ -159,11 +159,13 @@ public final class BookieHost implements LocalBookie, AutoCloseable {
         try {
             RecordCutter records = new RecordCutter(store, budget.checksumBytes());
             DistrustingBookie bookie = new DistrustingBookie(store, folder.space(), records);
-FreshEntries fresh = new FreshEntries(allocator, budget.windowBytes(), System::nanoTime);
+            FreshEntries fresh = new FreshEntries(allocator, budget.windowBytes(), System::nanoTime);
             BookiePort server = new BookiePort(
                     config.address(Setting.BOOKIE_PORT),
                     bookie,
-store.syncer(), fresh::stored,                    hello,
+                    store.syncer(),
+                    fresh::stored,
+                    hello,
                     config.keys(),
                     budget,
                     allocator);

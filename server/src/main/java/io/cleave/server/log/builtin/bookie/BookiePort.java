@@ -1,6 +1,5 @@
 package io.cleave.server.log.builtin.bookie;
 
-import java.util.function.Consumer;
 import io.cleave.core.ring.Address;
 import io.cleave.server.log.builtin.disk.Syncer;
 import io.cleave.server.log.builtin.wire.LogResources;
@@ -9,6 +8,7 @@ import io.cleave.server.net.Hello;
 import io.cleave.server.net.PendingChannels;
 import io.cleave.server.net.Sockets;
 import io.cleave.server.security.Keys;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.processor.RequestProcessor;
@@ -50,7 +51,7 @@ final class BookiePort implements AutoCloseable {
     private final ServerConfiguration settings;
     private final DistrustingBookie bookie;
     private final Syncer syncer;
-private final Consumer<ByteBuf> whenStored;
+    private final Consumer<ByteBuf> whenStored;
     private final Optional<Keys> keys;
     private final Supplier<Hello> hello;
     private final Constructor<BookieRequestHandler> requestHandlers;
@@ -63,7 +64,8 @@ private final Consumer<ByteBuf> whenStored;
     BookiePort(
             Address local,
             DistrustingBookie bookie,
-Syncer syncer, Consumer<ByteBuf> whenStored,
+            Syncer syncer,
+            Consumer<ByteBuf> whenStored,
             Supplier<Hello> hello,
             Optional<Keys> keys,
             LogResources budget,
@@ -71,7 +73,7 @@ Syncer syncer, Consumer<ByteBuf> whenStored,
             throws Exception {
         this.bookie = bookie;
         this.syncer = syncer;
-this.whenStored = whenStored;
+        this.whenStored = whenStored;
         this.keys = keys;
         this.hello = hello;
         keys.ifPresent(own -> own.prepare(Keys.Side.SERVING_MEMBERS));

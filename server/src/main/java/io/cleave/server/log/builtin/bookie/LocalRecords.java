@@ -20,10 +20,10 @@ public final class LocalRecords implements AutoCloseable {
     private final Semaphore room = new Semaphore(MAX_RECORDS);
     private final ThreadPoolExecutor threads;
     private final DiskPass.Parts parts;
-private final FreshEntries fresh;
+    private final FreshEntries fresh;
 
     LocalRecords(EntryStore store, RecordCutter cutter, FreshEntries fresh, LogResources budget) {
-this.fresh = fresh;
+        this.fresh = fresh;
         threads = new ThreadPoolExecutor(
                 2 * budget.threads(),
                 2 * budget.threads(),
@@ -42,11 +42,11 @@ this.fresh = fresh;
         int cost = Math.max(LEAST_COST, order.size());
         if (!threads.isShutdown() && room.tryAcquire(cost)) {
             Runnable finished = () -> room.release(cost);
-Runnable fromMemory = () -> {
-finished.run();
-fresh.serve(order, delivery);
-};
-threads.execute(order.isForFreshEntries() ? fromMemory : new DiskPass(parts, order, delivery, finished));
+            Runnable fromMemory = () -> {
+                finished.run();
+                fresh.serve(order, delivery);
+            };
+            threads.execute(order.isForFreshEntries() ? fromMemory : new DiskPass(parts, order, delivery, finished));
         } else {
             delivery.ended(RecordOrder.End.UNAVAILABLE);
         }
@@ -59,6 +59,6 @@ threads.execute(order.isForFreshEntries() ? fromMemory : new DiskPass(parts, ord
         threads.getQueue().clear();
         var unused = Uninterruptibles.awaitTerminationUninterruptibly(threads, 30, TimeUnit.SECONDS);
         parts.prefetcher().close();
-fresh.close();
+        fresh.close();
     }
 }

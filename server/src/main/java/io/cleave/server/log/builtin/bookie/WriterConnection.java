@@ -1,6 +1,5 @@
 package io.cleave.server.log.builtin.bookie;
 
-import java.util.function.Consumer;
 import io.cleave.server.log.builtin.disk.Syncer;
 import io.cleave.server.log.builtin.wire.CompactAdds;
 import io.cleave.server.log.builtin.wire.EntryIds;
@@ -12,6 +11,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.List;
+import java.util.function.Consumer;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
@@ -26,16 +26,16 @@ import org.jspecify.annotations.Nullable;
 final class WriterConnection extends ByteToMessageDecoder {
     private final DistrustingBookie bookie;
     private final Syncer syncer;
-private final Consumer<ByteBuf> whenStored;
+    private final Consumer<ByteBuf> whenStored;
     private boolean recognised;
     private boolean moving;
     private @Nullable ByteBuf answers;
 
-/** @param whenStored is lent each entry once that is synced */
-WriterConnection(DistrustingBookie bookie, Syncer syncer, Consumer<ByteBuf> whenStored) {
+    /** @param whenStored is lent each entry once that is synced */
+    WriterConnection(DistrustingBookie bookie, Syncer syncer, Consumer<ByteBuf> whenStored) {
         this.bookie = bookie;
         this.syncer = syncer;
-this.whenStored = whenStored;
+        this.whenStored = whenStored;
     }
 
     @Override
@@ -102,11 +102,11 @@ this.whenStored = whenStored;
         }
         try {
             WriteCallback stored = (status, ledger, entryId, self, none) -> {
-answer(context, status, ledger, entryId);
-if (status == BookieProtocol.EOK && !EntryIds.isProbe(id)) {
-whenStored.accept(entry);
-}
-};
+                answer(context, status, ledger, entryId);
+                if (status == BookieProtocol.EOK && !EntryIds.isProbe(id)) {
+                    whenStored.accept(entry);
+                }
+            };
             bookie.addEntry(entry.retain(), false, stored, this, Envelope.KEY);
         } catch (BookieException.LedgerFencedException e) {
             answer(context, BookieProtocol.EFENCED, ledgerId, id);

@@ -33,7 +33,7 @@ final class FileAppender implements AutoCloseable {
     private Fingerprint left;
 
     private boolean changedByOthers;
-private static final boolean X = Boolean.getBoolean("x.nostat");
+    private static final boolean X = Boolean.getBoolean("x.nostat");
 
     /** Whether the first sync left the file's time alone. Where syncs change it, it can't show another program's write. */
     private boolean syncsKeepTime;
@@ -70,7 +70,9 @@ private static final boolean X = Boolean.getBoolean("x.nostat");
      * must be asked before each.
      */
     boolean wasChangedByOthers() throws IOException {
-if (X) { return false; }
+        if (X) {
+            return false;
+        }
         changedByOthers =
                 changedByOthers || blocks.wasCutShort() || !Fingerprint.of(path).equals(left);
         return changedByOthers;
@@ -117,7 +119,9 @@ if (X) { return false; }
         } else if (allocatedUpTo == blocks.end()) {
             preallocation.lengthenedIn(System.nanoTime() - began);
         }
-if (X) { return places; }
+        if (X) {
+            return places;
+        }
         left = Fingerprint.of(path);
         syncsKeepTime |= start == 0 && left.equals(written);
         changedByOthers |= left.bytes() != allocatedUpTo || (syncsKeepTime && !left.equals(written));

@@ -1,8 +1,8 @@
 package io.cleave.server.log.builtin.wire;
 
-import java.util.stream.LongStream;
-import java.util.Arrays;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /**
  * The records that are asked of one bookie, named as in {@link EntryIds}, each in the ledger at the same index.
@@ -35,7 +35,8 @@ public record RecordOrder(long[] ledgers, long[] ids, int wanted, int recordByte
     public static RecordOrder forFreshEntries(long ledgerId, long first, int count) {
         long[] ledgers = new long[count];
         Arrays.fill(ledgers, ledgerId);
-        return new RecordOrder(ledgers, LongStream.range(first, first + count).toArray(), count, EntryIds.MAX_ENTRY_BYTES);
+        return new RecordOrder(
+                ledgers, LongStream.range(first, first + count).toArray(), count, EntryIds.MAX_ENTRY_BYTES);
     }
 
     public boolean isForFreshEntries() {

@@ -1,6 +1,7 @@
 package io.cleave.server.log.builtin.write;
 
 import io.cleave.core.log.Logs;
+import io.cleave.core.table.Table;
 import io.cleave.server.log.builtin.wire.AddSender;
 import io.cleave.server.log.builtin.wire.EntryIds;
 import io.cleave.server.log.builtin.wire.Envelope;
@@ -49,7 +50,13 @@ final class LedgerWriter {
     private boolean usingReserve;
     private boolean stopped;
 
-    LedgerWriter(WriteQuorum quorum, Table table, Tail tail, AddSender bookies, FullDisks fullDisks, Logs.Listener listener) {
+    LedgerWriter(
+            WriteQuorum quorum,
+            Table table,
+            Tail tail,
+            AddSender bookies,
+            FullDisks fullDisks,
+            Logs.Listener listener) {
         this.fullDisks = fullDisks;
         this.quorum = quorum;
         this.tail = tail;

@@ -28,6 +28,8 @@ final class ThirdCopy {
     /** If one of the others usually takes this much longer, as in a further zone, no entry should wait for it. */
     static final long MAX_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    private static final int GAPS_AVERAGED = 64;
+
     private static final long X_MIN_GAP = Long.getLong("x.third", 0) * 1000;
 
     private final ReplicaWriter third;
@@ -37,7 +39,7 @@ final class ThirdCopy {
     private long heldSinceNanos;
     private long heldBytes;
     private long newestAtNanos;
-    private long usualGapNanos;
+    private long usualGapNanos = MAX_NANOS;
     private long end;
 
     ThirdCopy(WriteQuorum quorum, Table table, long now) {
@@ -47,7 +49,7 @@ final class ThirdCopy {
         others = new ArrayList<>(quorum.replicas());
         third = others.remove(nodes.indexOf(nearest));
         allowed = nodes.size() == Ledger.COPIES && Placement.hasMachineForEachCopy(table);
-        newestAtNanos = now - MAX_NANOS;
+        newestAtNanos = now;
     }
 
     /** A ledger that is about to end should be whole on all its bookies. */
@@ -61,8 +63,7 @@ final class ThirdCopy {
 
     /** Call it before an entry is first sent. */
     void newEntry(long entry, int bytes, long now) {
-        long gap = now - newestAtNanos;
-        usualGapNanos += (gap - usualGapNanos) / 8;
+        usualGapNanos = Math.min(MAX_NANOS, usualGapNanos + (now - newestAtNanos - usualGapNanos) / GAPS_AVERAGED);
         newestAtNanos = now;
         end = entry + 1;
         if (!holding) {
@@ -71,7 +72,7 @@ final class ThirdCopy {
         }
         heldBytes += bytes;
         // What is held leaves with an entry if it can, since an alarm costs a wake-up.
-        boolean anotherComesInTime = now + 2 * gap - heldSinceNanos < MAX_NANOS;
+        boolean anotherComesInTime = now + 2 * usualGapNanos - heldSinceNanos < MAX_NANOS;
         holding = anotherComesInTime
                 && usualGapNanos >= X_MIN_GAP
                 && (holding || third.next() == entry)

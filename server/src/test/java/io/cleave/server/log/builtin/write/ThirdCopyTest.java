@@ -2,8 +2,10 @@ package io.cleave.server.log.builtin.write;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.cleave.server.log.Members;
 import io.cleave.server.log.chain.Ledger;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -11,16 +13,34 @@ class ThirdCopyTest {
     private static final long SYNC_NANOS = 300_000;
 
     private final WriteQuorum quorum =
-            new WriteQuorum(Ledger.on(Ledger.id(1, 7, 0), List.of(7, 8, 9)).startingAt(0), 1 << 20);
+            new WriteQuorum(Ledger.on(Ledger.id(1, 3, 0), List.of(0, 1, 2)).startingAt(0), 1 << 20);
     private final ReplicaWriter own = quorum.replicas().get(0);
-    private final ThirdCopy delay = new ThirdCopy(quorum, 0);
+    private final ThirdCopy delay =
+            new ThirdCopy(quorum, Members.on("a", "b", "c", "a").table(), 0);
     private long now;
     private long entries;
 
     @BeforeEach
-    void writeTheFirstEntryToAll() {
+    void writeSteadily() {
+        for (int entry = 0; entry < 1000; entry++) {
+            assertThat(isHeld(ThirdCopy.MAX_BYTES)).isFalse();
+            answer(SYNC_NANOS);
+        }
+    }
+
+    @Test
+    void onlyTheCopyThatWouldFailWithTheWriterWaits() {
+        assertThat(placesHeldBack("a", "b", "c", "b")).containsExactly(1);
+        assertThat(placesHeldBack("a", "b", "c", "c")).containsExactly(2);
+        assertThat(placesHeldBack("a", "b", "b", "a"))
+                .as("where the two others share a machine")
+                .isEmpty();
+    }
+
+    @Test
+    void aLogThatWritesOnlyNowAndThenHoldsNothingBack() {
+        now += 100 * ThirdCopy.MAX_NANOS;
         assertThat(isHeld(100)).isFalse();
-        answer(SYNC_NANOS);
     }
 
     @Test
@@ -29,7 +49,7 @@ class ThirdCopyTest {
         while (isHeld(100)) {
             answer(SYNC_NANOS);
         }
-        assertThat(now - since).isBetween(ThirdCopy.MAX_NANOS, ThirdCopy.MAX_NANOS + SYNC_NANOS);
+        assertThat(now - since).isBetween(ThirdCopy.MAX_NANOS - 3 * SYNC_NANOS, ThirdCopy.MAX_NANOS);
     }
 
     @Test
@@ -71,6 +91,22 @@ class ThirdCopyTest {
     void nothingIsHeldWhileTheLedgerIsEnding() {
         delay.forbid();
         assertThat(isHeld(100)).isFalse();
+    }
+
+    private static List<Integer> placesHeldBack(String... machines) {
+        WriteQuorum other =
+                new WriteQuorum(Ledger.on(Ledger.id(1, 3, 0), List.of(0, 1, 2)).startingAt(0), 1 << 20);
+        ThirdCopy third = new ThirdCopy(other, Members.on(machines).table(), 0);
+        for (int entry = 0; entry < 1000; entry++) {
+            third.newEntry(entry, 1, 0);
+            for (ReplicaWriter replica : other.replicas()) {
+                replica.sent(1, 0);
+                replica.stored(entry, 1, 0);
+            }
+        }
+        return Stream.of(0, 1, 2)
+                .filter(place -> third.holdsBack(other.replicas().get(place)))
+                .toList();
     }
 
     private boolean isHeld(int bytes) {
