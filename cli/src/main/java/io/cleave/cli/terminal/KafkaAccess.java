@@ -88,6 +88,7 @@ public final class KafkaAccess {
         if (group != null) {
             settings.put("group.id", group);
         }
+        settings.put("isolation.level", "read_committed");
         return new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer());
     }
 

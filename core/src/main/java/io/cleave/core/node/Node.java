@@ -14,8 +14,6 @@ import io.cleave.core.node.serve.RingFetcher;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.node.state.NodeEnvironment;
 import io.cleave.core.node.state.NodeSettings;
-import io.cleave.core.ordering.Attempt;
-import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
 import io.cleave.core.protocol.Gossip;
@@ -25,7 +23,6 @@ import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
-import io.cleave.core.protocol.Transacted;
 import io.cleave.core.relay.RelayAdvisor;
 import io.cleave.core.relay.RelayReceiver;
 import io.cleave.core.relay.RelaySender;
@@ -44,9 +41,6 @@ import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicStateResult;
 import io.cleave.core.transaction.TransactionBroker;
-import io.cleave.core.transaction.TransactionError;
-import io.cleave.core.transaction.TransactionRequest;
-import io.cleave.core.transaction.TransactorView;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -64,7 +58,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One thread makes every call, and calls {@link #tick} after each batch of other calls and mailbox tasks.
  */
-public final class Node implements Broker, GroupBroker, TransactionBroker, Relaying, RelayReceiver.Owner {
+public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.Owner {
     private static final long BRISK_HEARTBEAT_NANOS = Duration.ofMillis(200).toNanos();
 
     private static final int OUT_OF_TOUCH_HEARTBEATS = 3;
@@ -82,7 +76,6 @@ public final class Node implements Broker, GroupBroker, TransactionBroker, Relay
     private Map<Long, Long> acknowledgedBefore = Map.of();
     private long run;
     private long highestFence;
-    private long toldVersion;
     private long heartbeatNanos = BRISK_HEARTBEAT_NANOS;
     private long nextHeartbeatNanos;
     private long heardFromCoordinatorNanos;
@@ -91,6 +84,7 @@ public final class Node implements Broker, GroupBroker, TransactionBroker, Relay
     private boolean toldOfNoDestinations;
     private Incarnation lastOwn = Incarnation.NONE;
     private String lastDeferral = "";
+    private volatile String feedTrouble = "";
 
     public Node(NodeInfo info, NodeSettings settings, NodeEnvironment environment) {
         this.info = info;
@@ -134,6 +128,11 @@ public final class Node implements Broker, GroupBroker, TransactionBroker, Relay
     /** Unlike the rest, any thread may call this. */
     public NodeLatencies latencies() {
         return latencies;
+    }
+
+    /** What holds a feed up here, in words for an operator, or nothing. Any thread may call this too. */
+    public String feedTrouble() {
+        return feedTrouble;
     }
 
     /** Until when the log's next write is put off, so that an append which comes earlier would only join it. */
@@ -208,7 +207,6 @@ public final class Node implements Broker, GroupBroker, TransactionBroker, Relay
         if (message instanceof Control.LookAt look && acceptsFence(from, look.fence())) {
             heardFromCoordinatorNanos = environment.clock().nanos();
             heartbeatNanos = TimeUnit.MILLISECONDS.toNanos(Control.LookAt.heartbeatMsFor(look.nodeTimeoutMs()));
-            toldVersion = look.version();
             if (look.version() > table.version()) {
                 environment.network().send(from, new Gossip.Behind(table.version()));
             }
@@ -220,6 +218,8 @@ public final class Node implements Broker, GroupBroker, TransactionBroker, Relay
             environment.events().accept("can't join yet: " + deferred.why());
         } else if (message instanceof Control.NoDestinations answer && current != null) {
             toldOfNoDestinations |= answer.leaver().equals(current.state.self);
+        } else if (message instanceof Control.RetentionPoll poll && current != null) {
+            current.pledger.receive(from, poll);
         } else if (message instanceof Control.Shed order) {
             if (!environment.logs().shed(order.taker(), order.lackingBytes())) {
                 environment.network().send(from, new Control.NothingToShed(info.id(), order.taker()));
@@ -246,35 +246,20 @@ public final class Node implements Broker, GroupBroker, TransactionBroker, Relay
         } else if (message instanceof Relayed.Answers answers) {
             relaySender.receive(answers);
 
-        } else if (message instanceof Directory.Managed answer && current != null) {
-            current.topics.driver.receive(answer);
-        } else if (message instanceof Carried.Errands errands && current != null) {
-            current.members.receive(from, errands);
-        } else if (message instanceof Carried.Replies replies && current != null) {
-            heardOfRing(replies.ringVersion());
-            current.carriers.receive(replies);
-        } else if (message instanceof Transacted transacted && current != null) {
-            heardOfRing(transacted instanceof Transacted.Replies replies ? replies.ringVersion() : NO_RING);
-            current.receive(from, transacted);
-        } else if (message instanceof Directory.AskUptime question && current != null) {
-            current.uptime.receive(from, question);
-        } else if (message instanceof Directory.Uptime answer && current != null) {
-            current.uptime.receive(answer);
         } else if (message instanceof Directory.ListTopics question) {
             if (current == null) {
                 environment.network().send(from, question.refusal());
             } else {
                 current.names.receive(from, question);
             }
+        } else if (current != null) {
+            OwnersMail.deliver(current, from, message, this::heardOfRing);
         }
     }
 
     /** Does what is due, and returns when it must be called again at the latest. */
     public long tick() {
         Owner current = owner();
-        if (current != null) {
-            current.trimmer.setTableIsCurrent(toldVersion <= table.version() && !isOutOfTouch());
-        }
         long wakeAt = Math.min(relaySender.step(), current == null ? Long.MAX_VALUE : current.step());
         long now = environment.clock().nanos();
         if (current != null) {
@@ -401,41 +386,9 @@ public final class Node implements Broker, GroupBroker, TransactionBroker, Relay
         }
     }
 
-    @Override
-    public void transact(
-            long ringVersion,
-            TransactionRequest request,
-            Attempt attempt,
-            IntConsumer written,
-            Consumer<TransactionRequest.Answer> answer) {
-        Owner current = ownerFor(ringVersion);
-        if (current == null) {
-            answer.accept(TransactionRequest.Answer.failed(TransactionError.NOT_COORDINATOR));
-        } else {
-            current.transactors.transact(ringVersion, request, attempt, written, answer);
-        }
-    }
-
-    @Override
-    public void describeTransactions(List<String> ids, Consumer<List<TransactorView>> answer) {
+    public TransactionBroker transactors() {
         Owner current = owner();
-        if (current == null) {
-            answer.accept(ids.stream()
-                    .map(id -> TransactorView.failed(id, TransactionError.NOT_COORDINATOR))
-                    .toList());
-        } else {
-            current.transactors.describe(ids, answer);
-        }
-    }
-
-    @Override
-    public void listTransactions(Consumer<Optional<TransactionBroker.Listing>> answer) {
-        Owner current = owner();
-        if (current == null) {
-            answer.accept(Optional.empty());
-        } else {
-            current.transactors.list(answer);
-        }
+        return current == null ? new NoTransactors() : current.transactors;
     }
 
     private @Nullable RequestHandler handlerFor(long ringVersion) {
@@ -492,6 +445,7 @@ public final class Node implements Broker, GroupBroker, TransactionBroker, Relay
 
     private void report(@Nullable Owner current) {
         Address coordinator = table.leader().peer();
+        feedTrouble = current == null ? "" : current.feeds.trouble();
         if (current != null) {
             environment.network().send(coordinator, current.heartbeat(machineBusyPercent));
             current.sweeps.report();

@@ -15,6 +15,10 @@ public enum Outcome {
     KEY_MISSING,
     /** The topic is a carrier, and a record's key names none of its members. Nothing was stored. */
     NO_MEMBER,
+    /** The topic is a feed, which takes no records from clients and no further partitions. */
+    IS_FEED,
+    /** The feed of the topic's family is too far behind. This attempt stored nothing. */
+    FEED_LAGS,
     NO_SUCH_TOPIC,
     ALREADY_EXISTS,
     /** The topic's partitions are being created or deleted. That will finish without further orders, so ask again. */
@@ -42,6 +46,14 @@ public enum Outcome {
     UNKNOWN_PRODUCER,
     /** The topic has no room for another producer until some have fallen silent. This attempt stored nothing. */
     TOO_MANY_PRODUCERS,
+    /** The topic isn't in the producer's open transaction, or the batch is a plain one in the middle of it. Nothing was stored. */
+    NOT_IN_TRANSACTION,
+    /** The transactional id doesn't have this producer. Nothing was stored. */
+    WRONG_TRANSACTIONAL_ID,
+    /** The transaction has all the participants that it may have. Nothing was stored. */
+    TOO_MANY_PARTICIPANTS,
+    /** The topic is a carrier, and the batch is transactional. Nothing was stored. */
+    TAKES_NO_TRANSACTIONS,
     /** The change may have been given up, and would undo a later one. Its client must ask again over a new connection. */
     LATE
 }

@@ -67,8 +67,10 @@ import io.cleave.server.security.Keys;
 import io.cleave.server.security.NodeAuthenticator;
 import io.cleave.server.security.TokenDirectory;
 import io.netty.util.concurrent.DefaultEventExecutor;
+import io.netty.util.concurrent.DefaultEventExecutorGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.EventExecutorGroup;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -88,6 +90,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
     private final Address listenOn;
     private final Supplier<String> clusterId;
     private final FairThreads queryThreads;
+    private final EventExecutorGroup aheadThreads;
     private final FairThreads inflaters;
 
     /** A list of all topics takes long to encode, so listing has a thread of its own. */
@@ -132,6 +135,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 : Limits.forCores(Runtime.getRuntime().availableProcessors());
         tables = context.tables()::current;
         queryThreads = new FairThreads(limits.threads(), "kafka-query");
+        aheadThreads = new DefaultEventExecutorGroup(limits.threads(), new DefaultThreadFactory("kafka-ahead", true));
         inflaters = new FairThreads(limits.threads(), "kafka-inflate");
         RingUpdates ringUpdates = new RingUpdates(tables);
         MemoryPools budgets = MemoryPools.of(limits, gate, WideRequests.forThisProcess());
@@ -150,7 +154,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 ringUpdates,
                 new DestinationHints(self.id(), tables),
                 budgets.responses(),
-                limits);
+                limits,
+                aheadThreads);
         listOffsets = new ListOffsetsApi(broker, logs, ringUpdates, SystemClock.INSTANCE);
         RingWaits ringWaits = new RingWaits(LONGEST_WAIT_FOR_A_RING);
         context.tables().onChange(table -> ringWaits.tableChanged(table::hasNewsSince));
@@ -240,6 +245,7 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
         port.close();
         authenticator.ifPresent(NodeAuthenticator::close);
         queryThreads.close();
+        aheadThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         listingThread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         pauseThread.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         inflaters.close();
@@ -309,7 +315,8 @@ public final class KafkaFront implements Broker.Watcher, AutoCloseable {
                 case ADD_PARTITIONS_TO_TXN -> () -> transactions.addPartitions(request);
                 case ADD_OFFSETS_TO_TXN -> () -> transactions.addOffsets(request);
                 case END_TXN -> () -> transactions.end(request);
-                case TXN_OFFSET_COMMIT -> () -> request.hangUp("offsets can't be committed in a transaction");
+                case TXN_OFFSET_COMMIT -> () -> groups.commitInTransaction(request);
+                case DESCRIBE_PRODUCERS -> () -> transactionAdmin.describeProducers(request, thread);
                 case LIST_TRANSACTIONS -> () -> transactionAdmin.list(request, thread);
                 case DESCRIBE_TRANSACTIONS -> () -> transactionAdmin.describe(request, thread);
                 case FIND_COORDINATOR -> () -> groups.findCoordinator(request);

@@ -11,6 +11,7 @@ import io.cleave.core.node.warmup.JitWarmup;
 import io.cleave.core.protocol.Carried;
 import io.cleave.core.protocol.Control;
 import io.cleave.core.protocol.Directory;
+import io.cleave.core.protocol.Fed;
 import io.cleave.core.protocol.Handover;
 import io.cleave.core.protocol.Message;
 import io.cleave.core.protocol.Quotas;
@@ -56,6 +57,7 @@ import org.slf4j.LoggerFactory;
 public final class NodeRole implements Monitored, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeRole.class);
     private static final Duration MAX_WARMUP_DELAY = Duration.ofMinutes(1);
+    private static final Duration IDLE_ANSWER_AFTER = Duration.ofMillis(800);
     private static final int MAX_QUEUED_MESSAGES = 1024;
 
     /** The warm-up's own nodes and topics take tens of megabytes, which the limit on topics doesn't count. */
@@ -81,6 +83,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
     private final MachineCpu machineCpu = new MachineCpu();
     private final IntervalLimiter machineSamples = new IntervalLimiter(Duration.ofSeconds(3));
     private final boolean measuresMachine;
+    private Runnable witnessQuestion = () -> {};
     private boolean joined;
     private boolean warmupReadsLeft;
     private List<Integer> lastRelays = List.of();
@@ -136,6 +139,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
         NodeRole role = new NodeRole(process);
         process.peers().on(Control.LookAt.class, role::deliver);
         process.peers().on(Control.Survey.class, role::deliver);
+        process.peers().on(Control.RetentionPoll.class, role::deliver);
         process.peers().on(Control.NoDestinations.class, role::deliver);
         process.peers().on(Control.JoinDeferred.class, role::deliver);
         process.peers().on(Control.Suspected.class, role::deliver);
@@ -144,6 +148,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
         process.peers().on(Handover.class, role::deliver);
         process.peers().on(Quotas.TopicGrants.class, role::deliver);
         process.peers().on(Relayed.class, role::deliverAppends);
+        process.peers().on(Fed.class, role::deliverAppends);
         process.peers().on(Carried.class, role::deliverAppends);
         process.peers().on(Transacted.class, role::deliverAppends);
         process.peers().on(Directory.ListTopics.class, role::deliver);
@@ -214,6 +219,10 @@ public final class NodeRole implements Monitored, AutoCloseable {
         return front.turnedAway();
     }
 
+    public String feedTrouble() {
+        return node.feedTrouble();
+    }
+
     public LatencyTotal logWriteLatencies() {
         return node.latencies().logWrites();
     }
@@ -257,9 +266,17 @@ public final class NodeRole implements Monitored, AutoCloseable {
         }
     }
 
-    private CompletableFuture<Map<Long, Long>> acknowledged() {
+    /** An idle node answers only now and then, which spares both threads most of their wake-ups. */
+    private CompletableFuture<Map<Long, Long>> acknowledged(Map<Long, Long> known) {
         CompletableFuture<Map<Long, Long>> answer = new CompletableFuture<>();
-        thread.post(unused -> answer.complete(node.acknowledged()));
+        long askedAt = System.nanoTime();
+        thread.post(unused -> witnessQuestion = () -> {
+            Map<Long, Long> now = node.acknowledged();
+            if (!now.equals(known) || System.nanoTime() - askedAt > IDLE_ANSWER_AFTER.toNanos()) {
+                witnessQuestion = () -> {};
+                answer.complete(now);
+            }
+        });
         return answer;
     }
 
@@ -271,6 +288,7 @@ public final class NodeRole implements Monitored, AutoCloseable {
     private void afterTick() {
         logs.checkHealth();
         monitor.afterTick();
+        witnessQuestion.run();
         if (measuresMachine && machineSamples.isDue()) {
             background.execute(this::sampleMachine);
         }

@@ -14,8 +14,10 @@ import io.cleave.core.protocol.Transacted.Reply;
 import io.cleave.core.protocol.Transacted.Verdict;
 import io.cleave.core.ring.Address;
 import io.cleave.core.ring.Participant;
+import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.TransactionalIds;
 import io.cleave.core.table.FormatLevel;
+import io.cleave.core.topic.KnownProducers;
 import io.cleave.core.topic.TopicMemory;
 import io.cleave.core.transaction.Transaction;
 import io.cleave.core.transaction.TransactionBroker;
@@ -37,13 +39,14 @@ import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /** Serves the transactional ids whose hashes this incarnation serves: it runs their coordinators, and delivers their decisions. */
-public final class TransactorHandler {
+public final class TransactorHandler implements TransactionBroker {
     private static final int IDS_PER_STEP = 256;
     private static final Reply ASK_AGAIN = Reply.of(Verdict.ASK_AGAIN);
 
     private final OwnerState state;
     private final NodeEnvironment environment;
     private final NodeSettings settings;
+    private final HeldRequests waiting;
     private final Courier<Transacted.End, Reply> ends;
     private final ItemRuntime<Transactor, TransactionCoordinator> runtime;
     private final ItemSweep<TransactionCoordinator> sweep;
@@ -59,6 +62,7 @@ public final class TransactorHandler {
         this.state = state;
         this.environment = environment;
         this.settings = settings;
+        this.waiting = waiting;
         this.ends = ends;
         runtime = new ItemRuntime<>(Transactor.class, rules, state, environment.clock(), waiting, cutEntry);
         // Half of what groups get, so that floods of both leave room for new topics.
@@ -66,6 +70,7 @@ public final class TransactorHandler {
         sweep = new ItemSweep<>(ItemKind.TRANSACTOR, state, share, runtime.machines(), (coordinator, memory) -> {});
     }
 
+    @Override
     public void transact(
             long ringVersion,
             TransactionRequest request,
@@ -105,7 +110,8 @@ public final class TransactorHandler {
                 replies -> reply(from, inquiries.id(), replies));
     }
 
-    public void describe(List<String> ids, Consumer<List<TransactorView>> answer) {
+    @Override
+    public void describeTransactions(List<String> ids, Consumer<List<TransactorView>> answer) {
         answerEach(
                 ids,
                 TransactionalIds::hash,
@@ -115,7 +121,14 @@ public final class TransactorHandler {
                 answer);
     }
 
-    public void list(Consumer<Optional<TransactionBroker.Listing>> answer) {
+    @Override
+    public void describeProducers(List<PartitionRef> partitions, Consumer<List<KnownProducers>> answer) {
+        long now = environment.clock().nanos();
+        waiting.enter(new ProducersRequest(state.topics, now, partitions, answer), now);
+    }
+
+    @Override
+    public void listTransactions(Consumer<Optional<TransactionBroker.Listing>> answer) {
         runtime.list(
                 ItemKind.TRANSACTOR,
                 (transactors, served) -> new TransactionBroker.Listing(
