@@ -5,10 +5,22 @@ import java.time.Duration;
 /**
  * How long a log waits between two writes. A busy log writes again when its last write is durable. But a write costs about the
  * same CPU whatever its size, so a log whose entries hold only a few appends waits for more, for up to one linger.
+ *
+ * <p>It waits until those appends together have waited for the price of a write. So logs write in proportion to the square roots of
+ * their rates, which gives the least waiting for a given number of writes. The price rises when the disks are slow or busy.
  */
 final class WriteSchedule {
-    /** Each append in an entry shortens the linger by this much. */
-    private static final long NANOS_PER_APPEND = 500_000;
+    /** A write is worth keeping one append waiting for a whole linger, for each time this long that it takes. */
+    private static final double WRITE_NANOS_PER_APPEND = 250_000;
+
+    /** A quicker write costs no less CPU. */
+    private static final long MIN_WRITE_NANOS = 400_000;
+
+    /** A slower write probably waits for the network. */
+    private static final long MAX_WRITE_NANOS = 1_500_000;
+
+    /** So that one large entry is soon forgotten. */
+    private static final int MAX_APPENDS_COUNTED = 100;
 
     /** So many bytes wait for no linger. */
     private static final int BYTES_WORTH_A_WRITE = 16 << 10;
@@ -25,17 +37,9 @@ final class WriteSchedule {
 
     private final long lingerNanos;
 
-    private long shortenedNanos;
-    private long usuallyShortenedNanos;
-    private static final double X_PRICE = Double.parseDouble(System.getProperty("x.price", "4"));
+    private long appendsWaiting;
     private double usualAppends;
-    private int appendsWaiting;
-    private long usualWriteNanos;
-
-    void durableAfter(long nanos) {
-        usualWriteNanos += (Math.min(2_000_000, nanos) - usualWriteNanos) / 16;
-    }
-
+    private long usualWriteNanos = MIN_WRITE_NANOS;
     private int requests;
     private boolean hurried;
 
@@ -48,8 +52,7 @@ final class WriteSchedule {
 
     /** @param duringWrite whether an earlier entry is still on its way to the disks */
     void requestWaits(int appends, boolean duringWrite) {
-        shortenedNanos = Math.min(2 * lingerNanos, shortenedNanos + appends * NANOS_PER_APPEND);
-        appendsWaiting += appends;
+        appendsWaiting = Math.min(MAX_APPENDS_COUNTED, appendsWaiting + appends);
         if (++requests > 1 || duringWrite) {
             loneWrites = -1;
         }
@@ -60,13 +63,16 @@ final class WriteSchedule {
     }
 
     void written() {
-        usuallyShortenedNanos += (shortenedNanos - usuallyShortenedNanos) / ENTRIES_AVERAGED;
-        shortenedNanos = 0;
-        usualAppends += (Math.min(100, appendsWaiting) - usualAppends) / ENTRIES_AVERAGED;
+        usualAppends += (appendsWaiting - usualAppends) / ENTRIES_AVERAGED;
         appendsWaiting = 0;
         loneWrites = Math.min(LONE_WRITES_BEFORE_SKIPPING, loneWrites + Math.min(1, requests));
         requests = 0;
         hurried = false;
+    }
+
+    void durableAfter(long nanos) {
+        long counted = Math.max(MIN_WRITE_NANOS, Math.min(MAX_WRITE_NANOS, nanos));
+        usualWriteNanos += (counted - usualWriteNanos) / ENTRIES_AVERAGED;
     }
 
     boolean awaitsLoneWriter() {
@@ -82,22 +88,16 @@ final class WriteSchedule {
         return Math.max(Math.max(gatheringNanos(openBytes), least), lingerNanos / MOST_WRITES_PER_LINGER);
     }
 
-    /** Whether the next write waits only for the last. */
+    /** Whether the next write waits for little more than the last. */
     boolean skipsLinger(int openBytes) {
-        return gatheringNanos(openBytes) <= lingerNanos / 4;
+        return gatheringNanos(openBytes) <= 2 * lingerNanos / MOST_WRITES_PER_LINGER;
     }
 
     private long gatheringNanos(int openBytes) {
-        return hurried || openBytes >= BYTES_WORTH_A_WRITE
-                ? 0
-                : X_PRICE > 0
-                        ? (long) (lingerNanos
-                                * Math.min(
-                                        1,
-                                        X_PRICE
-                                                * usualWriteNanos
-                                                / 1e6
-                                                / Math.max(1, Math.max(appendsWaiting, usualAppends))))
-                        : lingerNanos - Math.max(shortenedNanos, usuallyShortenedNanos);
+        if (hurried || openBytes >= BYTES_WORTH_A_WRITE) {
+            return 0;
+        }
+        double price = usualWriteNanos / WRITE_NANOS_PER_APPEND;
+        return (long) (lingerNanos * price / Math.max(price, Math.max(usualAppends, (double) appendsWaiting)));
     }
 }

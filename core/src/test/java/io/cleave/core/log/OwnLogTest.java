@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 class OwnLogTest implements Clock, Logs.Writer {
     private long nanos;
     private int checks;
+    private long writeNanos;
     private final OwnLog log = new OwnLog(1, this, this, Duration.ofMillis(5));
 
     @Test
@@ -65,7 +66,7 @@ class OwnLogTest implements Clock, Logs.Writer {
         log.flushEntry();
 
         request();
-        assertThat(log.dueAtNanos()).isEqualTo(nanos + 4_500_000);
+        assertThat(log.dueAtNanos()).isEqualTo(nanos + 5_000_000);
     }
 
     @Test
@@ -118,6 +119,18 @@ class OwnLogTest implements Clock, Logs.Writer {
         assertThat(log.dueAtNanos()).isGreaterThan(nanos + 3_000_000);
         log.hurry();
         assertThat(log.dueAtNanos()).isLessThan(nanos + 1_000_000);
+    }
+
+    @Test
+    void aLogGathersForLongerWhileItsWritesAreSlow() {
+        writeEntriesOf(8);
+        request();
+        assertThat(log.dueAtNanos() - nanos).isBetween(900_000L, 1_100_000L);
+
+        writeNanos = 1_200_000;
+        writeEntriesOf(8);
+        request();
+        assertThat(log.dueAtNanos() - nanos).isBetween(2_900_000L, 3_100_000L);
     }
 
     @Test
@@ -175,6 +188,7 @@ class OwnLogTest implements Clock, Logs.Writer {
                 request();
             }
             log.flushEntry();
+            nanos += writeNanos;
             log.durable(log.entriesCut());
         }
     }

@@ -19,7 +19,7 @@ record Replayer(LogReader logs, Executor background) {
     /** As {@link #advance}, for a replay that is usually only a moment behind. */
     CompletableFuture<Replay> keepUp(Replay sofar, long end) {
         long from = sofar.next();
-        if (Boolean.getBoolean("x.nofresh") || from == 0 || end <= from || end - from > MAX_FRESH_ENTRIES) {
+        if (from == 0 || end <= from || end - from > MAX_FRESH_ENTRIES) {
             return advance(sofar, end);
         }
         return applyFrom(

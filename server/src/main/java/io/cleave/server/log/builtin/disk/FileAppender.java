@@ -33,7 +33,6 @@ final class FileAppender implements AutoCloseable {
     private Fingerprint left;
 
     private boolean changedByOthers;
-    private static final boolean X = Boolean.getBoolean("x.nostat");
 
     /** Whether the first sync left the file's time alone. Where syncs change it, it can't show another program's write. */
     private boolean syncsKeepTime;
@@ -70,9 +69,6 @@ final class FileAppender implements AutoCloseable {
      * must be asked before each.
      */
     boolean wasChangedByOthers() throws IOException {
-        if (X) {
-            return false;
-        }
         changedByOthers =
                 changedByOthers || blocks.wasCutShort() || !Fingerprint.of(path).equals(left);
         return changedByOthers;
@@ -112,15 +108,12 @@ final class FileAppender implements AutoCloseable {
         if (lengthened) {
             allocatedUpTo = blocks.writeZeros(preallocation.bytesAhead());
         }
-        Fingerprint written = X ? left : Fingerprint.of(path);
+        Fingerprint written = Fingerprint.of(path);
         channel.force(false);
         if (!lengthened) {
             preallocation.overwroteIn(System.nanoTime() - began);
         } else if (allocatedUpTo == blocks.end()) {
             preallocation.lengthenedIn(System.nanoTime() - began);
-        }
-        if (X) {
-            return places;
         }
         left = Fingerprint.of(path);
         syncsKeepTime |= start == 0 && left.equals(written);

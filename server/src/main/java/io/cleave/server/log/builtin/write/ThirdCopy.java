@@ -30,7 +30,8 @@ final class ThirdCopy {
 
     private static final int GAPS_AVERAGED = 64;
 
-    private static final long X_MIN_GAP = Long.getLong("x.third", 0) * 1000;
+    /** A log that writes more often than this is paying for short waits, which the quickest two of three give best. */
+    static final long MIN_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
     private final ReplicaWriter third;
     private final List<ReplicaWriter> others;
@@ -74,7 +75,7 @@ final class ThirdCopy {
         // What is held leaves with an entry if it can, since an alarm costs a wake-up.
         boolean anotherComesInTime = now + 2 * usualGapNanos - heldSinceNanos < MAX_NANOS;
         holding = anotherComesInTime
-                && usualGapNanos >= X_MIN_GAP
+                && usualGapNanos >= MIN_GAP_NANOS
                 && (holding || third.next() == entry)
                 && heldBytes + bytes <= MAX_BYTES
                 && othersSuffice(entry);

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class ThirdCopyTest {
     private static final long SYNC_NANOS = 300_000;
+    private static final long GAP_NANOS = 4_000_000;
 
     private final WriteQuorum quorum =
             new WriteQuorum(Ledger.on(Ledger.id(1, 3, 0), List.of(0, 1, 2)).startingAt(0), 1 << 20);
@@ -18,6 +19,7 @@ class ThirdCopyTest {
     private final ThirdCopy delay =
             new ThirdCopy(quorum, Members.on("a", "b", "c", "a").table(), 0);
     private long now;
+    private long gapNanos = GAP_NANOS;
     private long entries;
 
     @BeforeEach
@@ -49,7 +51,14 @@ class ThirdCopyTest {
         while (isHeld(100)) {
             answer(SYNC_NANOS);
         }
-        assertThat(now - since).isBetween(ThirdCopy.MAX_NANOS - 3 * SYNC_NANOS, ThirdCopy.MAX_NANOS);
+        assertThat(now - since).isBetween(ThirdCopy.MAX_NANOS - 3 * GAP_NANOS, ThirdCopy.MAX_NANOS);
+    }
+
+    @Test
+    void aBusyLogHoldsNothingBack() {
+        gapNanos = 0;
+        writeSteadily();
+        assertThat(isHeld(100)).isFalse();
     }
 
     @Test
@@ -98,10 +107,13 @@ class ThirdCopyTest {
                 new WriteQuorum(Ledger.on(Ledger.id(1, 3, 0), List.of(0, 1, 2)).startingAt(0), 1 << 20);
         ThirdCopy third = new ThirdCopy(other, Members.on(machines).table(), 0);
         for (int entry = 0; entry < 1000; entry++) {
-            third.newEntry(entry, 1, 0);
+            third.newEntry(entry, 1, entry * GAP_NANOS);
             for (ReplicaWriter replica : other.replicas()) {
                 replica.sent(1, 0);
                 replica.stored(entry, 1, 0);
+            }
+            if (other.replicas().stream().anyMatch(third::holdsBack)) {
+                break;
             }
         }
         return Stream.of(0, 1, 2)
@@ -110,6 +122,7 @@ class ThirdCopyTest {
     }
 
     private boolean isHeld(int bytes) {
+        now += gapNanos;
         delay.newEntry(entries++, bytes, now);
         for (ReplicaWriter replica : quorum.replicas()) {
             while (!delay.holdsBack(replica) && replica.next() < entries) {
