@@ -130,7 +130,7 @@ class OwnLogTest implements Clock, Logs.Writer {
         writeNanos = 1_200_000;
         writeEntriesOf(8);
         request();
-        assertThat(log.dueAtNanos() - nanos).isBetween(2_900_000L, 3_100_000L);
+        assertThat(log.dueAtNanos() - (nanos - writeNanos)).isBetween(2_900_000L, 3_100_000L);
     }
 
     @Test
