@@ -101,6 +101,10 @@ public final class Checker {
                                 ? Findings.Count.TRANSACTIONS
                                 : Findings.Count.TRANSACTIONS_FAILED);
                 tally.recordWait(Waits.Of.TRANSACTION, ended.dueAt(), ended.at());
+            } else if (entry instanceof Entry.CaughtUp read) {
+                tally.count(Findings.Count.BACKLOG_RECORDS, read.records());
+                tally.recordWait(Waits.Of.BACKLOG, read.at() - read.gap(), read.at());
+                tally.recordWait(Waits.Of.BACKLOG_TOPIC, read.at() - read.topicGap(), read.at());
             } else if (entry instanceof Entry.Torn torn) {
                 tally.violations.add(Violation.TORN, torn::evidence);
             } else if (entry instanceof Entry.Named named && !stories.containsKey(named.topic())) {

@@ -37,6 +37,7 @@ public record Findings(
         COMMITS_CHECKED,
         REBALANCES,
         TOPICS_DELETED,
+        BACKLOG_RECORDS,
         TRANSACTIONS,
         TRANSACTIONS_FAILED
     }

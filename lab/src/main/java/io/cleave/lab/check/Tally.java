@@ -30,7 +30,11 @@ final class Tally {
     }
 
     void count(Count what) {
-        counts[what.ordinal()]++;
+        count(what, 1);
+    }
+
+    void count(Count what, int times) {
+        counts[what.ordinal()] += times;
     }
 
     void recordWait(Waits.Of kind, long dueAt, long until) {

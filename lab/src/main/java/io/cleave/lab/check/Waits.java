@@ -24,7 +24,11 @@ public final class Waits {
         /** From due until the generator handed it to a client: the part of each wait that is the lab's own. */
         LATENESS,
         /** From due until committed. */
-        TRANSACTION
+        TRANSACTION,
+        /** Of a member of the backlog's group, for its next record. */
+        BACKLOG,
+        /** The same, for one topic's. */
+        BACKLOG_TOPIC
     }
 
     private static final List<Of> KINDS = List.of(Of.values());

@@ -26,6 +26,7 @@ final class Block {
     private static final int DELETED = 12;
     private static final int TRANSACTED = 13;
     private static final int TORN = 14;
+    private static final int CAUGHT_UP = 15;
 
     /** The tag's low bits hold the kind of entry, then come a fate or a reader, and last a flag. */
     private static final int CHOICE_SHIFT = 4;
@@ -93,6 +94,12 @@ final class Block {
             } else if (entry instanceof Entry.Transacted ended) {
                 begin(TRANSACTED, ended.fate().ordinal(), ended);
                 time(ended.at()).signedVarint(ended.at() - ended.dueAt());
+            } else if (entry instanceof Entry.CaughtUp read) {
+                begin(CAUGHT_UP, 0, read)
+                        .varint(read.records())
+                        .varint(read.gap())
+                        .varint(read.topicGap());
+                time(read.at());
             } else if (entry instanceof Entry.Torn torn) {
                 begin(TORN, 0, torn).string(torn.evidence());
             } else {
@@ -156,6 +163,7 @@ final class Block {
                 case REBALANCED -> new Entry.Rebalanced((int) in.varint(), nextTime());
                 case DELETED -> new Entry.Deleted(in.string(), in.varint());
                 case TRANSACTED -> new Entry.Transacted(FATES.get(choice), earlierTime(), time);
+                case CAUGHT_UP -> new Entry.CaughtUp((int) in.varint(), in.varint(), in.varint(), nextTime());
                 case TORN -> new Entry.Torn(in.string());
                 default -> throw new MalformedException("a history has an entry with the unknown tag " + tag);
             };

@@ -90,6 +90,14 @@ public sealed interface Entry {
         }
     }
 
+    /** What a member of the backlog's group has read since its last such entry, and its longest waits for any record and for one topic's next. */
+    record CaughtUp(int records, long gap, long topicGap, long at) implements Entry {
+        @Override
+        public int topic() {
+            return 0;
+        }
+    }
+
     enum Fate {
         STORED,
         NOT_STORED,

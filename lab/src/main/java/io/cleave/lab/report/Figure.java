@@ -70,6 +70,9 @@ public enum Figure {
     RECORDS_TAILED,
     TAIL_MISSED,
     RECORDS_REPLAYED,
+    BACKLOG_RECORDS,
+    BACKLOG_GAP_MS,
+    BACKLOG_TOPIC_GAP_MS,
     ENDS_CHECKED,
     /** Committed offsets that were fetched, and compared with the commits acknowledged before. */
     COMMITS_CHECKED;

@@ -65,6 +65,8 @@ final class Figures {
                 timeline.millis(others, window, 99) / timeline.millis(others, new Span(0, window.first()), 99));
         put(Figure.TAIL_P99_MS, timeline.millis(List.of(Of.TAIL), whole, 99));
         put(Figure.TAIL_WORST_SECOND_P99_MS, timeline.worstSecond(window, Timeline.Row::tailP99));
+        put(Figure.BACKLOG_GAP_MS, timeline.millis(List.of(Of.BACKLOG), window, 100));
+        put(Figure.BACKLOG_TOPIC_GAP_MS, timeline.millis(List.of(Of.BACKLOG_TOPIC), window, 100));
         put(Figure.TRANSACTION_P50_MS, timeline.millis(List.of(Of.TRANSACTION), whole, 50));
         put(Figure.TRANSACTION_P99_MS, timeline.millis(List.of(Of.TRANSACTION), whole, 99));
         put(Figure.WORST_TRANSACTION_MS, timeline.millis(List.of(Of.TRANSACTION), whole, 100));

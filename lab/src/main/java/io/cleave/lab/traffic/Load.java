@@ -36,6 +36,7 @@ public final class Load implements AutoCloseable {
     private final Writers writers;
     private final Readers readers;
     private final Transactions transactions;
+    private final Backlog backlog;
     private final Optional<String> carrier;
     private final SocketShortage shortage = new SocketShortage();
     private final List<Lane> lanes;
@@ -55,6 +56,7 @@ public final class Load implements AutoCloseable {
         writers = new Writers(traffic, compactedTopics, share, endpoints, history, recorder, carrier);
         readers = new Readers(workload, plan, endpoints, history, recorder);
         transactions = new Transactions(workload, plan, endpoints, history);
+        backlog = new Backlog(workload, plan, endpoints, history);
         int here = (int) Math.max(
                 1, Math.min(MAX_LANES, Math.ceil(traffic.peakRate() / share.count() / APPENDS_PER_LANE_SECOND)));
         lanes = IntStream.range(0, here)
@@ -117,6 +119,7 @@ public final class Load implements AutoCloseable {
             readers.followFeed(carrier.get());
         }
         transactions.prepare();
+        backlog.prepare();
         readers.follow();
     }
 
@@ -126,6 +129,7 @@ public final class Load implements AutoCloseable {
         trafficEnd = clockStart + LabClock.micros(traffic.duration());
         inEachLane(lane -> lane.run(clockStart, skipUntil));
         transactions.start(clockStart - LabClock.micros(traffic.warmup()), trafficEnd);
+        backlog.start(clockStart);
         SplittableRandom random = new SplittableRandom(clockStart);
         readers.start(
                 clockStart - LabClock.micros(traffic.warmup()),
@@ -135,6 +139,7 @@ public final class Load implements AutoCloseable {
     /** Waits until the traffic is over and answered, or until no answer has come for a long time. */
     public void drain() throws InterruptedException {
         LabClock.sleepUntil(trafficEnd);
+        backlog.close();
         boolean answered = awaitAnswers();
         writers.close();
         for (Thread thread : threads) {
@@ -190,6 +195,7 @@ public final class Load implements AutoCloseable {
         writers.close();
         readers.close();
         transactions.close();
+        backlog.close();
         history.close();
     }
 }

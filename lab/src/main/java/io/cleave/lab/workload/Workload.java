@@ -84,6 +84,7 @@ public record Workload(
             Client groupClient,
             int smallGroups,
             double replayedTopicsPerSecond,
+            Backlog backlog,
             int transactionalProducers,
             Duration transactionEvery) {
         public boolean needsGateway() {
@@ -117,6 +118,9 @@ public record Workload(
             return this == CARRIER || this == GATEWAY_CARRIER;
         }
     }
+
+    /** @param megabytes 0 for none */
+    public record Backlog(int megabytes, int topics, int members, Duration at, Duration length) {}
 
     public record Size(int bytes, double share) {}
 

@@ -122,8 +122,18 @@ final class WorkloadParser {
                 Workload.Client.valueOf(groupClient.toUpperCase(Locale.ROOT)),
                 in.count("small_groups", 0, 0),
                 in.number("replayed_topics_per_s", 0),
+                in.section("backlog", WorkloadParser::backlog),
                 in.count("transactional_producers", 0, 0),
                 transactionEvery);
+    }
+
+    private static Workload.Backlog backlog(Section in) {
+        return new Workload.Backlog(
+                in.count("megabytes", 0, 0),
+                in.count("topics", 1, 100),
+                in.count("members", 1, 2),
+                in.duration("at", Duration.ZERO),
+                in.duration("for", Duration.ofSeconds(30)));
     }
 
     private static Workload.Burst burst(Section in, int hotPartitions) {
