@@ -53,6 +53,10 @@ public final class FetchMemory {
         return limits.sessionTopics();
     }
 
+    boolean isMostlyFree() {
+        return whole.resultBytes < limits.responseBytes() / 4;
+    }
+
     boolean hasRoomForResults() {
         return whole.resultBytes < limits.responseBytes() / 2;
     }

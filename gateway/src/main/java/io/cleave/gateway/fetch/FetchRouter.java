@@ -5,6 +5,7 @@ import io.cleave.client.internal.transport.Backoff;
 import io.cleave.client.internal.transport.Transport;
 import io.cleave.common.CheckTags;
 import io.cleave.core.Clock;
+import io.cleave.server.kafka.fetch.Appetite;
 import io.cleave.server.kafka.fetch.FetchMessages;
 import io.cleave.server.kafka.fetch.FetchWindow;
 import io.cleave.server.kafka.memory.MemoryPool;
@@ -62,6 +63,7 @@ public final class FetchRouter implements Activity {
     private final MemoryPool responses;
     private final Executor thread;
     private final Subscription subscription;
+    private final Appetite appetite;
 
     /** Bounded by the requests that a connection may have open. */
     private final Queue<KafkaRequest> waiting = new ArrayDeque<>();
@@ -71,6 +73,9 @@ public final class FetchRouter implements Activity {
     private int nextEpoch;
     private long lastAnsweredNanos;
 
+    /** What the open fetch may bring beyond the usual size. It is taken from the memory for responses while the owners are asked. */
+    private int extraBytes;
+
     /** @param thread the one that polls this activity */
     public FetchRouter(Transport transport, Clock clock, FetchMemory memory, MemoryPool responses, Executor thread) {
         this.transport = transport;
@@ -79,6 +84,7 @@ public final class FetchRouter implements Activity {
         this.responses = responses;
         this.thread = thread;
         subscription = new Subscription(transport, clock, memory);
+        appetite = new Appetite(memory.maxResponseBytes());
     }
 
     public void handle(KafkaRequest request) {
@@ -136,6 +142,7 @@ public final class FetchRouter implements Activity {
 
     @Override
     public void close() {
+        giveExtraBack();
         if (current != null) {
             current.request.answerNothing();
             current = null;
@@ -177,7 +184,7 @@ public final class FetchRouter implements Activity {
             return;
         }
         nextEpoch = asked.sessionEpoch() % Integer.MAX_VALUE + 1;
-        OpenFetch fetch = new OpenFetch(request, asked, sessionId, memory.maxResponseBytes(), clock.nanos());
+        OpenFetch fetch = new OpenFetch(request, asked, sessionId, reserveResponse(), clock.nanos());
         fetch.subscribe(
                 asked, subscription, fits ? FetchWindow.WHOLE : FetchWindow.somewhereIn(named, memory.roomForTopics()));
         fetch.turn = subscription.sessions().stream()
@@ -185,6 +192,20 @@ public final class FetchRouter implements Activity {
                 .min(Comparator.comparingLong(session -> session.passedOverAtNanos))
                 .orElse(null);
         current = fetch;
+    }
+
+    private int reserveResponse() {
+        giveExtraBack();
+        int hoped = appetite.bytesFor(clock.nanos()) - memory.maxResponseBytes();
+        if (hoped > 0 && memory.isMostlyFree() && responses.isMostlyFree() && responses.tryTake(hoped)) {
+            extraBytes = hoped;
+        }
+        return memory.maxResponseBytes() + extraBytes;
+    }
+
+    private void giveExtraBack() {
+        responses.giveBack(extraBytes);
+        extraBytes = 0;
     }
 
     /** Returns until when the fetch waits for the owners that have news. One that has stalled holds up a single fetch. */
@@ -352,6 +373,7 @@ public final class FetchRouter implements Activity {
     /** Waits while the gateway's memory is full of responses that readers haven't taken. */
     private void answerInTurn(OpenFetch fetch) {
         fetch.isAnswering = true;
+        giveExtraBack();
         if (responses.take(fetch.maxBytes, () -> thread.execute(() -> answer(fetch)))) {
             answer(fetch);
         } else if (!memory.hasRoomForResults()) {
@@ -362,6 +384,15 @@ public final class FetchRouter implements Activity {
     private void answer(OpenFetch fetch) {
         if (fetch.equals(current)) {
             current = null;
+            // A response seldom waits for more than one owner's share.
+            long bytes = subscription.ready().stream()
+                    .mapToLong(ReaderCursor::resultBytes)
+                    .sum();
+            appetite.answered(
+                    bytes < MIN_POLL_BYTES / 2
+                            ? 0
+                            : bytes * subscription.sessions().size(),
+                    clock.nanos());
             fetch.request.guarded(() -> fetch.request.answer(fetch.respond(subscription)));
             subscription.holdResults();
             lastAnsweredNanos = clock.nanos();

@@ -28,6 +28,8 @@ public final class Tailer implements Activity {
     /** A busy node has news with every log write, and a poll costs about the same whatever it brings. */
     private static final long POLL_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+    private static final int BYTES_WORTH_A_POLL = 256 << 10;
+
     private final Transport transport;
     private final Clock clock;
     private final ClientListener listener;
@@ -143,18 +145,20 @@ public final class Tailer implements Activity {
             }
             session.polling = false;
             session.retries = 0;
-            session.notBeforeNanos = sentAtNanos + POLL_GAP_NANOS;
             session.accepted(response.sessionId());
             Destinations.connect(transport, response);
+            long bytes = 0;
             for (var topic : response.responses()) {
                 PartitionRef first = PartitionRef.named(topic.topic());
                 for (var answer : topic.partitions()) {
                     TailCursor follower = session.awaiting(first.sibling(answer.partitionIndex()));
                     if (follower != null) {
+                        bytes += answer.records() == null ? 0 : answer.records().sizeInBytes();
                         take(follower, answer);
                     }
                 }
             }
+            session.notBeforeNanos = sentAtNanos + (bytes < BYTES_WORTH_A_POLL ? POLL_GAP_NANOS : 0);
         }
 
         private void take(TailCursor follower, FetchResponseData.PartitionData answer) {

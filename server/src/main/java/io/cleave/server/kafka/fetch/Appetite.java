@@ -6,24 +6,24 @@ import java.time.Duration;
  * How many bytes one connection's next response may have. A reader that is far behind and comes back quickly gets ever larger
  * ones, which cost less for each byte. A slow or throttled reader keeps the usual size, and so holds no more memory.
  */
-final class Appetite {
+public final class Appetite {
     private static final int LARGEST_FACTOR = 8;
     private static final long QUICK_NANOS = Duration.ofMillis(400).toNanos();
 
     private final int usualBytes;
-    private int lastBytes;
+    private long lastBytes;
     private long answeredAtNanos;
 
-    Appetite(int usualBytes) {
+    public Appetite(int usualBytes) {
         this.usualBytes = usualBytes;
     }
 
-    int bytesFor(long askedAtNanos) {
+    public int bytesFor(long askedAtNanos) {
         long away = Math.max(QUICK_NANOS / 2, askedAtNanos - answeredAtNanos);
         return (int) Math.max(usualBytes, Math.min((long) LARGEST_FACTOR * usualBytes, lastBytes * QUICK_NANOS / away));
     }
 
-    void answered(int bytes, long nowNanos) {
+    public void answered(long bytes, long nowNanos) {
         lastBytes = bytes;
         answeredAtNanos = nowNanos;
     }

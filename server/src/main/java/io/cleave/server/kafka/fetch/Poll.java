@@ -116,7 +116,7 @@ final class Poll {
     /** Whether it may answer without looking at the other topics that are due. */
     private boolean coversEnough() {
         return switch (mode) {
-            case LIVE -> true;
+            case LIVE -> !isFarBehind();
             case CHECK -> tookAllDue || taken >= session.size();
             case STOCK, GATEWAY -> (incremental && !isFarBehind()) || findings.size() >= session.size();
         };
