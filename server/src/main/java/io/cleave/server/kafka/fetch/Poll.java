@@ -253,7 +253,7 @@ final class Poll {
     }
 
     private void send() {
-        report.send(findings.values(), tookAllDue && provedOwner);
+        report.send(findings.values(), incremental, tookAllDue && provedOwner);
     }
 
     private void guarded(Runnable step) {

@@ -24,13 +24,17 @@ record PollReport(FetchApi api, KafkaRequest request, Session session, FetchMode
     }
 
     /** @param whole whether every topic that it leaves out is known to be unchanged */
-    void send(Collection<PollResult> findings, boolean whole) {
+    void send(Collection<PollResult> findings, boolean incremental, boolean whole) {
         boolean redirected = findings.stream().anyMatch(PollResult::isElsewhere)
                 && api.ringUpdates().attach(request, response);
         List<Delivery> deliveries = new ArrayList<>(findings.size());
         for (PollResult finding : findings) {
-            deliveries.add(finding.delivery());
+            boolean isLeftOut = incremental && !finding.cursor().isWorthSending(finding);
             finding.cursor().reported(finding);
+            if (isLeftOut) {
+                continue;
+            }
+            deliveries.add(finding.delivery());
             if (mode != FetchMode.LIVE) {
                 finding.findStart(api.lowWatermarks());
             }

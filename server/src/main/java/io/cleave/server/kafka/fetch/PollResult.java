@@ -86,10 +86,12 @@ final class PollResult {
         return topics.stream().mapToInt(PollResult::bytes).sum();
     }
 
-    /** What their reader will probably ask for next. */
+    /** What their reader will probably ask for next, with those first that got nothing. */
     static List<PollResult> restOf(List<PollResult> read) {
         List<PollResult> rests = new ArrayList<>();
-        for (PollResult topic : read) {
+        for (PollResult topic : read.stream()
+                .sorted(Comparator.comparing(PollResult::hasRecords))
+                .toList()) {
             if (topic.view != null && topic.hasBacklog() && topic.nextOffset() < topic.end()) {
                 PollResult rest = new PollResult(topic.cursor, topic.view, topic.nextOffset(), topic.maxBytes);
                 rest.bytesPerRecord = topic.bytesPerRecord();

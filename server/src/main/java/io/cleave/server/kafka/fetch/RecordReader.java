@@ -118,7 +118,11 @@ final class RecordReader {
     private CompletableFuture<Void> takeTurn(List<PollResult> topics, int limit) {
         limitBytes = limit;
         full = keptBytes > 0 && (keptBytes >= limit || isLate());
-        return full ? DONE : locate(topics, new Shares(topics, limit - keptBytes), new ArrayList<>());
+        if (full) {
+            return DONE;
+        }
+        List<PollResult> chosen = Shares.whoseTurnItIs(topics, limit - keptBytes);
+        return locate(chosen, new Shares(chosen, limit - keptBytes), new ArrayList<>());
     }
 
     private CompletableFuture<Void> locate(

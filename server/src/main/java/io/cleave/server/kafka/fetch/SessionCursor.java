@@ -193,8 +193,13 @@ final class SessionCursor {
 
     /** Whether the client would learn anything from this. A live reader has no use for the end of a quiet topic. */
     boolean isNews(PollResult finding) {
+        return finding.hasBacklog() || isWorthSending(finding);
+    }
+
+    /** The same, once it has been given its records or has been passed over. */
+    boolean isWorthSending(PollResult finding) {
         return finding.error() != Errors.NONE
-                || finding.hasBacklog()
+                || finding.hasRecords()
                 || owesLife()
                 || (!isLive() && hasOtherBounds(finding));
     }

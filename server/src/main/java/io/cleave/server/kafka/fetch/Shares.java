@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.fetch;
 
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -13,6 +14,14 @@ final class Shares {
     private static final double LOCATED_SHARES = 1.25;
 
     private static final int REFINEMENTS = 4;
+
+    /** Each topic in a response costs the node and a stock consumer about as much as sending this does. */
+    private static final int WORTHWHILE_BYTES = 32 << 10;
+
+    /** Each further turn is a further pass over the same entries, which only the cache keeps from the disk. */
+    private static final int MOST_TURNS = 4;
+
+    private static final int FEW_TOPICS = 64;
 
     private final double fraction;
     private final double totalBytes;
@@ -33,6 +42,21 @@ final class Shares {
         }
         fraction = tried;
         totalBytes = topics.stream().mapToDouble(this::bytesOf).sum();
+    }
+
+    /** Many topics that are all far behind take turns, and get more at a time. Those that nearly keep up are always among them. */
+    static List<PollResult> whoseTurnItIs(List<PollResult> topics, long roomBytes) {
+        double each = Math.min(WORTHWHILE_BYTES, (double) MOST_TURNS * roomBytes / topics.size());
+        double left = roomBytes;
+        List<PollResult> chosen = new ArrayList<>();
+        for (PollResult topic : topics) {
+            double wanted = Math.min(topic.maxBytes(), topic.bytesBehind());
+            if (wanted < each || left > 0 || chosen.size() < FEW_TOPICS) {
+                left -= Math.min(wanted, each);
+                chosen.add(topic);
+            }
+        }
+        return chosen;
     }
 
     double bytesOf(PollResult topic) {
