@@ -85,9 +85,7 @@ public final class CatchUp {
             time("five_warm", large, 5, false, () -> read(large));
             time("large_cold", large, 1, true, () -> read(large));
             timeOwnClient("large", large);
-            if (CASES.contains("writer")) {
-                timeWriterBeside(large);
-            }
+            timeWriterBeside("large", large, 1);
         }
         if (CASES.contains("one")) {
             Backlog one = fill(create("one", 1, 1), megabytes / 5, 16 << 10);
@@ -101,6 +99,8 @@ public final class CatchUp {
             // poll.
             time("many_large_polls_cold", many, 1, true, () -> read(many, Map.of("max.poll.records", 50_000)));
             timeOwnClient("many", many);
+            time("many_four_cold", many, 1, true, () -> readInParts(many, 4));
+            timeWriterBeside("many", many, 4);
         }
     }
 
@@ -192,10 +192,7 @@ public final class CatchUp {
         }
         Duration cpu = servers.cpuUsed();
         long disk = servers.bytesRead();
-        long nanos = 0;
-        for (Future<Long> each : threads.invokeAll(Collections.nCopies(consumers, consumer))) {
-            nanos = Math.max(nanos, each.get());
-        }
+        long nanos = slowestOf(Collections.nCopies(consumers, consumer));
         double bytes = (double) consumers * backlog.records() * RECORD_BYTES;
         report(name + "_mb_s", bytes * 1000 / nanos);
         report(name + "_core_s_gb", servers.cpuUsed().minus(cpu).toNanos() / bytes);
@@ -237,18 +234,40 @@ public final class CatchUp {
         }
     }
 
-    private void timeWriterBeside(Backlog backlog) throws Exception {
-        List<TopicPartition> live = create("live", 1, 6);
-        report("warming_writer_p99_ms", writerP99Millis(live));
-        report("lone_writer_p99_ms", writerP99Millis(live));
+    /** As a group's members would. */
+    private long readInParts(Backlog backlog, int parts) throws Exception {
+        int size = backlog.partitions().size();
+        List<Callable<Long>> members = new ArrayList<>();
+        for (int i = 0; i < parts; i++) {
+            var own = backlog.partitions().subList(i * size / parts, (i + 1) * size / parts);
+            members.add(() -> read(new Backlog(own, backlog.records() / size * own.size())));
+        }
+        return slowestOf(members);
+    }
+
+    private long slowestOf(List<Callable<Long>> readers) throws Exception {
+        long nanos = 0;
+        for (Future<Long> each : threads.invokeAll(readers)) {
+            nanos = Math.max(nanos, each.get());
+        }
+        return nanos;
+    }
+
+    private void timeWriterBeside(String name, Backlog backlog, int members) throws Exception {
+        if (!CASES.contains("writer")) {
+            return;
+        }
+        List<TopicPartition> live = create("beside-" + name, 1, 6);
+        writerP99Millis(live);
+        report(name + "_lone_writer_p99_ms", writerP99Millis(live));
         servers.emptyPageCache();
         Future<Double> beside = threads.submit(() -> writerP99Millis(live));
-        report("beside_writer_mb_s", 1e3 * RECORD_BYTES * backlog.records() / read(backlog));
+        report(name + "_beside_writer_mb_s", 1e3 * RECORD_BYTES * backlog.records() / readInParts(backlog, members));
         while (!beside.isDone()) {
             servers.emptyPageCache();
-            read(backlog);
+            readInParts(backlog, members);
         }
-        report("accompanied_writer_p99_ms", beside.get());
+        report(name + "_accompanied_writer_p99_ms", beside.get());
     }
 
     /** Each wait runs from when its record was due. One that fails counts as endless. */

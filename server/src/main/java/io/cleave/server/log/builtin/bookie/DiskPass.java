@@ -27,6 +27,9 @@ final class DiskPass implements Runnable {
     /** An entry is read whole if this fraction of it is wanted. */
     private static final int DENSE = 8;
 
+    /** The same, if its blocks would first have to be brought into the page cache, which is neither paced nor done side by side. */
+    private static final int DENSE_WHEN_COLD = 32;
+
     private static final long TURN_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
 
     /** What all passes over one disk share. */
@@ -152,7 +155,9 @@ final class DiskPass implements Runnable {
         if (cachedBytes >= 0) {
             return new Stop(key, after, cachedBytes, null);
         }
-        long worthBytes = (long) DENSE * (after - planned) * order.recordBytes();
+        long worthBytes = (long) (parts.cutter().wasCached(key) ? DENSE : DENSE_WHEN_COLD)
+                * (after - planned)
+                * order.recordBytes();
         if (parts.cutter().checkedBytes(key) > worthBytes) {
             return new Stop(key, after, EntryStore.LARGE_ENTRY_BYTES, null);
         }

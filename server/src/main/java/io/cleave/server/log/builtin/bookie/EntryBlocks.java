@@ -45,6 +45,11 @@ final class EntryBlocks {
         return length;
     }
 
+    /** Whether it has been brought into the page cache. */
+    boolean wasCached() {
+        return revisited;
+    }
+
     /** Its path is its own, and is kept both as bytes and as text. */
     int heapBytes() {
         return OVERHEAD_BYTES + 2 * place.file().toString().length() + Integer.BYTES * checksums.length;

@@ -62,6 +62,11 @@ final class RecordCutter implements RecordSource {
         return blocks == null ? -1 : blocks.length();
     }
 
+    boolean wasCached(EntryKey key) {
+        EntryBlocks blocks = checked.getIfPresent(key);
+        return blocks != null && blocks.wasCached();
+    }
+
     /** A view of a stored entry's payload, or null if that isn't what its writer sent. */
     @Nullable
     ByteBuf check(FileLocation place, ByteBuf stored) {
