@@ -24,6 +24,7 @@ import io.cleave.core.protocol.Quotas;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.protocol.TopicOrder;
 import io.cleave.core.protocol.TopicResult;
+import io.cleave.core.protocol.Transacted;
 import io.cleave.core.relay.RelayAdvisor;
 import io.cleave.core.relay.RelayReceiver;
 import io.cleave.core.relay.RelaySender;
@@ -41,6 +42,7 @@ import io.cleave.core.topic.PartitionPage;
 import io.cleave.core.topic.RecordDeletion;
 import io.cleave.core.topic.TopicAction;
 import io.cleave.core.topic.TopicStateResult;
+import io.cleave.core.transaction.TransactionBroker;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -245,10 +247,11 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         } else if (message instanceof Carried.Errands errands && current != null) {
             current.members.receive(from, errands);
         } else if (message instanceof Carried.Replies replies && current != null) {
-            if (replies.ringVersion() > table.ringVersion()) {
-                catchUp.shown(replies.ringVersion());
-            }
+            heardOfRing(replies.ringVersion());
             current.carriers.receive(replies);
+        } else if (message instanceof Transacted transacted && current != null) {
+            heardOfRing(transacted instanceof Transacted.Replies replies ? replies.ringVersion() : NO_RING);
+            current.receive(from, transacted);
         } else if (message instanceof Directory.AskUptime question && current != null) {
             current.uptime.receive(from, question);
         } else if (message instanceof Directory.Uptime answer && current != null) {
@@ -394,16 +397,25 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         }
     }
 
+    public TransactionBroker transactors() {
+        Owner current = owner();
+        return current == null ? new NoTransactors() : current.transactors;
+    }
+
     private @Nullable RequestHandler handlerFor(long ringVersion) {
         Owner current = ownerFor(ringVersion);
         return current == null ? null : current.handler;
     }
 
     private @Nullable Owner ownerFor(long ringVersion) {
+        heardOfRing(ringVersion);
+        return owner();
+    }
+
+    private void heardOfRing(long ringVersion) {
         if (ringVersion > table.ringVersion()) {
             catchUp.shown(ringVersion);
         }
-        return owner();
     }
 
     /** By log id, how many entries this node has taken for durable, in its present log and in the one before. */
