@@ -112,9 +112,9 @@ class LogExamplesTest {
     @Test
     void everyKindOfRecordHasAnExample() throws IOException {
         Map<String, byte[]> examples = Examples.readBytes(Examples.current(FILE));
-        // ArchiveExamplesTest, CarrierExamplesTest and TransactorExamplesTest have these.
-        Set<RecordKind> found =
-                EnumSet.of(RecordKind.BLOCK, RecordKind.EXTENTS, RecordKind.MARK, RecordKind.TRANSACTOR);
+        // The features' own tests of examples have these.
+        Set<RecordKind> found = EnumSet.of(
+                RecordKind.BLOCK, RecordKind.EXTENTS, RecordKind.MARK, RecordKind.FED, RecordKind.TRANSACTOR);
         for (byte[] entry : destinationsEntries(examples)) {
             ByteReader in = new ByteReader(entry);
             EntryHeader.read(in);
