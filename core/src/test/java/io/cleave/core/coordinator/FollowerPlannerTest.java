@@ -68,6 +68,16 @@ class FollowerPlannerTest {
         assertThat(stage.nodes).allMatch(node -> node.following.equals(Incarnation.NONE));
     }
 
+    @Test
+    void aBusyNodeThatStallsForAMomentIsNotTakenForAQuietOne() {
+        stage.table.partitions().forEach(partition -> stage.heat.put(partition.id(), 10_000.0));
+        stage.run(60_000);
+        stage.ownedBy(1).forEach(partition -> stage.heat.remove(partition.id()));
+        stage.run(2500);
+
+        assertThat(stage.nodes).allMatch(node -> node.following.equals(Incarnation.NONE));
+    }
+
     private int follower() {
         return stage.nodes.stream()
                 .filter(node -> node.following.equals(writer))

@@ -77,7 +77,8 @@ public final class FollowerPlanner {
         for (Incarnation writer : busy) {
             if (busyBefore.contains(writer) && !followers.containsKey(writer)) {
                 quiet.stream()
-                        .filter(member -> suits(member, writer, index, placement))
+                        .filter(member ->
+                                hasLongBeenQuieter(member, writer, index) && suits(member, writer, index, placement))
                         .findFirst()
                         .ifPresent(member -> {
                             quiet.remove(member);
@@ -110,6 +111,14 @@ public final class FollowerPlanner {
             }
         }
         return followers;
+    }
+
+    /** For a second, a node that has stalled looks quiet and one that catches up looks busy. A replay is the last thing they need. */
+    private boolean hasLongBeenQuieter(Member follower, Incarnation writer, TableIndex index) {
+        return loads.steady().of(follower.incarnation(), index).steady()
+                <= 2
+                        * MAX_SHARE_OF_WRITERS_RATE
+                        * loads.steady().of(writer, index).steady();
     }
 
     /** The replay must leave its memory's reserve alone, since it may inherit from somebody else meanwhile. */
