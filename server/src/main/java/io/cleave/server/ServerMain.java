@@ -25,6 +25,7 @@ import io.cleave.server.peer.TableFeed;
 import io.cleave.server.process.FailStop;
 import io.cleave.server.process.FolderGuard;
 import io.cleave.server.process.JvmDefaults;
+import io.cleave.server.process.SoftHeapLimit;
 import io.cleave.server.process.Watchdog;
 import io.cleave.server.security.Revocations;
 import io.cleave.server.store.StoreSession;
@@ -95,8 +96,10 @@ public final class ServerMain {
         Config config = Config.read(configFile);
         checkExposure(config, flags.contains("--insecure"));
         start(config, flags.contains("--found"));
+        SoftHeapLimit softLimit = new SoftHeapLimit();
         while (true) {
             watchdog.check();
+            softLimit.adjust();
             LockSupport.parkNanos(Watchdog.INTERVAL.toNanos());
         }
     }
