@@ -17,16 +17,19 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 
 /** Tells nodes of the commits that concern them. The rest reaches them by gossip. */
 final class CommitNotifier {
     private final ToLongFunction<Incarnation> timeoutMsOf;
+    private final LongSupplier meanAppends;
     private final Network network;
     private final Map<Integer, Long> concerning = new HashMap<>();
     private long concerningAll;
 
-    CommitNotifier(ToLongFunction<Incarnation> timeoutMsOf, Network network, Table table) {
+    CommitNotifier(ToLongFunction<Incarnation> timeoutMsOf, LongSupplier meanAppends, Network network, Table table) {
+        this.meanAppends = meanAppends;
         this.timeoutMsOf = timeoutMsOf;
         this.network = network;
         concerningAll = table.version();
@@ -37,7 +40,13 @@ final class CommitNotifier {
         long version = table.isLive(incarnation)
                 ? Math.max(concerningAll, concerning.getOrDefault(incarnation.node(), 0L))
                 : table.version();
-        network.send(to, new LookAt(table.leader().fence(), version, timeoutMsOf.applyAsLong(incarnation)));
+        network.send(
+                to,
+                new LookAt(
+                        table.leader().fence(),
+                        version,
+                        timeoutMsOf.applyAsLong(incarnation),
+                        meanAppends.getAsLong()));
     }
 
     void tell(Member member, Table table) {

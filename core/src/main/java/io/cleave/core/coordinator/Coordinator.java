@@ -175,7 +175,7 @@ public final class Coordinator {
         rounds = new RoundRunner(time, failureDetector, loads, logs, thread);
         heat = new HeatHistory(clock, time, loads);
         latencies = new LatencyHistory(clock);
-        notifier = new CommitNotifier(hotNodes::shortestTimeoutMs, network, table);
+        notifier = new CommitNotifier(hotNodes::shortestTimeoutMs, rebalancer::meanAppends, network, table);
         admissions = new CommitBatching(time, failureDetector, LONGEST_ADMISSION_GAP_MS);
         inheritances = new CommitBatching(time, failureDetector, LONGEST_INHERITANCE_GAP_MS);
         nodeChecks = new Pacing(time);

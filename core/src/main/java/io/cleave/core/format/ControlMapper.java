@@ -282,11 +282,13 @@ final class ControlMapper {
                 .setFence(lookAt.fence())
                 .setVersion(lookAt.version())
                 .setNodeTimeoutMs(lookAt.nodeTimeoutMs())
+                .setMeanAppends(lookAt.meanAppends())
                 .build();
     }
 
     private static Control.LookAt fromProto(ControlProto.LookAt proto) {
-        return new Control.LookAt(proto.getFence(), proto.getVersion(), proto.getNodeTimeoutMs());
+        return new Control.LookAt(
+                proto.getFence(), proto.getVersion(), proto.getNodeTimeoutMs(), proto.getMeanAppends());
     }
 
     private static ControlProto.Suspected toProto(Control.Suspected suspected) {

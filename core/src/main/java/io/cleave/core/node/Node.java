@@ -209,6 +209,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
             heardFromCoordinatorNanos = environment.clock().nanos();
             heartbeatNanos = TimeUnit.MILLISECONDS.toNanos(Control.LookAt.heartbeatMsFor(look.nodeTimeoutMs()));
             toldVersion = look.version();
+            advisor.setMeanAppends(look.meanAppends());
             if (look.version() > table.version()) {
                 environment.network().send(from, new Gossip.Behind(table.version()));
             }

@@ -92,8 +92,9 @@ public sealed interface Control extends Message {
      * answer to every heartbeat and request to join.
      *
      * @param nodeTimeoutMs how long the sender lets a node be silent, which sets the pace of heartbeats
+     * @param meanAppends what the live nodes take in a second, on average; 0 if that is unknown
      */
-    record LookAt(long fence, long version, long nodeTimeoutMs) implements Control {
+    record LookAt(long fence, long version, long nodeTimeoutMs, long meanAppends) implements Control {
         private static final int HEARTBEATS_PER_TIMEOUT = 5;
         private static final long FASTEST_HEARTBEAT_MS = 40;
         private static final long SLOWEST_HEARTBEAT_MS = 1000;

@@ -11,15 +11,10 @@ final class RateThreshold {
     /** Once the limit has been passed, the rate must fall to this share of it, so that the answer doesn't flap. */
     private static final double LOWER_SHARE = 0.75;
 
-    private final int perSecond;
     private double excess;
 
-    RateThreshold(int perSecond) {
-        this.perSecond = perSecond;
-    }
-
     /** Adds one period's requests. */
-    boolean isExceededBy(long requests, long periodNanos, boolean wasExceeded) {
+    boolean isExceededBy(double perSecond, long requests, long periodNanos, boolean wasExceeded) {
         double allowed = (wasExceeded ? LOWER_SHARE : 1) * perSecond * periodNanos / 1e9;
         double tolerated = TOLERATED_SECONDS * perSecond;
         excess = Math.max(0, Math.min(2 * tolerated, excess + requests - allowed));

@@ -29,6 +29,12 @@ public final class RelayAdvisor {
     /** Writers that each send more than this batch well enough by themselves, and relays would only add a hop. */
     private static final int MAX_REQUESTS_PER_WRITER_SECOND = 150;
 
+    /** Nodes with fewer appends a second than this have packets to spare for anybody. */
+    private static final int QUIET_APPENDS = 5000;
+
+    /** Among busier ones, an owner needs so many times their mean. Equals that relayed for each other would only add a hop. */
+    private static final double TIMES_THE_MEAN = 2;
+
     /** Only the first requests of each period are looked at. */
     private static final int MAX_SAMPLES = 128;
 
@@ -43,10 +49,11 @@ public final class RelayAdvisor {
     private record Destination(Relayed.Ticket ticket, long heardAtNanos) {}
 
     private final int relayAbove;
-    private final RateThreshold threshold;
+    private final RateThreshold threshold = new RateThreshold();
     private final Map<Incarnation, Destination> destinations = new LinkedHashMap<>();
     private final Set<Long> writers = new HashSet<>();
     private final List<Long> hashes = new ArrayList<>();
+    private double limit;
     private long requests;
     private int hotRange;
     private long periodStartNanos;
@@ -59,9 +66,14 @@ public final class RelayAdvisor {
     /** @param relayAbove clients' requests a second; 0 is never */
     public RelayAdvisor(int relayAbove, long nowNanos) {
         this.relayAbove = relayAbove;
-        threshold = new RateThreshold(relayAbove);
+        limit = relayAbove;
         periodStartNanos = nowNanos;
         busyUntilNanos = nowNanos - 2 * COOLDOWN_NANOS;
+    }
+
+    /** @param perSecond of all the cluster's nodes */
+    public void setMeanAppends(long perSecond) {
+        limit = perSecond < QUIET_APPENDS ? relayAbove : Math.max(relayAbove, TIMES_THE_MEAN * perSecond);
     }
 
     public Relayed.Advice advice() {
@@ -106,7 +118,7 @@ public final class RelayAdvisor {
         if (nowNanos - periodStartNanos < PERIOD_NANOS) {
             return;
         }
-        boolean tooMany = threshold.isExceededBy(requests, nowNanos - periodStartNanos, busy);
+        boolean tooMany = threshold.isExceededBy(limit, requests, nowNanos - periodStartNanos, busy);
         if (relayAbove > 0 && hasManyWriters() && tooMany) {
             markBusy(nowNanos, table);
         }

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class RateThresholdTest {
     private static final long PERIOD_NANOS = 50_000_000;
 
-    private final RateThreshold threshold = new RateThreshold(10_000);
+    private final RateThreshold threshold = new RateThreshold();
 
     @Test
     void theBurstAfterABriefStallIsTolerated() {
@@ -38,7 +38,7 @@ class RateThresholdTest {
     private boolean after(int periods, int perSecond, boolean wasExceeded) {
         boolean exceeded = false;
         for (int i = 0; i < periods; i++) {
-            exceeded = threshold.isExceededBy(perSecond / 20, PERIOD_NANOS, wasExceeded);
+            exceeded = threshold.isExceededBy(10_000, perSecond / 20, PERIOD_NANOS, wasExceeded);
         }
         return exceeded;
     }

@@ -32,6 +32,13 @@ class RelayAdvisorTest {
         assertThat(relaysFor(1000, 5000, 1)).isEmpty();
     }
 
+    @Test
+    void amongBusyNodesOnlyOneThatIsFarBusierGetsAny() {
+        assertThat(relaysAmongNodesWith(16_000, 1000, 20_000, 1)).isEmpty();
+        assertThat(relaysAmongNodesWith(16_000, 1000, 45_000, 1)).hasSize(12);
+        assertThat(relaysAmongNodesWith(1000, 1000, 20_000, 1)).hasSize(12);
+    }
+
     /** Otherwise a split's clients would all have to connect to other, cold relays. */
     @Test
     void aDestinationNamesItsSourcesRelaysWhateverItsOwnTrafficWas() {
@@ -51,8 +58,14 @@ class RelayAdvisorTest {
     }
 
     private static List<Integer> relaysFor(int writers, int requestsPerSecond, int appendsPerRequest) {
+        return relaysAmongNodesWith(0, writers, requestsPerSecond, appendsPerRequest);
+    }
+
+    private static List<Integer> relaysAmongNodesWith(
+            int meanAppends, int writers, int requestsPerSecond, int appendsPerRequest) {
         Table table = RelayWarmup.seededTable();
         RelayAdvisor advisor = new RelayAdvisor(10_000, 0);
+        advisor.setMeanAppends(meanAppends);
         for (int request = 0; request < requestsPerSecond; request++) {
             advisor.count(Collections.nCopies(appendsPerRequest, append(1, request % writers)));
             advisor.tick(request * 1_000_000_000L / requestsPerSecond, table, SELF);

@@ -249,7 +249,8 @@ final class Term implements AutoCloseable {
         Control.LookAt notice = new Control.LookAt(
                 fence,
                 table.version(),
-                process.config().duration(Setting.NODE_TIMEOUT).toMillis());
+                process.config().duration(Setting.NODE_TIMEOUT).toMillis(),
+                0);
         table.members().forEach(member -> send(member.info().peer(), notice));
     }
 

@@ -174,6 +174,11 @@ public final class Rebalancer {
         }
     }
 
+    /** In a second, over the nodes that share the load. */
+    public long meanAppends() {
+        return sharing.isEmpty() ? 0 : (long) (loads.totalRate() / sharing.size());
+    }
+
     /** The retiring nodes that can't be emptied for lack of memory, in plain words. */
     public List<String> waitingFor(TableIndex index) {
         return drains.waitingFor(index);
