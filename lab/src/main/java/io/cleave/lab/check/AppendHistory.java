@@ -33,6 +33,11 @@ final class AppendHistory {
     /** How many live readers got it. */
     int deliveries;
 
+    /** How many of those got it first in their read of its topic. */
+    int readsBegun;
+
+    boolean beginsBatch = true;
+
     long readBackOffset = NOWHERE;
 
     AppendHistory(long number, int writer, int bytes, long dueAt, long sentAt) {
@@ -45,6 +50,11 @@ final class AppendHistory {
 
     Load load() {
         return new Load(1, 1, bytes, (double) deliveries * bytes, deliveries, 0);
+    }
+
+    /** What it adds to its owner's load, in which records that travel together are one batch or one read. */
+    double cost() {
+        return new Load(1, beginsBatch ? 1 : 0, bytes, (double) deliveries * bytes, readsBegun, 0).total();
     }
 
     boolean isAcknowledged() {

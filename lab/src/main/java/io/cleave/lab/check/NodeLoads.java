@@ -31,7 +31,7 @@ public final class NodeLoads {
         long second = Math.floorDiv(append.dueAt - clockStart, LabClock.SECOND);
         for (int i = grants.size() - 1; i >= 0 && second >= 0 && second < seconds(); i--) {
             if (grants.get(i).from <= append.dueAt && grants.get(i).holder.node() >= 0) {
-                add((int) second, grants.get(i).holder.node(), append.load().total());
+                add((int) second, grants.get(i).holder.node(), append.cost());
                 return;
             }
         }

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * {@link TopicAudit} then judges the whole.
  */
 final class TopicHistory {
+    /** A client hands a read's records over within microseconds of each other. No fetch is as quick. */
+    private static final long SAME_READ_MICROS = 100;
+
     final Entry.Named topic;
     final Long2ObjectMap<AppendHistory> appends = new Long2ObjectLinkedOpenHashMap<>(2);
 
@@ -38,6 +41,9 @@ final class TopicHistory {
 
     /** The group's acknowledged commits. Its members only ever read on, so each is at least the one before. */
     private final List<Entry.Committed> commits = new ArrayList<>();
+
+    private Entry.@Nullable Read lastLiveRead;
+    private long lastBatchSentAt;
 
     final List<Ownership.Grant> grants;
     private final IntPredicate wasCutShort;
@@ -100,6 +106,8 @@ final class TopicHistory {
             tally.count(Count.ATTEMPTS_UNKNOWN);
         } else if (attempt.node() != Entry.Attempted.UNSEEN_NODE) {
             tally.acknowledgements.check(topic.name(), grants, attempt);
+            append.beginsBatch = attempt.sentAt() != lastBatchSentAt;
+            lastBatchSentAt = attempt.sentAt();
         }
     }
 
@@ -206,11 +214,19 @@ final class TopicHistory {
         }
         if (read.reader() != Reader.REPLAY) {
             append.deliveries++;
+            append.readsBegun += continuesLastRead(read) ? 0 : 1;
+            lastLiveRead = read;
             tally.count(Count.RECORDS_TAILED);
             tally.recordWait(Waits.Of.TAIL, append.dueAt, read.at());
         } else {
             tally.count(Count.RECORDS_REPLAYED);
         }
+    }
+
+    private boolean continuesLastRead(Entry.Read read) {
+        return lastLiveRead != null
+                && read.offset() == lastLiveRead.offset() + 1
+                && read.at() - lastLiveRead.at() <= SAME_READ_MICROS;
     }
 
     boolean isOrphaned(AppendHistory append) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.cleave.core.load.Load;
 import io.cleave.core.table.Incarnation;
 import io.cleave.lab.check.Script;
 import io.cleave.lab.history.Entry;
@@ -107,6 +108,23 @@ class ReportTest {
         assertClose(report, Figure.IMBALANCE, 1);
         assertClose(report, Figure.EVEN_S, 20);
         assertClose(report, Figure.MB_IN_PER_S, 200e-6);
+    }
+
+    /** Both nodes take and deliver ten records, one of them in a single batch and a single read. */
+    @Test
+    void recordsThatTravelTogetherLoadTheirNodeLess() {
+        for (boolean together : List.of(false, true)) {
+            for (int number = 0; number < 10; number++) {
+                long sent = 98_000 + (together ? 0 : 10 * number);
+                run.append(number, together ? 1 : 2, sent, sent + 2)
+                        .read(Entry.Reader.FURTHER_TAIL, number, number, sent + 3);
+            }
+            run.readBack(LongStream.range(0, 10).toArray()).topic(together ? 2 : 1, 1, true);
+        }
+        run.evict(40_500, Script.THREE);
+        double apart = new Load(10, 10, 1000, 1000, 10, 0).total();
+        double asOne = new Load(10, 1, 1000, 1000, 1, 0).total();
+        assertClose(report(""), Figure.IMBALANCE, 2 * apart / (apart + asOne));
     }
 
     @Test
