@@ -42,7 +42,7 @@ class ManyHangUpsTest {
                 .setPartitionData(IntStream.range(0, PARTITIONS)
                         .mapToObj(index -> new PartitionProduceData().setIndex(index))
                         .toList());
-        ProduceRequest request = new ProduceRequest((short) -1, 30_000, List.of(topic), null);
+        ProduceRequest request = new ProduceRequest((short) -1, 30_000, List.of(topic), null, null);
         router.add(new PendingProduce(wide, request, false, 1, owners.nanos, response -> {}));
         wide.looks = 0;
 
