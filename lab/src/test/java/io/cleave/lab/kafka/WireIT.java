@@ -28,6 +28,7 @@ import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -239,6 +240,33 @@ class WireIT {
         try (RawClient after = RawClient.toOwner(stock, "retried")) {
             assertThat(after.produce(numbered(0))).isEqualTo(Errors.NONE);
             assertThat(after.fetch("retried").records()).hasSize(1);
+        }
+    }
+
+    @Test
+    void aRefusedFetchNamesTheNewOwner() throws IOException {
+        try (RawClient client = RawClient.toOwner(stock, "followed")) {
+            assertThat(client.produce(append("followed"))).isEqualTo(Errors.NONE);
+            var question = new MetadataRequestData().setTopics(List.of(new MetadataRequestTopic().setName("followed")));
+            var topic = client.call(question, new MetadataResponseData(), 12)
+                    .topics()
+                    .iterator()
+                    .next();
+            stock.move("followed");
+            int owner = stock.ownerOf("followed");
+
+            var fetch = RawClient.fetchRequest(List.of(""), 0);
+            fetch.topics().get(0).setTopicId(topic.topicId());
+            FetchResponseData refusal = client.call(fetch, new FetchResponseData(), 16);
+            var leader = refusal.responses().get(0).partitions().get(0).currentLeader();
+            assertThat(leader.leaderId()).isEqualTo(owner);
+            assertThat(leader.leaderEpoch())
+                    .isGreaterThan(topic.partitions().get(0).leaderEpoch());
+            assertThat(refusal.nodeEndpoints().find(owner).port())
+                    .isEqualTo(client.call(question, new MetadataResponseData(), 12)
+                            .brokers()
+                            .find(owner)
+                            .port());
         }
     }
 

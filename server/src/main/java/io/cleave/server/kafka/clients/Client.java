@@ -86,6 +86,11 @@ public final class Client {
         return isLibrdkafka();
     }
 
+    /** Whether a refused fetch names the new leader. librdkafka's recovery from a move has been tested only by way of metadata. */
+    public boolean takesLeadersFromFetches() {
+        return !isLibrdkafka();
+    }
+
     // Metadata
 
     /**

@@ -2,15 +2,24 @@ package io.cleave.server.kafka.common;
 
 import io.cleave.common.Tags;
 import io.cleave.core.bytes.ByteWriter;
+import io.cleave.core.ring.Address;
+import io.cleave.core.ring.Route;
 import io.cleave.core.table.Split;
 import io.cleave.core.table.Table;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 
-/** Tells clients that hold the ring where this node's topics are about to go, so that they connect before they are sent there. */
+/**
+ * Tells clients that hold the ring where this node's topics are about to go, so that they connect before they are sent there.
+ * Stock clients are told where they have gone.
+ */
 public final class DestinationHints {
+    /** What a refusal names under KIP-951, which spares a stock client the wait for a round of metadata. */
+    public record Leader(int node, Address address, int epoch) {}
+
     private record Notice(long tableVersion, List<RawTaggedField> fields) {}
 
     private final int self;
@@ -32,6 +41,15 @@ public final class DestinationHints {
         if (!notice.fields().isEmpty()) {
             response.unknownTaggedFields().addAll(notice.fields());
         }
+    }
+
+    /** Empty if it is this node's, or nobody's. */
+    public Optional<Leader> leaderElsewhere(long hash) {
+        Table table = tables.get();
+        Route route = table.routeOf(hash);
+        return Optional.ofNullable(table.member(route.node()))
+                .filter(owner -> owner.id() != self)
+                .map(owner -> new Leader(owner.id(), owner.info().kafka(), (int) route.epoch()));
     }
 
     private List<RawTaggedField> fieldsFor(Table table) {

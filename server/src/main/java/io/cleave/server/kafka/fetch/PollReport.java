@@ -4,12 +4,15 @@ import io.cleave.common.CheckTags;
 import io.cleave.common.Tags;
 import io.cleave.core.load.Delivery;
 import io.cleave.core.topic.TopicView;
+import io.cleave.server.kafka.common.DestinationHints;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RequestMetrics;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.LeaderIdAndEpoch;
+import org.apache.kafka.common.message.FetchResponseData.NodeEndpoint;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 
@@ -19,6 +22,8 @@ import org.apache.kafka.common.protocol.types.RawTaggedField;
  * @param response already holds the topics that were refused for their names
  */
 record PollReport(FetchApi api, KafkaRequest request, Session session, FetchMode mode, FetchResponseData response) {
+    private static final short FIRST_VERSION_WITH_LEADERS = 16;
+
     boolean holdsRefusals() {
         return !response.responses().isEmpty();
     }
@@ -65,7 +70,25 @@ record PollReport(FetchApi api, KafkaRequest request, Session session, FetchMode
         if (view != null && (confirms || mode == FetchMode.LIVE)) {
             data.unknownTaggedFields().add(CheckTags.ofLife(view.life()));
         }
+        if (finding.isElsewhere()
+                && mode == FetchMode.STOCK
+                && request.version() >= FIRST_VERSION_WITH_LEADERS
+                && request.client().takesLeadersFromFetches()) {
+            api.destinations().leaderElsewhere(finding.cursor().hash()).ifPresent(leader -> hintAt(leader, data));
+        }
         return data;
+    }
+
+    private void hintAt(DestinationHints.Leader leader, PartitionData refusal) {
+        refusal.setCurrentLeader(
+                new LeaderIdAndEpoch().setLeaderId(leader.node()).setLeaderEpoch(leader.epoch()));
+        if (response.nodeEndpoints().find(leader.node()) == null) {
+            response.nodeEndpoints()
+                    .add(new NodeEndpoint()
+                            .setNodeId(leader.node())
+                            .setHost(leader.address().host())
+                            .setPort(leader.address().port()));
+        }
     }
 
     /** Topics that didn't fit into this response go ahead of those that did. */

@@ -6,11 +6,8 @@ import io.cleave.core.log.LogReader;
 import io.cleave.core.node.state.Broker;
 import io.cleave.core.protocol.Relayed;
 import io.cleave.core.relay.Relaying;
-import io.cleave.core.ring.Address;
 import io.cleave.core.ring.PartitionRef;
 import io.cleave.core.ring.ProducerTransaction;
-import io.cleave.core.ring.Route;
-import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
@@ -57,11 +54,9 @@ public final class ProduceApi {
     /** Other tokens get an inflating thread after so many batches. Even a batch of one byte can take it for 0.1 ms. */
     private static final int BATCHES_PER_TURN = 256;
 
-    private final int self;
     private final Broker broker;
     private final Relaying relaying;
     private final TopicAuthorizer authorizer;
-    private final Supplier<Table> tables;
     private final RingUpdates ringUpdates;
     private final DestinationHints destinations;
     private final Function<String, Executor> inflaters;
@@ -81,11 +76,9 @@ public final class ProduceApi {
             Function<String, Executor> inflaters) {
         rebatched = new RebatchedRetries(broker, logs);
         destinations = new DestinationHints(self, tables);
-        this.self = self;
         this.broker = broker;
         this.relaying = relaying;
         this.authorizer = authorizer;
-        this.tables = tables;
         this.ringUpdates = ringUpdates;
         this.inflaters = inflaters;
     }
@@ -377,20 +370,18 @@ public final class ProduceApi {
             response.refused(place, refusal);
         }
 
-        /** KIP-951, which spares a stock producer a round of metadata. */
         private void hintAtLeader(int place, long hash) {
-            Table table = tables.get();
-            Route route = table.routeOf(hash);
-            Member owner = table.member(route.node());
-            if (request.version() < 10 || route.node() == self || owner == null) {
-                return;
+            if (request.version() >= 10) {
+                destinations
+                        .leaderElsewhere(hash)
+                        .ifPresent(leader -> response.hintAtLeader(
+                                place,
+                                new NodeEndpoint()
+                                        .setNodeId(leader.node())
+                                        .setHost(leader.address().host())
+                                        .setPort(leader.address().port()),
+                                leader.epoch()));
             }
-            Address address = owner.info().kafka();
-            NodeEndpoint leader = new NodeEndpoint()
-                    .setNodeId(route.node())
-                    .setHost(address.host())
-                    .setPort(address.port());
-            response.hintAtLeader(place, leader, (int) route.epoch());
         }
     }
 }
