@@ -1,86 +1,228 @@
 package io.cleave.server.log;
 
-import io.cleave.core.format.Formats;
-import io.cleave.core.protocol.Message;
-import io.cleave.core.protocol.Records;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.cleave.core.log.RecordPosition;
+import io.cleave.core.log.RecordRequest;
+import io.cleave.core.log.RecordSink;
 import io.cleave.core.ring.Address;
 import io.cleave.server.log.builtin.BookieLogs;
+import io.cleave.server.log.builtin.bookie.RecordServer;
+import io.cleave.server.log.builtin.disk.EntryStore;
+import io.cleave.server.log.chain.Ledger;
+import io.cleave.server.net.Sockets;
+import io.cleave.server.peer.ClusterIdentity;
+import io.cleave.server.peer.Peers;
+import io.cleave.server.security.KeyFolder;
+import io.cleave.server.security.Keys;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.EventLoopGroup;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
-import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+/** Nodes 0 to 2 have a copy of the log, which is longer than their caches. Node 3 has none. */
 class BulkReadTest {
-    private static final int NODES = 3;
-    private static final int ENTRIES = 300;
+    private static final int ENTRIES = 400;
+    private static final int STRANGER = 3;
 
-    private final Map<Address, BiConsumer<Address, Records>> receivers = new ConcurrentHashMap<>();
-    private final List<BookieLogs> nodes = new ArrayList<>();
-    private final AtomicInteger answers = new AtomicInteger();
-    private volatile UnaryOperator<List<Records.Found>> onTheWay = UnaryOperator.identity();
+    private enum Fault {
+        NONE,
+        DAMAGE,
+        HANG_UP,
+        SILENCE
+    }
+
+    private final UnpooledByteBufAllocator answerMemory = new UnpooledByteBufAllocator(true);
+    private final AtomicInteger wrongRecords = new AtomicInteger();
+    private final AtomicInteger faults = new AtomicInteger();
+    private final List<Peers> ports = new ArrayList<>();
+    private volatile Fault fault = Fault.NONE;
     private LogCluster cluster;
     private WrittenLog log;
 
     @BeforeEach
     void writeALog(@TempDir Path folder) throws Exception {
-        cluster = new LogCluster(folder, NODES);
-        for (int node = 0; node < NODES; node++) {
-            Address self = cluster.members.member(node).info().peer();
-            BookieLogs logs = cluster.newLogs();
-            receivers.put(self, logs.startBulkReads(cluster.bookie(node), (to, message) -> carry(self, to, message)));
-            nodes.add(logs);
+        cluster = new LogCluster(folder, 3);
+        // On a busy machine the writer may leave a copy behind.
+        IntStream.range(0, STRANGER).forEach(cluster::repairing);
+        log = cluster.write(0);
+        saveEverywhere(200, 300);
+        saveEverywhere(180, 10_000);
+        IntStream.range(0, 19).forEach(each -> saveEverywhere(1, 900_000));
+        saveEverywhere(1, 4_190_000);
+        cluster.closeClients();
+        cluster.addNodes(1);
+        Keys keys = new Keys(new KeyFolder(folder.resolve("keys")).create().addHost("127.0.0.1"));
+        EventLoopGroup threads = Sockets.threads("answers", 1);
+        cluster.closedAtEnd(() -> threads.shutdownGracefully());
+        for (int node = 0; node <= STRANGER; node++) {
+            Address address = new Address("127.0.0.1", Ports.claim());
+            ClusterIdentity identity =
+                    cluster.closedAtEnd(ClusterIdentity.open(Files.createDirectories(folder.resolve("peer" + node))));
+            Peers port = cluster.closedAtEnd(new Peers(address, identity, Optional.of(keys)));
+            RecordServer server = new RecordServer(cluster.bookie(node).records(), threads, 16 << 20);
+            port.onBulkLink(link -> {
+                link.config().setAllocator(answerMemory);
+                link.pipeline().addLast(new Meddler());
+                server.adopt(link);
+            });
+            ports.add(port);
+            cluster.members.setPeerPort(node, address);
         }
-        // Large enough for answers to be cut short.
-        log = cluster.write(0).save(ENTRIES, 10_000);
-        // Bulk reads begin once the chain is known.
-        nodes.get(1).readEntry(log.id, 0).join();
+    }
+
+    private void saveEverywhere(int entries, int bytesEach) {
+        long last = log.save(entries, bytesEach).appended - 1;
+        for (int node = 0; node < STRANGER; node++) {
+            EntryStore store = storeOf(node);
+            LogCluster.eventually()
+                    .until(() -> store.locate(ledgerOf(last), last).isPresent());
+        }
+    }
+
+    private long ledgerOf(long entry) {
+        List<Ledger> ledgers = cluster.chain(log).holding(entry);
+        return ledgers.get(ledgers.size() - 1).id();
     }
 
     @AfterEach
-    void stop() throws Exception {
+    void everyAnswersMemoryIsGivenBack() throws Exception {
         cluster.close();
+        assertThat(wrongRecords).hasValue(0);
+        LogCluster.eventually().until(() -> answerMemory.metric().usedDirectMemory() == 0);
     }
 
-    private void carry(Address from, Address to, Message message) {
-        BiConsumer<Address, Records> receiver = Objects.requireNonNull(receivers.get(to));
-        if (Formats.MESSAGE.decode(Formats.MESSAGE.encode(message)) instanceof Records.Found found) {
-            answers.incrementAndGet();
-            onTheWay.apply(List.of(found)).forEach(each -> receiver.accept(from, each));
-        } else {
-            receiver.accept(from, (Records) message);
+    @Test
+    void aNodeReadsItsOwnCopyForManyReadersAtOnce() {
+        BookieLogs own = reader(1);
+        ports.forEach(port -> port.onBulkLink(Channel::close));
+        holdSingleReads();
+
+        LogCluster.eventually()
+                .untilAsserted(() -> IntStream.range(0, 12).parallel().forEach(from -> checkRead(own, 33 * from)));
+    }
+
+    @Test
+    void aNodeWithoutACopyReadsOverALink() {
+        BookieLogs stranger = reader(STRANGER);
+        log.checkReadable(stranger, ENTRIES);
+        holdSingleReads();
+
+        LogCluster.eventually().untilAsserted(() -> checkRead(stranger, 0));
+    }
+
+    /** Then a read fails if a busy machine makes it give up on the bookies, so it may have to be made again. */
+    private void holdSingleReads() {
+        IntStream.range(0, STRANGER).forEach(node -> cluster.gate(node).hold());
+    }
+
+    @Test
+    void everyRecordIsReadThoughAnswersAreDamagedCutOffOrLost() {
+        for (Fault each : List.of(Fault.DAMAGE, Fault.HANG_UP, Fault.SILENCE)) {
+            fault = each;
+            faults.set(0);
+            checkRead(reader(STRANGER), 0);
+            LogCluster.eventually().until(() -> faults.get() > 0);
+            log.checkReadable(reader(STRANGER), ENTRIES);
         }
     }
 
     @Test
-    void recordsAreReadInBulk() {
-        log.checkReadable(nodes.get(1), ENTRIES);
-        LogCluster.eventually().until(() -> answers.get() > 0);
+    void aDamagedCopyNeverReachesAReaderEvenIfItWasSoundWhenLastRead() throws Exception {
+        BookieLogs own = reader(1);
+        checkRead(own, 0);
+        for (int node = 0; node < 2; node++) {
+            for (int entry : new int[] {5, 250, 381, 390}) {
+                EntryStore.Location place =
+                        storeOf(node).locate(ledgerOf(entry), entry).orElseThrow();
+                try (RandomAccessFile file = new RandomAccessFile(place.file().toFile(), "rws")) {
+                    file.seek(place.offset() + 100);
+                    file.writeLong(0);
+                }
+            }
+        }
+
+        checkRead(own, 0);
+        checkRead(reader(0), 0);
+        checkRead(reader(STRANGER), 0);
+        log.checkReadable(own, ENTRIES);
     }
 
-    @Test
-    void everyRecordIsReadThoughAnswersAreRepeatedDamagedOrLost() {
-        onTheWay = sent -> List.of(sent.get(0), sent.get(0));
-        log.checkReadable(nodes.get(1), ENTRIES);
+    private EntryStore storeOf(int node) {
+        return (EntryStore) cluster.bookie(node).bookie().store();
+    }
 
-        onTheWay = sent -> {
-            sent.get(0).records().stream()
-                    .filter(record -> record.length > 0)
-                    .limit(1)
-                    .forEach(record -> record[0]++);
-            return sent;
-        };
-        log.checkReadable(nodes.get(1), ENTRIES);
+    private BookieLogs reader(int node) {
+        BookieLogs logs = cluster.logsOf(node);
+        logs.startBulkReads(cluster.bookie(node), ports.get(STRANGER));
+        // Bulk reads begin once the chain is known.
+        logs.readEntry(log.id, 0).join();
+        return logs;
+    }
 
-        onTheWay = sent -> List.of();
-        log.checkReadable(nodes.get(1), ENTRIES);
+    private void checkRead(BookieLogs logs, int from) {
+        List<RecordPosition> positions = IntStream.range(from, ENTRIES)
+                .mapToObj(entry -> new RecordPosition(log.id, entry, 0))
+                .toList();
+        List<Integer> right = new ArrayList<>();
+        CompletableFuture<Void> done =
+                logs.readRecords(new RecordRequest(positions, positions.size(), 23 << 20), new RecordSink() {
+                    @Override
+                    public boolean accept(int index, ByteBuffer record) {
+                        boolean isRight = record.equals(
+                                ByteBuffer.wrap(log.entry((long) from + index)).position(Integer.BYTES));
+                        wrongRecords.addAndGet(isRight ? 0 : 1);
+                        return right.add(from + index);
+                    }
+
+                    @Override
+                    public boolean failed(int index, Throwable cause) {
+                        throw new IllegalStateException(cause);
+                    }
+                });
+        assertThat(done).succeedsWithin(Duration.ofSeconds(60));
+        assertThat(right).isEqualTo(IntStream.range(from, ENTRIES).boxed().toList());
+    }
+
+    /** Strikes the third frame of every link. */
+    private final class Meddler extends ChannelOutboundHandlerAdapter {
+        private int frames;
+
+        @Override
+        public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+            ByteBuf frame = (ByteBuf) message;
+
+            Fault now = ++frames == 3 || (frames > 3 && fault == Fault.SILENCE) ? fault : Fault.NONE;
+            faults.addAndGet(now == Fault.NONE ? 0 : 1);
+            switch (now) {
+                case NONE -> context.write(frame, promise);
+                case DAMAGE ->
+                    context.write(
+                            frame.setByte(frame.writerIndex() / 2, ~frame.getByte(frame.writerIndex() / 2)), promise);
+                case HANG_UP -> context.close().addListener(closed -> context.write(frame, promise));
+                case SILENCE -> {
+                    frame.release();
+                    promise.setSuccess();
+                }
+            }
+        }
     }
 }

@@ -10,14 +10,12 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.CRC32C;
 import java.util.zip.Checksum;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.record.internal.CompressionType;
-import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
@@ -53,16 +51,6 @@ public final class Batches {
     public record Stamp(long offset, long timestamp) {}
 
     private Batches() {}
-
-    /** Joins stored batches for a reader. A batch's checksum leaves out its base offset, so that can be written in. */
-    public static MemoryRecords join(List<StoredBatch> batches, int bytes) {
-        ByteBuffer joined = ByteBuffer.allocate(bytes);
-        for (StoredBatch stored : batches) {
-            int start = joined.position();
-            joined.put(stored.batch()).putLong(start, stored.offset()).putInt(start + LEADER_EPOCH, -1);
-        }
-        return MemoryRecords.readableRecords(joined.flip());
-    }
 
     /** Whether it carries a producer's id and sequence, so that an owner recognises a repeat of it. */
     public static boolean isIdempotent(ByteBuffer batch) {
