@@ -134,7 +134,7 @@ class RetentionChangeTest {
                 return false;
             }
             if (packet.message() instanceof Control.LookAt look && look.version() > knownVersion) {
-                var old = new Control.LookAt(look.fence(), knownVersion, look.nodeTimeoutMs());
+                var old = new Control.LookAt(look.fence(), knownVersion, look.nodeTimeoutMs(), look.meanAppends());
                 s.wire.send(new SimulatedNetwork.Packet(packet.from(), packet.to(), old));
                 return true;
             }
