@@ -115,7 +115,7 @@ class ReportTest {
     void recordsThatTravelTogetherLoadTheirNodeLess() {
         for (boolean together : List.of(false, true)) {
             for (int number = 0; number < 10; number++) {
-                long sent = 98_000 + (together ? 0 : 10 * number);
+                long sent = 98_000L + (together ? 0 : 10L * number);
                 run.append(number, together ? 1 : 2, sent, sent + 2)
                         .read(Entry.Reader.FURTHER_TAIL, number, number, sent + 3);
             }
