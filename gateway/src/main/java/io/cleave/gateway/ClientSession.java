@@ -233,6 +233,7 @@ final class ClientSession implements ConnectionHandler {
                         .inTurn(request, () -> forward(upstream, request, new DescribeProducersCall(request)));
             case LIST_TRANSACTIONS -> () -> transactions(upstream).list(request);
             case DESCRIBE_TRANSACTIONS -> () -> transactions(upstream).describe(request);
+
             case PRODUCE -> () -> produce(upstream, request);
             case FETCH -> () -> fetches(upstream).handle(request);
             case LIST_OFFSETS -> () -> forward(upstream, request, new ListOffsetsCall(request));
