@@ -6,8 +6,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /**
  * One immutable version of the routes, as clients hold it. It covers every hash exactly once.
@@ -29,6 +31,8 @@ public final class Ring {
     private final long previousVersion;
     /** What the update from the previous version brought. */
     private final List<Route> updated;
+
+    private volatile Set<Integer> owners = Set.of();
 
     private Ring(
             long version,
@@ -75,6 +79,14 @@ public final class Ring {
     /** Whether this very route is one of the ring's. */
     public boolean contains(Route route) {
         return routeOf(route.range().first()).equals(route);
+    }
+
+    /** Only the first call visits the routes. A client asks many times a second about each node that has gone silent. */
+    public boolean hasRouteTo(int node) {
+        if (owners.isEmpty()) {
+            owners = routes.stream().map(Route::node).collect(Collectors.toSet());
+        }
+        return owners.contains(node);
     }
 
     /** Kafka addresses by node id. */

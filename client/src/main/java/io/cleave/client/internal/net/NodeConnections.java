@@ -181,7 +181,7 @@ final class NodeConnections implements Transport {
                 }
                 if (quiet > connection.timeoutNanos() * timeoutsBeforeClosing) {
                     connection.end();
-                } else if (!doubted && quiet > lateNanos && ownsAnything(link.getIntKey())) {
+                } else if (!doubted && quiet > lateNanos && ring().hasRouteTo(link.getIntKey())) {
                     doubted = true;
                     doubtRing();
                 }
@@ -190,10 +190,6 @@ final class NodeConnections implements Transport {
                 links.remove();
             }
         }
-    }
-
-    private boolean ownsAnything(int node) {
-        return ring().routes().stream().anyMatch(route -> route.node() == node);
     }
 
     void close() {
