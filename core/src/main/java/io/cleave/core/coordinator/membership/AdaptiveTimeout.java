@@ -35,10 +35,13 @@ final class AdaptiveTimeout {
         return usualMs / SHORTEST_SHARE;
     }
 
-    /** @param machineSilentMs for how long nothing at all had come from the late node's machine */
-    void heartbeatWasLate(long lateMs, long machineSilentMs) {
+    /**
+     * @param machineSilentMs for how long nothing at all had come from the late node's machine
+     * @param deafMs for how much of that nobody else was heard either, which says nothing about that machine
+     */
+    void heartbeatWasLate(long lateMs, long machineSilentMs, long deafMs) {
         processes.record(Math.min(usualMs, lateMs));
-        machines.record(Math.min(usualMs, Math.min(lateMs, machineSilentMs)));
+        machines.record(Math.min(usualMs, Math.min(lateMs, machineSilentMs) - deafMs));
     }
 
     /** A node that was evicted early had only paused. */
