@@ -159,13 +159,10 @@ class FullDisksIT {
 
         ServerProcess added = cluster.addNode();
         awaitLogged(added, "joined as");
-        // With only ten files on each disk, the third may find none whose ledgers the new node still lacks.
         await(
-                "two old disks have room",
+                "every disk has room",
                 () -> cluster.admin().status().nodes().stream()
-                                .filter(node -> node.disk().level() == DiskUsage.Level.FULL)
-                                .count()
-                        <= 1);
+                        .noneMatch(node -> node.disk().level() == DiskUsage.Level.FULL));
 
         appendToEach(drill.client());
         cluster.node(0).kill();

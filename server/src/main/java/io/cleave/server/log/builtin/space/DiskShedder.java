@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
 public final class DiskShedder implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskShedder.class);
     private static final Duration IDLE = Duration.ofSeconds(1);
-    private static final Duration UNTIL_IT_IS_SEEN = Duration.ofMillis(2 * Control.Shed.REPEATED_EVERY_MS);
+    private static final Duration UNTIL_IT_IS_SEEN = Duration.ofMillis(1500);
     private static final long NEWS_LASTS_NANOS = TimeUnit.MILLISECONDS.toNanos(3 * Control.Shed.REPEATED_EVERY_MS);
 
     private record Order(int taker, long lackingBytes, long atNanos) {}
@@ -55,6 +55,9 @@ public final class DiskShedder implements AutoCloseable {
     private volatile @Nullable Order fruitless;
     private Scheduler.Task task = () -> {};
 
+    /** An earlier order may stem from what the disk held before the last moves, and another disk may have its turn by now. */
+    private long seenAtNanos;
+
     public DiskShedder(
             int node,
             Supplier<Table> tables,
@@ -67,6 +70,7 @@ public final class DiskShedder implements AutoCloseable {
         this.chains = chains;
         this.mover = mover;
         this.scheduler = scheduler;
+        seenAtNanos = scheduler.nanos();
         bookie = host.bookie();
         store = bookie.store();
         witness = new DiskWitness(node, store, losses);
@@ -94,12 +98,11 @@ public final class DiskShedder implements AutoCloseable {
     /** An order is good for the moves of one file, so the lease holder sees what they did before there are more. */
     private Duration round() throws InterruptedException {
         Order order = wanted.getAndSet(null);
-        if (order != null && isRecent(order)) {
+        if (order != null && isRecent(order) && order.atNanos() - seenAtNanos >= 0) {
             if (!tryToShed(order)) {
                 fruitless = new Order(order.taker(), 0, scheduler.nanos());
             }
-            wanted.set(null);
-            return UNTIL_IT_IS_SEEN;
+            seenAtNanos = scheduler.nanos() + UNTIL_IT_IS_SEEN.toNanos();
         }
         return IDLE;
     }
