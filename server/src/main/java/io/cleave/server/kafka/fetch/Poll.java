@@ -116,7 +116,7 @@ final class Poll {
     /** Whether it may answer without looking at the other topics that are due. */
     private boolean coversEnough() {
         return switch (mode) {
-            case LIVE -> true;
+            case LIVE -> !isFarBehind();
             case CHECK -> tookAllDue || taken >= session.size();
             case STOCK, GATEWAY -> (incremental && !isFarBehind()) || findings.size() >= session.size();
         };
@@ -253,7 +253,7 @@ final class Poll {
     }
 
     private void send() {
-        report.send(findings.values(), tookAllDue && provedOwner);
+        report.send(findings.values(), incremental, tookAllDue && provedOwner);
     }
 
     private void guarded(Runnable step) {

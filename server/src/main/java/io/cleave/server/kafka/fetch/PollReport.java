@@ -4,12 +4,15 @@ import io.cleave.common.CheckTags;
 import io.cleave.common.Tags;
 import io.cleave.core.load.Delivery;
 import io.cleave.core.topic.TopicView;
+import io.cleave.server.kafka.common.DestinationHints;
 import io.cleave.server.kafka.wire.KafkaRequest;
 import io.cleave.server.kafka.wire.RequestMetrics;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.FetchResponseData.LeaderIdAndEpoch;
+import org.apache.kafka.common.message.FetchResponseData.NodeEndpoint;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
 import org.apache.kafka.common.protocol.types.RawTaggedField;
 
@@ -19,18 +22,24 @@ import org.apache.kafka.common.protocol.types.RawTaggedField;
  * @param response already holds the topics that were refused for their names
  */
 record PollReport(FetchApi api, KafkaRequest request, Session session, FetchMode mode, FetchResponseData response) {
+    private static final short FIRST_VERSION_WITH_LEADERS = 16;
+
     boolean holdsRefusals() {
         return !response.responses().isEmpty();
     }
 
     /** @param whole whether every topic that it leaves out is known to be unchanged */
-    void send(Collection<PollResult> findings, boolean whole) {
+    void send(Collection<PollResult> findings, boolean incremental, boolean whole) {
         boolean redirected = findings.stream().anyMatch(PollResult::isElsewhere)
                 && api.ringUpdates().attach(request, response);
         List<Delivery> deliveries = new ArrayList<>(findings.size());
         for (PollResult finding : findings) {
-            deliveries.add(finding.delivery());
+            boolean isLeftOut = incremental && !finding.cursor().isWorthSending(finding);
             finding.cursor().reported(finding);
+            if (isLeftOut) {
+                continue;
+            }
+            deliveries.add(finding.delivery());
             if (mode != FetchMode.LIVE) {
                 finding.findStart(api.lowWatermarks());
             }
@@ -65,7 +74,25 @@ record PollReport(FetchApi api, KafkaRequest request, Session session, FetchMode
         if (view != null && (confirms || mode == FetchMode.LIVE)) {
             data.unknownTaggedFields().add(CheckTags.ofLife(view.life()));
         }
+        if (finding.isElsewhere()
+                && mode == FetchMode.STOCK
+                && request.version() >= FIRST_VERSION_WITH_LEADERS
+                && request.client().takesLeadersFromFetches()) {
+            api.destinations().leaderElsewhere(finding.cursor().hash()).ifPresent(leader -> hintAt(leader, data));
+        }
         return data;
+    }
+
+    private void hintAt(DestinationHints.Leader leader, PartitionData refusal) {
+        refusal.setCurrentLeader(
+                new LeaderIdAndEpoch().setLeaderId(leader.node()).setLeaderEpoch(leader.epoch()));
+        if (response.nodeEndpoints().find(leader.node()) == null) {
+            response.nodeEndpoints()
+                    .add(new NodeEndpoint()
+                            .setNodeId(leader.node())
+                            .setHost(leader.address().host())
+                            .setPort(leader.address().port()));
+        }
     }
 
     /** Topics that didn't fit into this response go ahead of those that did. */
