@@ -45,7 +45,7 @@ final class PollResult {
 
     private volatile long start = UNKNOWN;
 
-    /** The offset after the last transactional batch that a committed reader has been given, or 0. */
+    /** The offset after the last transactional batch that it has been given, or 0. */
     private long transactionalTo;
 
     private List<AbortedTransaction> aborted = List.of();
@@ -86,10 +86,12 @@ final class PollResult {
         return topics.stream().mapToInt(PollResult::bytes).sum();
     }
 
-    /** What their reader will probably ask for next. */
+    /** What their reader will probably ask for next, with those first that got nothing. */
     static List<PollResult> restOf(List<PollResult> read) {
         List<PollResult> rests = new ArrayList<>();
-        for (PollResult topic : read) {
+        for (PollResult topic : read.stream()
+                .sorted(Comparator.comparing(PollResult::hasRecords))
+                .toList()) {
             if (topic.view != null && topic.hasBacklog() && topic.nextOffset() < topic.end()) {
                 PollResult rest = new PollResult(topic.cursor, topic.view, topic.nextOffset(), topic.maxBytes);
                 rest.bytesPerRecord = topic.bytesPerRecord();
@@ -189,7 +191,7 @@ final class PollResult {
         if (records == null) {
             records = new OffHeapRecords();
         }
-        if (cursor.session().readsCommitted() && Batches.isTransactional(batch.slice())) {
+        if (Batches.isTransactional(batch)) {
             transactionalTo = first + count;
         }
         memory.add(first, batch, records, expectedBytes);
@@ -217,6 +219,7 @@ final class PollResult {
         recordCount = earlier.recordCount;
         batches = earlier.batches;
         nextOffset = earlier.nextOffset;
+        transactionalTo = earlier.transactionalTo;
         // Only the view that the records were read through is sure to know them.
         aborted = earlier.aborted;
     }
@@ -225,7 +228,11 @@ final class PollResult {
         return adopted;
     }
 
-    boolean mayHaveAbortedRecords() {
+    boolean needsAborts() {
+        return hasTransactionalBatches() && cursor.session().readsCommitted() && !adopted;
+    }
+
+    boolean hasTransactionalBatches() {
         return hasRecords() && transactionalTo > 0;
     }
 
