@@ -36,3 +36,8 @@ Each was taken out in turn, and the simulation's 100 seeds and its scripted case
 | the new stamp when a receipt is replayed | nothing. It takes a copy that is resumed after its source has died. |
 
 **A wrong turn.** The backlog at first counted the bytes behind an open transaction. A transaction of over 256 MiB would then have had its own appends refused until it timed out. That was seen while reading, and such bytes no longer count.
+
+## Runs
+
+The manual's commands ran once on `cleave up`'s four nodes, at a load average of 90 to 120. A million members had one record each. The declaration took 2.1 s with the command's own start. A new kcat group, started after it, had all of them
+after 5.4 s, its join included, and none twice. A third of the nodes' CPU went to the collector. Filtering for committed records took 2.6% although there were no transactions, so plain batches now skip it.

@@ -7,6 +7,7 @@ import io.cleave.core.node.state.OwnerState;
 import io.cleave.core.node.state.UnfedQueue;
 import io.cleave.core.protocol.Fed;
 import io.cleave.core.ring.PartitionRef;
+import io.cleave.core.topic.Append;
 import io.cleave.core.topic.AppendRecord;
 import io.cleave.core.topic.BatchFormat;
 import io.cleave.core.topic.BatchPass;
@@ -132,10 +133,18 @@ final class Stretch {
     }
 
     CompletableFuture<Void> dropUncommitted(LogReader logs, BatchFormat format) {
-        return keepCommitted(logged, List.copyOf(batches), logs, format).exceptionally(cause -> {
-            failure = cause;
-            return null;
-        });
+        for (StoredBatch batch : batches) {
+            if (format.isMarker(batch)
+                    || format.transactionalProducerOf(batch) != Append.NO_PRODUCER
+                    || batch.end() > logged.stable()) {
+                return keepCommitted(logged, List.copyOf(batches), logs, format).exceptionally(cause -> {
+                    failure = cause;
+                    return null;
+                });
+            }
+        }
+        readTo = batches.isEmpty() ? readTo : batches.get(batches.size() - 1).end();
+        return CompletableFuture.completedFuture(null);
     }
 
     private CompletableFuture<Void> keepCommitted(
