@@ -86,6 +86,11 @@ public final class Client {
         return isLibrdkafka();
     }
 
+    /** Whether a refused fetch names the new leader. librdkafka's recovery from a move has been tested only by way of metadata. */
+    public boolean takesLeadersFromFetches() {
+        return !isLibrdkafka();
+    }
+
     // Metadata
 
     /**
@@ -111,6 +116,11 @@ public final class Client {
     /** Whether it goes on without its group's offsets, or waits for them for ever, when it is told to ask another node. */
     public boolean mishandlesRefusedOffsetFetch() {
         return isLibrdkafka() || hasSaramasVersion();
+    }
+
+    /** It aborts a transaction whose only addition was refused, and stops for good if that is refused too. It never aborts one that it may have committed. */
+    public boolean abortsWhatNeverBegan() {
+        return isLibrdkafka();
     }
 
     /** It never asks for its offsets again after a refusal, but does after a lost connection. */
