@@ -40,13 +40,8 @@ public final class GroupApis {
     }
 
     public void findCoordinator(KafkaRequest request) {
-        if (FindCoordinatorApi.isForTransactions(request)) {
-            FindCoordinatorApi.handleTransactional(request, tables.get());
-            return;
-        }
-        inOrder(
-                request,
-                () -> FindCoordinatorApi.handle(request, group -> FindCoordinatorApi.ownerIn(tables.get(), group)));
+
+        inOrder(request, () -> FindCoordinatorApi.handleAtNode(request, tables.get()));
     }
 
     public void join(KafkaRequest request) {
