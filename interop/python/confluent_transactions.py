@@ -16,6 +16,7 @@ settings = dict(line.split("=", 1) for line in lines)
 producer = Producer({"socket.timeout.ms": "3000", "reconnect.backoff.max.ms": "1000", **settings})
 # This consumer never connects. Only it can make the object that names a group.
 group = Consumer({"group.id": settings["transactional.id"], "log_level": 0}).consumer_group_metadata()
+fatal: list[str] = []
 
 
 def send(topic: str, partition: str, key: str, name: str, length: str) -> None:
@@ -41,7 +42,8 @@ CALLS: dict[str, Callable[..., object]] = {
 
 
 def answer(name: str, *arguments: str) -> str:
-    while True:
+    # After a fatal error, librdkafka may never return from a call.
+    while not fatal:
         try:
             CALLS[name](*arguments)
             return "ok"
@@ -49,7 +51,9 @@ def answer(name: str, *arguments: str) -> str:
             error = failure.args[0]
             if not error.retriable():
                 print(settings["transactional.id"], name, error, file=sys.stderr)
+                fatal.extend([error.name()] if error.fatal() else [])
                 return f"{name} got {error.name()}"
+    return f"{name} came after {fatal[0]}"
 
 
 for line in sys.stdin:
