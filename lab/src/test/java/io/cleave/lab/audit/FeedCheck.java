@@ -33,7 +33,7 @@ import org.apache.kafka.common.Uuid;
  * repeats and order. This class adds that nothing is missing, and that the feed's offsets never change.
  */
 final class FeedCheck {
-    static final int PARTITIONS = 4;
+    private static final int PARTITIONS = 4;
 
     /** As kcat prints them. Cleave's client writes without keys here. */
     private static final Pattern HEADERS = Pattern.compile("(cleave.key=NULL,)?cleave.origin=0 \\d+ -?\\d+");
@@ -57,8 +57,15 @@ final class FeedCheck {
         briefPrefix = prefix + "brief-";
     }
 
+    static List<TopicPartition> partitionsOf(String prefix) {
+        return IntStream.range(0, PARTITIONS)
+                .mapToObj(index -> new TopicPartition(Family.feedName(prefix), index))
+                .toList();
+    }
+
     static void declare(Stage stage, String prefix) throws Exception {
-        NewTopic topic = new NewTopic(Family.feedName(prefix), PARTITIONS, (short) 3).configs(Map.of("feed", "true"));
+        NewTopic topic = new NewTopic(Family.feedName(prefix), PARTITIONS, (short) 3)
+                .configs(Map.of("feed", "true", "retention.ms", "-1"));
         Uuid id = new AdminSession(stage.direct)
                 .change(admin -> admin.createTopics(List.of(topic)).topicId(topic.name()));
         stage.cluster.admin().addFamily(new FamilyView(prefix, false, id.toString(), PARTITIONS));
@@ -89,9 +96,7 @@ final class FeedCheck {
     void follow(Workers watchers, String name, StockClients way) throws IOException {
         Reader reader = new Reader("feed-" + name);
         KafkaConsumer<byte[], byte[]> consumer = way.consumer(Map.of());
-        consumer.assign(IntStream.range(0, PARTITIONS)
-                .mapToObj(index -> new TopicPartition(feed, index))
-                .toList());
+        consumer.assign(partitionsOf(prefix));
         watchers.repeat(reader.name, 0, () -> reader.poll(consumer), () -> {
             Threads.await(
                     Duration.ofSeconds(90),

@@ -22,6 +22,7 @@ import org.apache.kafka.common.TopicPartition;
  * aborted reads. It takes the arguments of a {@link Stage}. See journal/audit.md.
  */
 public final class TransactionAudit {
+    static final String FAMILY = "txn-";
     static final List<TopicPartition> PARTITIONS = Stream.of(WHOLE, COMPACTED, FADING)
             .flatMap(topic -> partitionsOf(topic).stream())
             .toList();
@@ -60,6 +61,8 @@ public final class TransactionAudit {
                     new NewTopic(topic.getKey(), partitionsOf(topic.getKey()).size(), (short) 3)
                             .configs(topic.getValue()));
         }
+        FeedCheck.declare(stage, FAMILY);
+        readers.startOwnClient(watchers);
         startClients("direct", stage.direct);
         startClients("gateway", stage.gateway);
         TopicPartition trimmed = new TopicPartition(FADING, 0);

@@ -1,5 +1,7 @@
 package io.cleave.lab.audit;
 
+import io.cleave.client.CleaveClient;
+import io.cleave.client.ClientOptions;
 import io.cleave.lab.audit.TransactionHistory.Reading;
 import io.cleave.lab.audit.TransactionHistory.Seen;
 import io.cleave.lab.audit.TransactionHistory.Write;
@@ -10,13 +12,16 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.random.RandomGenerator;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -63,8 +68,52 @@ final class TransactionReaders {
 
     void readBack() throws IOException {
         try (var consumer = consumer(stage.direct, Map.of())) {
-            new Follower(Evidence.READ_BACK, consumer, TransactionAudit.PARTITIONS, 0).reachTheEnds();
+            Follower last = new Follower(Evidence.READ_BACK, consumer, TransactionAudit.PARTITIONS, 0);
+            last.reachTheEnds();
+            Set<Write> due = new HashSet<>();
+            last.readings.values().forEach(reading -> reading.seen().forEach(seen -> due.add(seen.write())));
+            readTheFeed(consumer, due);
         }
+    }
+
+    /** Each of its records counts as a read of its member. */
+    private void readTheFeed(KafkaConsumer<byte[], byte[]> consumer, Set<Write> due) {
+        Map<TopicPartition, Reading> readings = new HashMap<>();
+        consumer.assign(FeedCheck.partitionsOf(TransactionAudit.FAMILY));
+        Threads.await(PATIENCE, Duration.ZERO, () -> {
+            var polled = consumer.poll(Duration.ofSeconds(1));
+            for (var record : polled) {
+                if (record.headers().lastHeader("cleave.missing") == null) {
+                    String[] origin = header(record, "cleave.origin").split(" ", -1);
+                    var member = new TopicPartition(
+                            new String(record.key(), StandardCharsets.US_ASCII), Integer.parseInt(origin[0]));
+                    Reading reading = readings.computeIfAbsent(member, first -> history.read("feed", member, 0));
+                    note(reading, Long.parseLong(origin[1]), header(record, "n"), record.value());
+                    due.remove(history.writes.get(header(record, "n")));
+                }
+            }
+            return polled.isEmpty() && due.isEmpty();
+        });
+        due.forEach(write -> stage.evidence.complaints.add("missing from the feed: " + write));
+    }
+
+    void startOwnClient(Workers workers) {
+        CleaveClient client = stage.cluster.endpoints().connect(ClientOptions.DEFAULTS.withTimeout(OwnClients.PATIENT));
+        RandomGenerator random = new SplittableRandom(stage.random.nextLong());
+        workers.repeat("own", 50, () -> {
+            String topic = random.nextBoolean() ? TransactionHistory.WHOLE : TransactionHistory.COMPACTED;
+            TopicPartition partition = Workers.any(TransactionAudit.partitionsOf(topic), random);
+            Reading reading = history.read("own", partition, anyOffset(partition, random));
+            for (var record :
+                    client.read(topic, partition.partition(), reading.from()).join()) {
+                String name = new String(record.headers().get(0).value(), StandardCharsets.US_ASCII);
+                note(reading, record.offset(), name, record.value());
+            }
+        });
+    }
+
+    private static String header(ConsumerRecord<?, ?> record, String key) {
+        return new String(record.headers().lastHeader(key).value(), StandardCharsets.US_ASCII);
     }
 
     private void askForStableEnds(KafkaConsumer<byte[], byte[]> consumer) {
@@ -138,10 +187,8 @@ final class TransactionReaders {
 
         void poll() {
             var polled = consumer.poll(Duration.ofMillis(50));
-            readings.forEach((partition, reading) -> polled.records(partition).forEach(record -> {
-                String written = new String(record.headers().lastHeader("n").value(), StandardCharsets.US_ASCII);
-                note(reading, record.offset(), written, record.value());
-            }));
+            readings.forEach((partition, reading) -> polled.records(partition)
+                    .forEach(record -> note(reading, record.offset(), header(record, "n"), record.value())));
         }
 
         /** Those of uncommitted records, so it fails if a transaction stays open. */
