@@ -1,12 +1,18 @@
 package io.cleave.lab.audit;
 
 import io.cleave.client.ClientOptions;
+import io.cleave.core.ring.PartitionRef;
 import io.cleave.server.admin.api.RetentionView;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -16,6 +22,9 @@ import org.apache.kafka.common.TopicPartition;
  * arguments of a {@link Stage}. See journal/audit.md.
  */
 public final class KeptAudit {
+    private static final Pattern LOSS = Pattern.compile(
+            "the topic ([-\\w ]+) can't be rewritten: it has lost its records at the offsets \\d+ to (\\d+)");
+
     private final Stage stage;
     private final Evidence evidence;
     private final FaultInjector injector;
@@ -47,6 +56,7 @@ public final class KeptAudit {
         stage.add("restore", () -> restoreAfter(() -> Workers.rest(stage.random.nextInt(1000))));
         stage.add("shed-restore", () -> restoreAfter(() -> injector.playOnceServing(stage.volumes::shedCopies)));
         stage.add("late-restore", () -> restoreAfter(this::outlastTheReclaimAge));
+        stage.add("lossy-restore", () -> writers.whileStill(this::restoreWithLosses));
         stage.playEpisodes(Stage.RETENTION.multipliedBy(2));
 
         stage.setRetention(Stage.RETENTION);
@@ -62,6 +72,35 @@ public final class KeptAudit {
             stage.restores.loseTheStoreAfter(meanwhile);
             readers.readEverything(stage.direct);
         });
+    }
+
+    /** Topics that aren't compacted go on without what is lost. The others may lose only what the status has an operator delete. */
+    private void restoreWithLosses() throws Exception {
+        writers.partitions.stream()
+                .filter(each -> !each.compacted)
+                .forEach(each -> each.mayLoseBelow(each.acknowledged()));
+        stage.restores.loseTheStoreAfter(() -> Workers.rest(Stage.RETENTION.toMillis() * 2 / 3));
+        AdminSession admin = new AdminSession(stage.gateway);
+        Set<TopicPartition> trimmed = new HashSet<>();
+        for (int quietLooks = 0; quietLooks < 50; quietLooks++) {
+            Matcher advice =
+                    LOSS.matcher(stage.cluster.admin().status().problems().toString());
+            Workers.rest(200);
+            while (advice.find()) {
+                PartitionRef ref = PartitionRef.labelled(advice.group(1));
+                TopicPartition name = new TopicPartition(ref.topic(), ref.index());
+                long end = Long.parseLong(advice.group(2)) + 1;
+                writers.partitions.stream()
+                        .filter(each -> each.name.equals(name))
+                        .forEach(each -> each.mayLoseBelow(end));
+                admin.change(each -> each.deleteRecords(Map.of(name, RecordsToDelete.beforeOffset(end)))
+                        .all());
+                trimmed.add(name);
+                quietLooks = 0;
+            }
+        }
+        evidence.tell("  %d compacted partitions were trimmed as the status said".formatted(trimmed.size()));
+        readers.readEverything(stage.direct);
     }
 
     /** Overwrites one key until the cluster shortens the reclaim age by itself, and more slowly from then on. */

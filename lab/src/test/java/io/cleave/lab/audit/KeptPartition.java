@@ -28,7 +28,7 @@ final class KeptPartition {
     private record Written(Content content, long sentAt) {}
 
     final TopicPartition name;
-    private final boolean compacted;
+    final boolean compacted;
     private final Duration compactionLag;
     private final List<Written> written = new ArrayList<>();
     private final Map<String, Integer> newest = new HashMap<>();
