@@ -46,6 +46,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [Java's idempotent producer stores records twice when a batch fails just as its delivery timeout ends](bugs/java-timeout-stores-twice.md) | settled |
 | [A send of kafkajs's that repeats another's numbers and contents is stored only once](bugs/kafkajs-same-contents.md) | settled |
 | [A list of groups that is asked of the nodes directly can be short](bugs/kb12-group-list-misses.md) | fixed |
+| [After an old backup was restored, kept topics stayed unreadable and nothing expired](bugs/old-backup-stops-expiry.md) | fixed |
 | [A healthy node exited when its session with the store ended](bugs/session-end-stops-node.md) | fixed |
 | [A list of groups was empty after the lister's short eviction](bugs/group-list-empty-after-short-eviction.md) | fixed |
 | [An exception in a task or a callback leaves work undone in silence](bugs/kb16-swallowed-exceptions.md) | partly fixed |

@@ -49,8 +49,8 @@ def answer(name: str, *arguments: str) -> str:
             return "ok"
         except KafkaException as failure:
             error = failure.args[0]
+            print(settings["transactional.id"], name, error, file=sys.stderr)
             if not error.retriable():
-                print(settings["transactional.id"], name, error, file=sys.stderr)
                 fatal.extend([error.name()] if error.fatal() else [])
                 return f"{name} got {error.name()}"
     return f"{name} came after {fatal[0]}"

@@ -20,4 +20,11 @@ public final class LostEntryException extends RuntimeException {
         return failure != null
                 && (failure instanceof LostEntryException || failure.getCause() instanceof LostEntryException);
     }
+
+    /** Whether a read of records has met this, or a {@link ReclaimedEntryException}. */
+    public static boolean costsRecords(Throwable failure) {
+        return caused(failure)
+                || failure instanceof ReclaimedEntryException
+                || failure.getCause() instanceof ReclaimedEntryException;
+    }
 }

@@ -208,7 +208,7 @@ final class BatchSource {
     }
 
     private boolean isLoss(Throwable failure) {
-        return LostEntryException.caused(failure) || (isRestored && Expired.caused(failure));
+        return LostEntryException.costsRecords(failure) || (isRestored && Expired.caused(failure));
     }
 
     private <T> List<T> writeOff(long from, long to) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.cleave.core.archive.Archive;
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
+import io.cleave.core.log.ReclaimedEntryException;
 import io.cleave.core.topic.settings.TopicSetting;
 import io.cleave.core.topic.settings.TopicSettings;
 import java.io.IOException;
@@ -68,6 +69,16 @@ class LostRecordsTest {
 
         assertThat(lone.writtenOff).containsExactly(2L, 3L);
         assertThat(LoneTopic.read(lone.topic.view(), lone)).hasSize(RECORDS - 2).doesNotContain(2, 3);
+    }
+
+    @Test
+    void whatWasReclaimedAfterABackupIsWrittenOffThoughTheTopicHasBeenSecuredAgain() {
+        lone.rewrite(0, null);
+        lone.unreadable.put(RECORDS + 1L, new ReclaimedEntryException(LoneTopic.LOG, RECORDS + 1));
+
+        lone.rewrite(0, null);
+
+        assertThat(lone.writtenOff).containsExactly(2L, 3L);
     }
 
     @Test

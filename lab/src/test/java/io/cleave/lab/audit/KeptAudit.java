@@ -70,6 +70,7 @@ public final class KeptAudit {
     private void restoreAfter(Runnable meanwhile) throws Exception {
         writers.whileStill(() -> {
             stage.restores.loseTheStoreAfter(meanwhile);
+            injector.awaitWhole();
             readers.readEverything(stage.direct);
         });
     }
@@ -99,6 +100,7 @@ public final class KeptAudit {
                 quietLooks = 0;
             }
         }
+        injector.awaitWhole();
         evidence.tell("  %d compacted partitions were trimmed as the status said".formatted(trimmed.size()));
         readers.readEverything(stage.direct);
     }

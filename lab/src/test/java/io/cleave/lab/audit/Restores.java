@@ -34,6 +34,7 @@ final class Restores {
         stopAllButTheStore();
         injector.await("a backup is complete", () -> table("backup").contains("complete"));
         restore("--stayed-stopped");
+        injector.awaitWhole();
     }
 
     /** What is acknowledged between the backup and the restore may be lost. */
@@ -63,7 +64,7 @@ final class Restores {
                 .forEach(line -> evidence.tell("  " + line));
         cluster.nodes().forEach(ServerProcess::start);
         cluster.coordinators().forEach(ServerProcess::start);
-        injector.awaitWhole();
+        injector.await("it serves", () -> cluster.admin().status().serving());
     }
 
     private String table(String... arguments) throws IOException {

@@ -1,5 +1,6 @@
 package io.cleave.lab.audit;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import io.cleave.lab.audit.TransactionHistory.FetchedOffset;
 import io.cleave.lab.audit.TransactionHistory.Outcome;
@@ -53,6 +54,7 @@ final class TransactionWriter {
 
     void transact() throws IOException {
         Transaction transaction = history.begin(kind.name(), ++number);
+        Stopwatch watch = Stopwatch.createStarted();
         try {
             fill(transaction);
             int fate = random.nextInt(100);
@@ -68,6 +70,9 @@ final class TransactionWriter {
             }
         } catch (KafkaException e) {
             recover(transaction, e);
+        }
+        if (watch.elapsed().toSeconds() >= 50) {
+            stage.evidence.tell("  %s took %s".formatted(transaction, watch));
         }
         if (transaction.outcome == Outcome.UNKNOWN || random.nextInt(4) == 0) {
             fetchOffset();

@@ -3,6 +3,7 @@ package io.cleave.server.log;
 import io.cleave.core.format.Formats;
 import io.cleave.core.log.Logs;
 import io.cleave.core.ring.Address;
+import io.cleave.core.rollback.TableMark;
 import io.cleave.core.table.Change;
 import io.cleave.core.table.Commit;
 import io.cleave.core.table.Table;
@@ -18,6 +19,7 @@ import io.cleave.server.log.chain.Ledger;
 import io.cleave.server.log.chain.PausedChains;
 import io.cleave.server.log.time.Scheduler;
 import io.cleave.server.net.Sockets;
+import io.cleave.server.store.StoreRecord;
 import io.cleave.server.store.StoreSession;
 import io.netty.channel.EventLoop;
 import java.io.File;
@@ -163,6 +165,13 @@ public final class LogCluster implements AutoCloseable {
     /** With nothing cached, as in another process. */
     public ChainStore newChains() {
         return new ChainStore(session);
+    }
+
+    ChainStore chainsRestoredAt(long tableVersion) {
+        StoreRecord record = new StoreRecord(
+                1, tableVersion, 0, session.location(), "", "", TableMark.NONE, TableMark.NONE, List.of());
+        session.trust().checked(new StoreRecord.Stored(record, session.root(), 0));
+        return newChains();
     }
 
     public BookieLogs logsOf(int node) {

@@ -28,6 +28,7 @@ import java.util.TreeMap;
 public final class Members {
     private final Map<Integer, Member> members = new TreeMap<>();
     private long version;
+    private long epoch;
     private Retention retention = Retention.DEFAULT;
     private volatile Table table = Table.UNSEEDED;
 
@@ -66,6 +67,11 @@ public final class Members {
 
     public Incarnation rejoin(int node) {
         return join(node, member(node).info().machine(), member(node).info().bookie());
+    }
+
+    Members beginEpoch() {
+        epoch++;
+        return put(member(0));
     }
 
     public Members retain(Retention changed) {
@@ -181,7 +187,7 @@ public final class Members {
                 retention,
                 List.of(),
                 List.of(),
-                0,
+                epoch,
                 0,
                 PastOrders.NONE,
                 FormerRanges.NONE,
@@ -207,7 +213,7 @@ public final class Members {
                 retention,
                 List.of(),
                 List.of(),
-                0,
+                epoch,
                 0,
                 PastOrders.NONE,
                 FormerRanges.NONE,

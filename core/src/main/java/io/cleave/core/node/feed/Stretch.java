@@ -153,11 +153,12 @@ final class Stretch {
     /** Only a failure that is final lets it pass over records. */
     CompletableFuture<Void> readAroundFailure(LogReader logs, BatchFormat format) {
         Throwable cause = failure;
-        if (cause == null || !(Expired.caused(cause) || LostEntryException.caused(cause))) {
+        if (cause == null || !(Expired.caused(cause) || LostEntryException.costsRecords(cause))) {
             return CompletableFuture.completedFuture(null);
         }
-        CompletableFuture<Long> nextLogged =
-                Expired.caused(cause) ? logged.start(logs) : kept.endOfLoss(logs, from, LostEntryException::caused);
+        CompletableFuture<Long> nextLogged = Expired.caused(cause)
+                ? logged.start(logs)
+                : kept.endOfLoss(logs, from, LostEntryException::costsRecords);
         return nextLogged
                 .thenCompose(next -> readArchiveBefore(next, logs, format))
                 .handle((done, thrown) -> {

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.zookeeper.KeeperException;
@@ -48,6 +49,7 @@ public final class ChainStore {
 
     private final Znodes store;
     private final Scheduler scheduler;
+    private final LongSupplier epochBeganAt;
     private final String folder;
     private final Layout layout;
     private final Map<Long, Stored> newest = new ConcurrentHashMap<>();
@@ -56,7 +58,10 @@ public final class ChainStore {
     private final BorrowedChains borrowed;
 
     public ChainStore(StoreSession store) {
-        this(ZooKeeperZnodes.onceTrusted(store), Scheduler.SYSTEM);
+        this(
+                ZooKeeperZnodes.onceTrusted(store),
+                Scheduler.SYSTEM,
+                () -> store.trust().epochBeganAt());
     }
 
     /** For the check that decides whether the store is to be trusted. */
@@ -65,6 +70,11 @@ public final class ChainStore {
     }
 
     public ChainStore(Znodes store, Scheduler scheduler) {
+        this(store, scheduler, () -> 0);
+    }
+
+    private ChainStore(Znodes store, Scheduler scheduler, LongSupplier epochBeganAt) {
+        this.epochBeganAt = epochBeganAt;
         this.scheduler = scheduler;
         this.store = store;
         layout = new Layout(store.root());
@@ -81,6 +91,11 @@ public final class ChainStore {
     /** Possibly out of date. */
     public RemovedLogs removed() {
         return removals().logs();
+    }
+
+    /** Whether it began before the store last went back, so that a history which was given up may have deleted it. */
+    public boolean isRestored(Ledger ledger) {
+        return Ledger.tableVersion(ledger.id()) < epochBeganAt.getAsLong();
     }
 
     public BorrowedChains borrowed() {

@@ -2,6 +2,7 @@ package io.cleave.server.log.builtin.read;
 
 import io.cleave.core.log.Expired;
 import io.cleave.core.log.LostEntryException;
+import io.cleave.core.log.ReclaimedEntryException;
 import io.cleave.core.log.RecordPosition;
 import io.cleave.core.table.Incarnation;
 import io.cleave.core.table.Table;
@@ -281,6 +282,11 @@ public final class EntryReader {
             finish(read)
                     .completeExceptionally(new LostEntryException(read.key.logId(), EntryIds.entryOf(read.key.id())));
             startQueued();
+        } else if (answer.kind() != BookieAnswer.Kind.SILENT && wasReclaimed(read, source)) {
+            finish(read)
+                    .completeExceptionally(
+                            new ReclaimedEntryException(read.key.logId(), EntryIds.entryOf(read.key.id())));
+            startQueued();
         } else if (whole && answer.kind() == BookieAnswer.Kind.SILENT && waited > GIVEN_UP_NANOS) {
             timedOut(read);
         } else {
@@ -313,6 +319,21 @@ public final class EntryReader {
                 .filter(ledger ->
                         ledger.nodes().stream().allMatch(node -> read.lacking.contains(new Source(ledger.id(), node))))
                 .filter(ledger -> elsewhere(read, ledger).allMatch(read.lacking::contains))
+                .isPresent();
+    }
+
+    /** The ledger may have moved to any node since the backup, and a replaced disk may still come back. */
+    private boolean wasReclaimed(Read read, Source source) {
+        Table table = bookies.table();
+        return chains.remembered(read.key.logId())
+                .ledger(source.ledgerId())
+                .filter(ledger -> !ledger.isOpen() && chains.isRestored(ledger))
+                .filter(ledger -> ledger.copies().stream().noneMatch(copy -> copy.isReplaced(table)))
+                .filter(ledger -> table.members().stream()
+                        .filter(node -> node.live()
+                                || !node.draining()
+                                || ledger.copyOn(node.id()).isPresent())
+                        .allMatch(node -> read.lacking.contains(new Source(ledger.id(), node.id()))))
                 .isPresent();
     }
 
