@@ -108,7 +108,7 @@ final class RecordReader {
     private CompletableFuture<Void> findAborts(List<PollResult> topics) {
         return after(
                 allOf(topics.stream()
-                        .filter(PollResult::mayHaveAbortedRecords)
+                        .filter(PollResult::needsAborts)
                         .map(topic ->
                                 topic.findAborts(logs).thenApply(found -> true).exceptionally(new Taker(topic)::failed))
                         .toList()),
@@ -118,7 +118,11 @@ final class RecordReader {
     private CompletableFuture<Void> takeTurn(List<PollResult> topics, int limit) {
         limitBytes = limit;
         full = keptBytes > 0 && (keptBytes >= limit || isLate());
-        return full ? DONE : locate(topics, new Shares(topics, limit - keptBytes), new ArrayList<>());
+        if (full) {
+            return DONE;
+        }
+        List<PollResult> chosen = Shares.whoseTurnItIs(topics, limit - keptBytes);
+        return locate(chosen, new Shares(chosen, limit - keptBytes), new ArrayList<>());
     }
 
     private CompletableFuture<Void> locate(

@@ -22,6 +22,8 @@ import io.cleave.server.net.Sockets;
 import io.cleave.server.peer.Peers;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoopGroup;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -71,6 +73,11 @@ final class LogReads implements AutoCloseable {
     CompletableFuture<byte[]> entry(long logId, long entry) {
         byte[] recent = copyFromTail(logId, entry);
         return recent == null ? singly.read(logId, entry) : CompletableFuture.completedFuture(recent);
+    }
+
+    /** Empty unless it reads in bulk. */
+    Optional<List<CompletableFuture<byte[]>>> freshEntries(long logId, long first, int count) {
+        return Optional.ofNullable(bulk).map(reader -> reader.readFreshEntries(logId, first, count));
     }
 
     CompletableFuture<byte[]> record(RecordPosition position) {

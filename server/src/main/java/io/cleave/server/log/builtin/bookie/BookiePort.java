@@ -8,6 +8,7 @@ import io.cleave.server.net.Hello;
 import io.cleave.server.net.PendingChannels;
 import io.cleave.server.net.Sockets;
 import io.cleave.server.security.Keys;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -25,6 +26,7 @@ import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.processor.RequestProcessor;
@@ -49,6 +51,7 @@ final class BookiePort implements AutoCloseable {
     private final ServerConfiguration settings;
     private final DistrustingBookie bookie;
     private final Syncer syncer;
+    private final Consumer<ByteBuf> whenStored;
     private final Optional<Keys> keys;
     private final Supplier<Hello> hello;
     private final Constructor<BookieRequestHandler> requestHandlers;
@@ -62,6 +65,7 @@ final class BookiePort implements AutoCloseable {
             Address local,
             DistrustingBookie bookie,
             Syncer syncer,
+            Consumer<ByteBuf> whenStored,
             Supplier<Hello> hello,
             Optional<Keys> keys,
             LogResources budget,
@@ -69,6 +73,7 @@ final class BookiePort implements AutoCloseable {
             throws Exception {
         this.bookie = bookie;
         this.syncer = syncer;
+        this.whenStored = whenStored;
         this.keys = keys;
         this.hello = hello;
         keys.ifPresent(own -> own.prepare(Keys.Side.SERVING_MEMBERS));
@@ -110,7 +115,7 @@ final class BookiePort implements AutoCloseable {
     private void accept(Channel channel) throws ReflectiveOperationException {
         channel.pipeline()
                 .addLast(
-                        new WriterConnection(bookie, syncer),
+                        new WriterConnection(bookie, syncer, whenStored),
                         new FlushConsolidationHandler(FLUSHES_GATHERED, true),
                         ByteBufList.ENCODER,
                         new LengthFieldBasedFrameDecoder(
