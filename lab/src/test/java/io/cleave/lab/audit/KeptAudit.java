@@ -77,9 +77,7 @@ public final class KeptAudit {
 
     /** Topics that aren't compacted go on without what is lost. The others may lose only what the status has an operator delete. */
     private void restoreWithLosses() throws Exception {
-        writers.partitions.stream()
-                .filter(each -> !each.compacted)
-                .forEach(each -> each.mayLoseBelow(each.acknowledged()));
+        writers.allowLossesWhereNotCompacted();
         stage.restores.loseTheStoreAfter(() -> Workers.rest(Stage.RETENTION.toMillis() * 2 / 3));
         AdminSession admin = new AdminSession(stage.gateway);
         Set<TopicPartition> trimmed = new HashSet<>();

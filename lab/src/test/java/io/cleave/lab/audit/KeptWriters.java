@@ -17,6 +17,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -41,6 +42,7 @@ final class KeptWriters {
     /** Those that readers may check. */
     final List<KeptPartition> partitions = new CopyOnWriteArrayList<>();
 
+    private final List<KeptPartition> stillOrdinary = new CopyOnWriteArrayList<>();
     private final List<StockClients> ways;
     private final Workers workers;
     private final Evidence evidence;
@@ -95,6 +97,11 @@ final class KeptWriters {
         repeat(partition.name.topic(), 20, () -> writer.write(partition, turns.incrementAndGet() <= 1000 ? 1000 : 1));
     }
 
+    void allowLossesWhereNotCompacted() {
+        Stream.concat(stillOrdinary.stream(), partitions.stream().filter(each -> !each.compacted))
+                .forEach(each -> each.mayLoseBelow(each.acknowledged()));
+    }
+
     /** Runs it once everything that was sent is acknowledged, and changes nothing meanwhile. */
     void whileStill(Workers.Chore episode) throws Exception {
         holding(changes.writeLock(), () -> {
@@ -110,6 +117,7 @@ final class KeptWriters {
         workers.repeat(prefix, 0, () -> {
             Map<String, String> settings = writer.random.nextBoolean() ? FOR_EVER : COMPACT;
             KeptPartition partition = model(prefix + count.getAndIncrement(), 0, settings);
+            stillOrdinary.add(partition);
             Lock changing = changes.readLock();
             holding(changing, () -> writer.admin.create(new NewTopic(partition.name.topic(), 1, (short) 3)));
             long began = System.nanoTime();
@@ -122,6 +130,7 @@ final class KeptWriters {
                 partition.mayLoseBelow(writer.admin.startOf(partition.name));
             }
             partitions.add(partition);
+            stillOrdinary.remove(partition);
         });
     }
 
