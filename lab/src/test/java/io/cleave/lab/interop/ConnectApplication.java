@@ -128,7 +128,9 @@ final class ConnectApplication implements Application {
         assertThat(site.values("quiet")).hasSize(1);
         if (exactlyOnce) {
             Service.await("each line is committed once")
-                    .untilAsserted(() -> assertThat(site.values("lines")).containsExactlyInAnyOrderElementsOf(lines));
+                    .untilAsserted(() -> assertThat(site.values("lines"))
+                            .map(line -> JSON.readTree(line).path("payload").asText())
+                            .containsExactlyInAnyOrderElementsOf(lines));
         }
         assertThat(capturedRows())
                 .as("rows from a second snapshot")
