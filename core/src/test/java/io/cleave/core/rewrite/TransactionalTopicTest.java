@@ -91,7 +91,8 @@ class TransactionalTopicTest {
                 lone.rewrite(0, compacts ? pass() : null, cut);
                 expireBefore(cut);
 
-                assertThat(topic.keptView().archive().cleaned().to()).isLessThanOrEqualTo(stable()); Map<Long, Byte> expected = committed.headMap(stable());
+                assertThat(topic.keptView().archive().cleaned().to()).isLessThanOrEqualTo(stable());
+                Map<Long, Byte> expected = committed.headMap(stable());
                 Map<Long, Byte> read = readCommitted(random);
                 assertThat(expected.entrySet()).containsAll(read.entrySet());
                 assertThat(compacts ? latestOf(read) : read).isEqualTo(compacts ? latestOf(expected) : expected);
