@@ -91,6 +91,7 @@ class TransactionalTopicTest {
                 lone.rewrite(0, compacts ? pass() : null, cut);
                 expireBefore(cut);
 
+                assertThat(topic.keptView().archive().cleaned().to()).isLessThanOrEqualTo(stable());
                 Map<Long, Byte> expected = committed.headMap(stable());
                 Map<Long, Byte> read = readCommitted(random);
                 assertThat(expected.entrySet()).containsAll(read.entrySet());
