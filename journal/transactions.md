@@ -11,3 +11,32 @@ Exactly-once Streams, Flink's exactly-once sink and every transactional producer
 | Storing a batch while its participant is being enlisted | Not built. It saves a write in a row, but leaves open transactions that no coordinator knows of. |
 | Enlisting only in memory | Not built. A failover would abort open transactions, and Flink would lose those that it had checkpointed. |
 | `LateRule` and a record of changes for the old protocol's requests | Not built. That rule knows a client by its host and id, and keeps up to 128 entries. A producer is known by its epoch, so two stored connections decide the same question. |
+| Trusting the connection that opened an old-protocol transaction | Built in 8474038c, and replaced. It assumed that a producer awaits each answer, and [librdkafka doesn't](bugs/abort-overtakes-addition.md). |
+| Logging at once that a decision has reached every participant | Not built. That write would be under way just when the next transaction enlists. It goes with the next change instead, and an heir that lacks it only repeats the decision. |
+| Writing the whole transactor into each log record | Not built. A transaction of 10,000 participants would write its list 10,000 times. Records hold changes, as a group's do. |
+
+[Another entry](participants.md) is about the participants.
+
+## Checks
+
+**The simulation** runs four producers in both protocols through splits and every fault, with the last epoch set to 3. Another test kills, freezes or moves each of three parties after each of 40 steps.
+It passed at its first run, and then for 3,000 seeds, which proved little. So eleven safeguards were taken out in turn, with up to 300 seeds each.
+
+| removed | seeds that failed |
+| --- | --- |
+| an old addition waits for the last markers | 10 of 31 |
+| a marker is written only for the open serial | 10 of 25 |
+| a timeout raises the epoch | 10 of 48 |
+| the rule for a late EndTxn | 10 of 78 |
+| a decision waits for the last one's participants | 10 of 100 |
+| a grant is void after its `End` | 10 of 115 |
+| the rule for a late InitProducerId | 10 of 140 |
+| `End` waits until the decision is durable | 7 of 300 |
+| a new owner dates what it inherits by its takeover | 4 of 300 |
+| a grant waits until the participant is durably listed | 1 of 300 |
+| a new producer erases the last ending | none; `TransactionCoordinatorTest` asserts it |
+
+The simulation missed librdkafka's pipelining, since its producers were written by the same wrong assumption as the coordinator. Independent testing found that.
+
+**Kafka 4.4** was asked 11 requests from 3 senders in 9 states. The first run differed only in repeats of EndTxn. Three of those differences had no reason, and were removed.
+[The rest are listed](../docs/reference/kafka-differences.md#transactions). Kafka commits the next transaction when an old client's EndTxn arrives late. It also gives an old request that it can't verify either of two errors, by chance.
