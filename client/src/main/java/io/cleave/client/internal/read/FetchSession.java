@@ -62,8 +62,9 @@ final class FetchSession {
         return members.isEmpty();
     }
 
-    boolean hasUntold() {
-        return !untold.isEmpty();
+    /** A poll that has left some out doesn't wait. */
+    boolean keepsNewcomersWaiting() {
+        return !untold.isEmpty() && !leftSomeOut;
     }
 
     /** The member that an answer about the partition is for. One that joined since the request wasn't asked about. */

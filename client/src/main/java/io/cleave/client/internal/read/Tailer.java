@@ -108,7 +108,7 @@ public final class Tailer implements Activity {
      * A topic that has just moved here mustn't sit out the open poll. Any request behind a poll makes the node end it.
      */
     private void hurryForNewcomers(FetchSession session) {
-        if (session.hasUntold() && !session.hurried && transport.isReady(session.node)) {
+        if (session.keepsNewcomersWaiting() && !session.hurried && transport.isReady(session.node)) {
             session.hurried = true;
             transport.send(session.node, new ApiVersionsRequestData(), SILENCE_TIMEOUT_NANOS, Transport.Reply.IGNORED);
         }
