@@ -73,13 +73,6 @@ class HotNodeTest {
     }
 
     @Test
-    void norByAMomentInWhichNobodyWasHeard() {
-        stage.freeze(200);
-        stage.run(400);
-        assertThat(isEvictedAfter(460, 0, 3)).isTrue();
-    }
-
-    @Test
     void theRestOfASilentMachineIsEvictedWithIt() {
         stage.nodes.get(0).silent = true;
         stage.nodes.get(3).silent = true;

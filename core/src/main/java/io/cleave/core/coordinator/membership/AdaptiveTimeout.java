@@ -35,13 +35,10 @@ final class AdaptiveTimeout {
         return usualMs / SHORTEST_SHARE;
     }
 
-    /**
-     * @param machineSilentMs for how long nothing at all had come from the late node's machine
-     * @param deafMs for how much of that nobody else was heard either, which says nothing about that machine
-     */
-    void heartbeatWasLate(long lateMs, long machineSilentMs, long deafMs) {
+    /** @param machineSilentMs for how long nothing at all had come from the late node's machine */
+    void heartbeatWasLate(long lateMs, long machineSilentMs) {
         processes.record(Math.min(usualMs, lateMs));
-        machines.record(Math.min(usualMs, Math.min(lateMs, machineSilentMs) - deafMs));
+        machines.record(Math.min(usualMs, Math.min(lateMs, machineSilentMs)));
     }
 
     /** A node that was evicted early had only paused. */

@@ -73,9 +73,6 @@ public final class HotNodeDetector {
     private final Set<String> lostMachines = new HashSet<>();
 
     private long searchedAt;
-    private long anyHeardAt;
-    private long deafForMs;
-    private long deafUntil;
 
     public HotNodeDetector(
             CoordinatorSettings settings,
@@ -99,33 +96,17 @@ public final class HotNodeDetector {
     /** Must be told of a heartbeat before {@link FailureDetector} is. */
     public void heard(Incarnation from, String machine) {
         stillRuns(from);
-        noteDeafness();
         HotNode node = hot.get(from);
         long dueInMs = Control.LookAt.heartbeatMsFor(
                 node != null && time.since(node.since) > usualTimeoutMs ? timeout.shortestMs() : usualTimeoutMs);
         failureDetector
                 .silenceMs(from)
-                .ifPresent(silenceMs ->
-                        timeout.heartbeatWasLate(silenceMs - dueInMs, silenceOf(machine), deafnessWithin(silenceMs)));
+                .ifPresent(silenceMs -> timeout.heartbeatWasLate(silenceMs - dueInMs, silenceOf(machine)));
         machineHeardAt.put(machine, time.now());
         lostMachines.remove(machine);
         if (node != null) {
             node.probe = null;
         }
-    }
-
-    /** A later and shorter spell is disregarded for as long as heartbeats from the longer one may still be arriving. */
-    private void noteDeafness() {
-        long gapMs = time.since(anyHeardAt);
-        if (gapMs >= deafForMs || time.since(deafUntil) > deafForMs) {
-            deafForMs = gapMs;
-            deafUntil = time.now();
-        }
-        anyHeardAt = time.now();
-    }
-
-    private long deafnessWithin(long lastMs) {
-        return lastMs >= time.since(deafUntil) + deafForMs ? deafForMs : 0;
     }
 
     /** Its machine is back. The new incarnation would otherwise be evicted before its first heartbeat. */
