@@ -15,8 +15,8 @@ import java.util.Set;
  * every client's newest appends would be served before the last client's oldest.
  */
 final class BacklogPacer {
-    /** Where there are a thousand clients, each one's whole backlog is about this large, and every round trip is slow. */
-    private static final int SCOUTS = 64;
+    /** A thousand clients' scouts are all served before any of them gets further, so these are only the oldest. */
+    private static final int SCOUTS = 16;
 
     private static final int QUEUES_FOR_EACH_ANSWER = 2;
 

@@ -235,18 +235,18 @@ class AppenderTest {
         List<Written> backlog = IntStream.iterate(0, i -> i + 1)
                 .mapToObj(i -> "topic-" + i)
                 .filter(topic -> routeOf(topic).equals(routeOf("a")))
-                .limit(300)
+                .limit(50)
                 .map(writer::append)
                 .toList();
         cluster.move("a", 2);
         network.learn(cluster.ring());
 
         network.roundTrip(ModelNetwork.ASIDE + 2);
-        assertThat(backlog).filteredOn(Written::isAcknowledged).containsExactlyElementsOf(backlog.subList(0, 64));
+        assertThat(backlog).filteredOn(Written::isAcknowledged).containsExactlyElementsOf(backlog.subList(0, 16));
 
         network.roundTrip(2);
-        assertThat(backlog.get(64).isAcknowledged()).isTrue();
-        assertThat(backlog.get(299).isAcknowledged()).isFalse();
+        assertThat(backlog.get(16).isAcknowledged()).isTrue();
+        assertThat(backlog.get(49).isAcknowledged()).isFalse();
 
         network.roundTrip(2);
         assertThat(backlog).allMatch(Written::isAcknowledged);
