@@ -35,6 +35,9 @@ In three runs with real processes, only one of three full disks gave anything aw
 Neither was the cause: the test had put the new node on that disk's machine, where no other's copy may go. Both changes stayed, since each case can happen. A nearly full disk doesn't wait for repair, which may need the very room that it makes.
 And a disk holds one copy of a ledger, so its share is at most a third of all bytes, and a full giver goes before one that has room again.
 
+**A test was eased to fit a bug.** `FullDisksIT` first demanded room on only two of the three disks, and blamed its few files. With all three demanded, one run in 11 failed. A giver that had room again acted on an order
+from just before the lease holder knew that, and took the ledgers that the third disk needed. It now ignores the orders that come within 1.5 s of its last moves, and 12 runs of 12 passed.
+
 ## Checks and limits
 
 The log's simulation deletes moved copies in the seeds with small disks. Its audit allows that only if the chain lists three other disks that have each synced every entry. `FullDisksIT` fills three real disks, adds one node, and appends again.

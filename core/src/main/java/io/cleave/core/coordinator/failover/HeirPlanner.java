@@ -134,7 +134,11 @@ public final class HeirPlanner {
     private void chooseAhead(List<Incarnation> fresh, TableIndex index) {
         Placement placement = new Placement(index, failureDetector, loads);
         // A machine's nodes are suspected a moment apart, and should no more share heirs than if it were at once.
-        warned.keySet().forEach(earlier -> of(earlier, index, placement));
+        warned.forEach((earlier, heirs) -> {
+            for (Partition partition : index.ownedBy(earlier)) {
+                Optional.ofNullable(heirs.get(partition.id())).ifPresent(heir -> placement.give(heir, partition));
+            }
+        });
         for (Incarnation suspect : fresh) {
 
             List<Member> elsewhere = placement.roomiestFirst().stream()
