@@ -1,6 +1,9 @@
 package io.cleave.common;
 
 import io.cleave.core.ring.RingUpdate;
+import java.util.Comparator;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.types.RawTaggedField;
 
 /**
  * Cleave's additions to the Kafka protocol: tagged fields at the top level of Metadata, Produce, Fetch and
@@ -138,6 +141,13 @@ public final class Tags {
     public static final int READS_UNCOMMITTED = 10_086;
 
     private Tags() {}
+
+    /** The protocol wants a message's tags in rising order. Its encoder sees to that, so they may be added in any. */
+    public static void putInOrder(ApiMessage message) {
+        if (message.unknownTaggedFields().size() > 1) {
+            message.unknownTaggedFields().sort(Comparator.comparingInt(RawTaggedField::tag));
+        }
+    }
 
     /** Whether it is in the range that these are taken from. A node or a gateway skips any other field of a request. */
     public static boolean isCleaves(int tag) {

@@ -129,9 +129,9 @@ final class Frames {
         short headerVersion = api.requestHeaderVersion(version);
         if (NAME_THE_RING.contains(api)) {
 
-            // Tags must be in rising order, and this is the lowest.
             request.unknownTaggedFields().add(0, tag(Tags.RING_VERSION, ringVersion));
         }
+        Tags.putInOrder(request);
         RequestHeaderData header = new RequestHeaderData()
                 .setRequestApiKey(api.id)
                 .setRequestApiVersion(version)

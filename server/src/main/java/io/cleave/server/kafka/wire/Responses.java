@@ -1,5 +1,6 @@
 package io.cleave.server.kafka.wire;
 
+import io.cleave.common.Tags;
 import io.cleave.core.bytes.MalformedException;
 import io.cleave.server.kafka.memory.Limits;
 import io.netty.buffer.ByteBuf;
@@ -25,6 +26,7 @@ public final class Responses {
     static ByteBuf encode(Room room, int correlationId, ApiMessage response, short layout) {
         ResponseHeaderData header = new ResponseHeaderData().setCorrelationId(correlationId);
         short headerLayout = ApiKeys.forId(response.apiKey()).responseHeaderVersion(layout);
+        Tags.putInOrder(response);
         ObjectSerializationCache cache = new ObjectSerializationCache();
         int size = header.size(cache, headerLayout) + response.size(cache, layout);
         if (size < 0 || size > Limits.MAX_RESPONSE_BYTES) {
