@@ -7,7 +7,7 @@ import io.cleave.core.table.Member;
 import io.cleave.core.table.Table;
 import io.cleave.core.topic.Append;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether an owner's writers should go through relays, and through which. */
@@ -35,7 +36,7 @@ public final class RelayAdvisor {
     /** Among busier ones, an owner needs so many times their mean. Equals that relayed for each other would only add a hop. */
     private static final double TIMES_THE_MEAN = 2;
 
-    /** Only the first requests of each period are looked at. */
+    /** Only the last requests of each period are looked at. The first may be from before the heat came. */
     private static final int MAX_SAMPLES = 128;
 
     /** A request with more appends than this is well enough gathered already. */
@@ -51,8 +52,9 @@ public final class RelayAdvisor {
     private final int relayAbove;
     private final RateThreshold threshold = new RateThreshold();
     private final Map<Incarnation, Destination> destinations = new LinkedHashMap<>();
-    private final Set<Long> writers = new HashSet<>();
-    private final List<Long> hashes = new ArrayList<>();
+    private final long[] writers = new long[MAX_SAMPLES];
+    private final long[] hashes = new long[MAX_SAMPLES];
+    private int sampled;
     private double limit;
     private long requests;
     private int hotRange;
@@ -90,9 +92,9 @@ public final class RelayAdvisor {
     }
 
     private void sample(List<Append> request) {
-        if (!request.isEmpty() && hashes.size() < MAX_SAMPLES) {
-            writers.add(request.get(0).producer());
-            hashes.add(request.get(0).hash());
+        if (!request.isEmpty()) {
+            writers[sampled % MAX_SAMPLES] = request.get(0).producer();
+            hashes[sampled++ % MAX_SAMPLES] = request.get(0).hash();
         }
     }
 
@@ -107,7 +109,7 @@ public final class RelayAdvisor {
     public void relayHeard(Relayed.Requests message, long nowNanos, Table table, Incarnation self) {
         if (!busy && relayAbove > 0 && nowNanos - busyUntilNanos > COOLDOWN_NANOS) {
             // This node's own few appends lie in other ranges, and would outvote the first message's.
-            hashes.clear();
+            sampled = 0;
             message.requests().forEach(request -> sample(request.appends()));
             markBusy(nowNanos, table);
             advise(nowNanos, table, self);
@@ -119,7 +121,7 @@ public final class RelayAdvisor {
             return;
         }
         boolean tooMany = threshold.isExceededBy(limit, requests, nowNanos - periodStartNanos, busy);
-        if (relayAbove > 0 && hasManyWriters() && tooMany) {
+        if (relayAbove > 0 && tooMany && hasManyWriters()) {
             markBusy(nowNanos, table);
         }
         busy &= nowNanos - busyUntilNanos < 0;
@@ -127,12 +129,11 @@ public final class RelayAdvisor {
         advise(nowNanos, table, self);
         periodStartNanos = nowNanos;
         requests = 0;
-        writers.clear();
-        hashes.clear();
+        sampled = 0;
     }
 
     private void markBusy(long nowNanos, Table table) {
-        if (!busy && !hashes.isEmpty()) {
+        if (!busy && sampled > 0) {
             hotRange = commonestSeededRange(table);
             relays = List.of();
             relaysOfVersion = -1;
@@ -159,13 +160,19 @@ public final class RelayAdvisor {
     }
 
     private boolean hasManyWriters() {
-        return writers.size() >= Math.min(MAX_SAMPLES / 2, relayAbove / MAX_REQUESTS_PER_WRITER_SECOND);
+        return samples(writers).distinct().count()
+                >= Math.min(MAX_SAMPLES / 2, relayAbove / MAX_REQUESTS_PER_WRITER_SECOND);
+    }
+
+    private LongStream samples(long[] values) {
+        return Arrays.stream(values, 0, Math.min(sampled, MAX_SAMPLES));
     }
 
     private int commonestSeededRange(Table table) {
         Map<Integer, Integer> counts = new TreeMap<>();
-        hashes.forEach(hash ->
-                counts.merge(HashRange.evenShareOf(hash, table.snapshot().seededPartitions()), 1, Integer::sum));
+        samples(hashes)
+                .forEach(hash -> counts.merge(
+                        HashRange.evenShareOf(hash, table.snapshot().seededPartitions()), 1, Integer::sum));
         return Collections.max(counts.entrySet(), Map.Entry.comparingByValue()).getKey();
     }
 

@@ -53,6 +53,17 @@ class RelayAdvisorTest {
         assertThat(destination.advice().relays()).isEqualTo(relaysFor(1000, 45_000, 1));
     }
 
+    @Test
+    void soDoesOneWhoseNewWritersComeDirectlyInTheMiddleOfAPeriod() {
+        RelayAdvisor destination = new RelayAdvisor(10_000, 0);
+        for (int i = 0; i < 3000; i++) {
+            destination.count(List.of(append(i < 300 ? Long.MIN_VALUE : 1, i)));
+        }
+        destination.tick(50_000_000, RelayWarmup.seededTable(), SELF);
+
+        assertThat(destination.advice().relays()).isEqualTo(relaysFor(1000, 45_000, 1));
+    }
+
     private static Append append(long hash, int writer) {
         return new Append("t", hash, writer, 0, 0, 1, 0, ByteBuffer.allocate(0));
     }
