@@ -89,17 +89,34 @@ public final class ItemMap {
         return slot < 0 ? 0 : page.stamps[slot];
     }
 
-    /** Brings the appends and their topics into the CPU's cache together, for the reason in {@link ItemPage#prefetch}. */
+    /**
+     * Brings the appends and their topics into the CPU's cache together, for the reason in {@link ItemPage#prefetch}. Each step of
+     * the search has a loop of its own, since it needs what the one before has read.
+     */
     public void prefetch(List<Append> appends) {
-        @Nullable Topic[] found = new Topic[appends.size()];
+        ItemPage[] homes = new ItemPage[appends.size()];
+        @Nullable RingItem[] found = new RingItem[homes.length];
         for (Append append : appends) {
             prefetched += append.touch();
         }
-        for (int i = 0; i < found.length; i++) {
-            found[i] = get(appends.get(i).hash());
+        for (int i = 0; i < homes.length; i++) {
+            homes[i] = pages.of(appends.get(i).hash());
         }
-        for (Topic topic : found) {
-            prefetched += topic == null ? 0 : topic.touch();
+        for (ItemPage page : homes) {
+            prefetched += page.touchHashes();
+        }
+        int[] slots = new int[homes.length];
+        for (int i = 0; i < homes.length; i++) {
+            slots[i] = homes[i].find(appends.get(i).hash());
+        }
+        for (int i = 0; i < homes.length; i++) {
+            if (slots[i] >= 0) {
+                found[i] = homes[i].topics[slots[i]];
+                prefetched += homes[i].touch(slots[i]);
+            }
+        }
+        for (RingItem item : found) {
+            prefetched += item instanceof Topic topic ? topic.touch() : 0;
         }
     }
 

@@ -69,6 +69,20 @@ final class ItemPage {
         }
     }
 
+    /** Reads each cache line that a search may need. The result means nothing. */
+    long touchHashes() {
+        long sum = topics.length + stamps.length + sizes.length + 0L;
+        for (int slot = 0; slot < size; slot += 8) {
+            sum += hashes[slot];
+        }
+        return sum;
+    }
+
+    /** The same for what {@link #put} needs. */
+    long touch(int slot) {
+        return stamps[slot] + sizes[slot];
+    }
+
     void remove(int slot) {
         heapBytes -= sizes[slot];
         tombstones -= countIn(topics[slot]);

@@ -240,6 +240,7 @@ public final class Node implements Broker, GroupBroker, Relaying, RelayReceiver.
         } else if (message instanceof Relayed.Requests requests) {
             if (current != null) {
                 advisor.relayHeard(requests, environment.clock().nanos(), table, current.state.self);
+                current.state.topics.prefetch(requests.appends());
             }
             relayReceiver.receive(from, requests);
         } else if (message instanceof Quotas.TopicGrants grants && current != null) {

@@ -3,6 +3,7 @@ package io.cleave.core.protocol;
 import io.cleave.core.ring.RingUpdate;
 import io.cleave.core.topic.Append;
 import io.cleave.core.topic.Appended;
+import java.util.ArrayList;
 import java.util.List;
 
 /** How appends get from a relay to the hot owner that named it, and how the answers come back. */
@@ -40,7 +41,13 @@ public sealed interface Relayed extends Message {
      * @param sender a random number for this run of the relay's process
      * @param sequence rises with each message of that sender
      */
-    record Requests(long sender, long sequence, List<Request> requests) implements Relayed {}
+    record Requests(long sender, long sequence, List<Request> requests) implements Relayed {
+        public List<Append> appends() {
+            List<Append> all = new ArrayList<>(requests.size());
+            requests.forEach(request -> all.addAll(request.appends()));
+            return all;
+        }
+    }
 
     /**
      * @param results one for each append of each request, in order
