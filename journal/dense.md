@@ -6,3 +6,49 @@ The next target is 120 nodes in three zones, with 10 million topics, 2 million a
 One machine of 32 cores holds a fifth of that quarter, but only a fifth of its hot partition, and with no relays, no network and one disk.
 Only more machines can say whether an owner carries 250,000 topics and 100,000 appends a second from 2,500 producers, what its four-way split costs, and what breaks first.
 The smallest cluster that answers this is the workload's own: 30 machines of 8 cores for the nodes, with 3 for the control plane and 13 for the load.
+
+## On one machine
+
+`dense-one-machine.yaml` is that fifth: 6 nodes, 500,000 topics, 100,000 appends and 50 MB a second. It ran once on an idle 32-core machine, at `8507bddb`, and kept every promise on 10 server cores.
+A typical second's p99 was 8 ms, and the split's 34 ms. The split took 0.55 s, and its largest child had 27%. **One second missed the limit of 100 ms, with 272 ms.** It came five seconds after the split, on hot and other topics alike.
+All copies share one disk there, which wrote 440 MB a second, and the host withheld CPU. We didn't find out which it was.
+
+## On 44 machines
+
+The machines were virtual, and all traffic went through tunnels that use their own cores. The workload was unchanged, and the flight recorder was on. Each column is one run, on another set of machines,
+so the columns can't give any one change's gain. Hosts took up to half of a single machine's CPU. Every run kept every promise, read back all 52,550,000 appends, and evicted no node.
+
+@TABLE@
+
+## What broke first
+
+1. **Every node relayed for every other.** An ordinary node here has 13,000 appends a second, which is above `relay.above`. So every append made an extra hop, no machine was spared a packet, and one slow owner filled
+   the relays' memory for all. Among busy nodes an owner now needs twice the mean, which comes with the answer to its heartbeat. In the second run only the hot owner and its children used relays.
+   A higher fixed limit would have taken relays from Kestrel's children, which need them.
+2. **The hot owner's collector never rested.** With 330,000 topics, what is alive doesn't fit under the shipped soft limit of 512 MB. ZGC ran a cycle every 0.6 s, on 1.7 cores. `SoftHeapLimit` now raises the limit,
+   and in the second run there was a cycle every 3 s, on 0.3 cores. Without any soft limit every quiet node would grow to 4 GB.
+3. **Followers came and went every second.** A node that stalls reports a low rate, and was given a log to replay for it. A follower must now be quiet by its average as well.
+4. **The hot owner's thread waited for memory.** It was 74% busy with 111,000 appends a second, nearly all in cache misses. A relay's requests hold one append each, so nothing was prefetched.
+   We fed a real owner of 330,000 topics in memory, 24 appends at a time, in five rounds that took turns. An append took 2.7 to 3.9 microseconds as it was, 2.2 to 3.1 with the old prefetch for the whole message,
+   and 1.9 to 3.1 with a loop for each step of the search. That is 14 to 35% less in each round.
+5. **One destination named twelve other relays than its source.** We think it judged by requests from before the cutover, which a unit test reproduces. It now goes by a period's last requests.
+
+**A wrong guess.** The first profile put 30% of the hot thread in binary searches. Its samples had slid to the nearest loop, and the collector was marking all the time. With exact samples they are 13%.
+
+**Not ours.** In the second run, one load machine lost 31 to 48% of its CPU to its host, and a tunnel's one thread is 85% busy even on a healthy one. Its appends to ordinary nodes took 500 ms on average, against about 20 from seven of the others.
+That machine was the whole tail after the split, so the third run had twice as many load machines of half the size.
+
+## What limits the full size
+
+This is arithmetic from the runs above. An ordinary node has the same appends, bytes and topics at four times the size, and its machine was half idle. What grows is this:
+
+| | at this size | at full size | its limit |
+| --- | --- | --- | --- |
+| a partition with a fifth of the traffic | 100,000 appends a second | 400,000, on a million topics | **One owner's thread**, at about 150,000 a second on these machines when the topics don't fit the cache |
+| relayed appends for each of 12 relays | 8,000 a second | 33,000 | A tunnel's thread, at about 50,000 requests. A split's children keep their parent's relays, so splitting doesn't help those |
+| producers, and so connections at each node | 2,500 | 10,000 | Those that a node accepts. Each producer then sends a node under two appends a second, so none share a request |
+| bytes that the busiest disk takes | 110 MB a second, against a mean of 40 | about 300 for the hot log's three | A log's bookies are drawn at random. In 100 s, disks got from 3 MB to 10.9 GB |
+| records kept for a week | 650 TB in all copies | 2,600 TB, or 22 TB a node | The disks' size, and repair's pace after losing one |
+
+So the hot partition comes first. It can't be allowed to grow to that size, and [the policy](automatic-splits.md) has to split it on the way. The control plane isn't near a limit, since it [has run 1,000 nodes](control-plane-at-scale.md).
+No run here had zones. With three, at least two of each entry's copies cross between them, which is over 2 GB a second.

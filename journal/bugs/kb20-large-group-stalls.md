@@ -36,7 +36,16 @@ Only a round's parse is paced, or the requests would never meet. `EqualRequestsI
 
 **The lab's own part.** All hundred members live in one JVM, and each refresh replaces gigabytes of their metadata. With G1 that JVM was paused for about half of the time, so `./cleave` now gives such a workload ZGC.
 
-**What is left.** Thirty members on 10,000 topics waited 1.1 s after a split. `large-group.yaml` ran once with the shared rounds but without the later pacing, on a machine whose host withheld about four cores.
-Some readers waited 34 s, and the load's own process was up to 6 s late. It hasn't been run with both changes, so the bug stays open. A fetch's refusal doesn't name the new owner yet (KIP-951), which would let a member read on before its metadata comes.
+With the shared rounds, readers still waited 34 s on a busy machine, and with both fixes 57 s on a crowded one. In that run the servers used 2.9 cores. The lab's JVM had filled its 31 GB, since ZGC had two threads
+and a soft limit below the members' metadata. It now has twelve, and its whole heap from the start.
+
+**Third cause.** A profile of twenty members showed each of them asking for its metadata two or three times. A member repeats its refused fetch until the metadata has come, and the refusal that is under way then makes it ask again.
+
+**Third fix.** A refused fetch names the new owner (KIP-951), so the member stops asking the old one and reads on. It still refreshes once, as it would with Kafka. `WireIT.aRefusedFetchNamesTheNewOwner` checks the answer.
+Holding repeated refusals back instead would have delayed every small consumer whose metadata was stale.
+
+**On an idle machine.** With that fix and the lab's new collector, which weren't timed apart, `large-group.yaml` ran once at `8507bddb`. Readers' worst one-second p99 was 4.1 s after the split and 5.7 s after the kill, and 10 to 15 ms otherwise.
+
+**On several machines.** One machine can't say how much of that comes from a hundred members sharing a JVM. `workloads/extra/GroupMembers.java` spreads them over machines.
 
 Known issue: a directly connected group with around a hundred members and tens of thousands of topics can stall for about 17 s after a split or a failover.
