@@ -52,7 +52,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [An exception in a task or a callback leaves work undone in silence](bugs/kb16-swallowed-exceptions.md) | partly fixed |
 | [An older client writes to another cluster that has taken its cluster's address](bugs/kb14-another-cluster-at-the-address.md) | settled |
 | [With one of a log's three disks away, restarting a second makes its partitions wait](bugs/kb17-restart-waits-for-third-disk.md) | a limit of the fault model |
-| [A very large group that is connected directly stalls after a split](bugs/kb20-large-group-stalls.md) | partly fixed |
+| [A very large group that is connected directly stalls after a split](bugs/kb20-large-group-stalls.md) | fixed |
 | [The memory reserve for failovers has holes](bugs/kb21-holes-in-the-reserve.md) | partly fixed |
 | [Appends wait for an owner that their client can't reach](bugs/kb25-unreachable-owner.md) | settled |
 | [Ledgers don't age on a node that never runs for three minutes](bugs/kb26-short-runs-age-nothing.md) | settled |

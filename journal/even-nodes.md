@@ -38,7 +38,7 @@ No run made a move in the six minutes after that.
   and the quick horizon ends once the nodes have been even for 5 s. Letting an order follow the id through the move was dropped: a late order about the old id wouldn't have been overtaken by one about the new.
 - **A rolling restart sent the hottest partition to the coldest JVM.** A drain moves its heaviest partition first, to the lightest node, which is the one that joined a second ago. Such a node now counts as carrying the partition's load already.
 
-## On real processes
+## On a crowded machine
 
 The workloads are in `workloads/relief`. No idle machine was to be had, so these say little about time.
 
@@ -50,4 +50,25 @@ The workloads are in `workloads/relief`. No idle machine was to be had, so these
 | `even-after-failover`, once, likewise | 1.23 times the mean, which the choice of heirs reached without a move |
 | `rolling-restart`, cut to four nodes and 4,000 appends a second, on a machine overloaded several times over | every promise kept, and no group rebalanced. **The worst wait was 1.3 s, against a target of 100 ms** |
 
-The full `rolling-restart` didn't finish within 230 s on the starved host. `steady` and `reshuffled` have run only in the simulator's form, as have `even-after-new-node` and `even-after-restarts`. Neither of the dense workloads has run yet.
+## The lab's figure was wrong
+
+`growth` missed again with the same 36 s, although its moves were over after 13 s and `cleave top` showed 1.07. We had suspected batches, but it was reads. The busiest topic is tailed, and its 520 records a second went out
+in 27 reads. The lab counted 520, which put that node at 1.26 times the mean, and noise took it over 1.3 now and then.
+
+The lab now infers batches and reads from the clients' history, and still takes nothing from the nodes. Independent testing checked that change. **It lowers the figure, so the values above can't be compared with those below.**
+A stock producer's records still count as a batch each, since it doesn't tell of its attempts. The rebalancer didn't change.
+
+## On an idle machine
+
+Each ran once on 32 cores, at `8507bddb`. Both kept every promise, and no group rebalanced.
+
+| run | target | result |
+| --- | --- | --- |
+| `rolling-restart`: nine nodes at 50,000 appends a second | a worst wait of 100 ms | **73 ms**. It took 58 s and 130 moves, and the hot partition moved once |
+| `growth` | even in 15 s | **9 s**, with 39 moves, and 1.13 times the mean at the end. The processes took 2 s to start, waited 5 s, and were filled in 2 s |
+
+Nothing had to be changed for the restart. The same workload had a worst wait of 623 ms on the crowded machine, where the load generator itself was up to 134 ms late.
+
+**A new node's first partition is slow.** In `growth`, the first second of moves had a wait of 136 ms. A log of loaded classes shows hundreds being loaded on the serving threads in the second after a first adoption,
+for Produce, Fetch, Metadata and groups, which the rehearsal at the start doesn't cover. About half are lambdas, so loading the jars' classes beforehand wouldn't do.
+An archive of the classes that an earlier run used (`-XX:ArchiveClassesAtExit`) might. We haven't tried it.

@@ -33,6 +33,8 @@ In the third the machine was so starved that a node was evicted for silence befo
 
 `cleave down` of five nodes took 1.4 s.
 
+[A later run](even-nodes.md#on-an-idle-machine) had the hot split's whole load, on an idle machine.
+
 ## What we had wrong
 
 We expected the stop to be the hard part. In the second run the long wait came instead when a restarted node was given

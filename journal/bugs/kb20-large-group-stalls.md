@@ -1,6 +1,6 @@
 # A very large group that is connected directly stalls after a split
 
-Status: partly fixed.
+Status: fixed. A pause of two to three seconds is left.
 
 The authors saw it [once](../consumer-groups.md#on-an-idle-machine): 100 members on 40,000 topics got some records 50 s late. Every record came, and the group didn't rebalance.
 
@@ -47,5 +47,8 @@ Holding repeated refusals back instead would have delayed every small consumer w
 **On an idle machine.** With that fix and the lab's new collector, which weren't timed apart, `large-group.yaml` ran once at `8507bddb`. Readers' worst one-second p99 was 4.1 s after the split and 5.7 s after the kill, and 10 to 15 ms otherwise.
 
 **On several machines.** One machine can't say how much of that comes from a hundred members sharing a JVM. `workloads/extra/GroupMembers.java` spreads them over machines.
+In one run, 25 virtual machines of 4 cores had four members each, beside six nodes on machines of their own. The lab played the workload without its own group, and with a longer warm-up.
+**The longest delay of any record was 2.7 s after the split and 2.3 s after the kill**, and the group didn't rebalance. Each member spent about 0.75 s of CPU on each change. The rest is probably a fetch that waits
+behind the member's Metadata request on one connection, since answers must come in order.
 
-Known issue: a directly connected group with around a hundred members and tens of thousands of topics can stall for about 17 s after a split or a failover.
+Known issue: a directly connected group with around a hundred members and tens of thousands of topics reads two to three seconds late after a split or a failover.
