@@ -8,7 +8,7 @@ the rejected designs that they held are gone.
 
 | about | files |
 | --- | --- |
-| the split | [the hand-over](hand-over.md), [the same under overload](overloaded-hand-over.md), [relays](relays.md), [choosing the cut](choosing-the-cut.md), [the measure of load](measure-of-load.md), [keeping nodes even](even-nodes.md), [the hash of a name](name-hash.md), [fencing and intent records](fencing-and-intent-records.md), [spreading the table](gossip.md), [memory for peers](peer-memory.md), [an idle node](idle-node.md), [real networks](real-networks.md), [splitting unasked](automatic-splits.md) |
+| the split | [the hand-over](hand-over.md), [the same under overload](overloaded-hand-over.md), [relays](relays.md), [choosing the cut](choosing-the-cut.md), [the measure of load](measure-of-load.md), [keeping nodes even](even-nodes.md), [a dense cluster](dense.md), [the hash of a name](name-hash.md), [fencing and intent records](fencing-and-intent-records.md), [spreading the table](gossip.md), [memory for peers](peer-memory.md), [an idle node](idle-node.md), [real networks](real-networks.md), [splitting unasked](automatic-splits.md) |
 | the log | [its engine](engine.md), [stock BookKeeper as a second one](stock-bookkeeper.md), [a bookie's files](bookie-files.md), [the page cache](page-cache.md), [write amplification](write-amplification.md), [one log a node](one-log-a-node.md), [its layout](log-layout.md), [batching](batching.md), [the append path](append-path.md) |
 | failures | [noticing them](failure-detection.md), [shortening a failover](failover.md), [a failover in half a second](quick-failover.md), [a follower for a busy log](log-follower.md), [silent machines](silent-machines.md), [two machines at once](two-machines.md), [zones](zones.md), [a full restart](full-restart.md), [a control plane for 1,000 nodes](control-plane-at-scale.md), [an interrupted close](interrupted-close.md), [how many topics a node may hold](topic-limit.md), [stopping without one](rolling-restarts.md), [exiting when a thread fails](fail-stop.md) |
 | bad disks | [bookies](distrusting-bookies.md), [store members](store-disks.md), [a store that goes back](store-rollback.md), [refusing a stock ZooKeeper](own-members-only.md), [witnesses of a loss](witnesses-of-a-loss.md), [noticing a lost one](store-member-health.md), [reused addresses and missing volumes](identity.md), [repair](repair.md), [its pace](repair-pace.md), [filling a new disk](evening-disks.md), [overload and new ledgers](roll-storms.md), [knowing that a copy is whole](whole-copies.md), [torn writes](torn-writes.md) |
@@ -52,7 +52,7 @@ One file for each bug: who found it, how it showed, its cause, its fix and its t
 | [An exception in a task or a callback leaves work undone in silence](bugs/kb16-swallowed-exceptions.md) | partly fixed |
 | [An older client writes to another cluster that has taken its cluster's address](bugs/kb14-another-cluster-at-the-address.md) | settled |
 | [With one of a log's three disks away, restarting a second makes its partitions wait](bugs/kb17-restart-waits-for-third-disk.md) | a limit of the fault model |
-| [A very large group that is connected directly stalls after a split](bugs/kb20-large-group-stalls.md) | partly fixed |
+| [A very large group that is connected directly stalls after a split](bugs/kb20-large-group-stalls.md) | fixed |
 | [The memory reserve for failovers has holes](bugs/kb21-holes-in-the-reserve.md) | partly fixed |
 | [Appends wait for an owner that their client can't reach](bugs/kb25-unreachable-owner.md) | settled |
 | [Ledgers don't age on a node that never runs for three minutes](bugs/kb26-short-runs-age-nothing.md) | settled |
