@@ -15,7 +15,7 @@ traffic:
   new_topics_per_s: 50
   tailed_topics: 2000
   replayed_topics_per_s: 10
-  backlog: {megabytes: 1000, topics: 200, members: 2, at: 5s, for: 30s}
+  backlog: {megabytes: 1150, topics: 200, members: 2, at: 5s, for: 30s}
 events:
   - {at: 20s, do: split, partition: hot0}
 expect: {worst_second_p99_ms: 25, worst_wait_ms: 150, split_s: 2, splits_aborted: 0, largest_child_share: 0.6, bystander_p99_ratio: 1.2,

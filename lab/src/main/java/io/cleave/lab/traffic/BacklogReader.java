@@ -8,8 +8,8 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -19,7 +19,7 @@ import org.apache.kafka.common.errors.WakeupException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /**
- * One member of the {@link Backlog}'s group. It checks every byte, and begins again whenever it has caught up, so that it is behind
+ * One member of the {@link Backlog}'s group. It checks every byte, and begins again whenever it has nearly caught up, so that it is behind
  * whenever something happens.
  */
 final class BacklogReader implements ConsumerRebalanceListener, AutoCloseable {
@@ -38,11 +38,12 @@ final class BacklogReader implements ConsumerRebalanceListener, AutoCloseable {
     private final Backlog backlog;
     private final KafkaConsumer<byte[], byte[]> consumer;
     private final Thread thread = Threads.named("stock-client-backlog").newThread(this::run);
-    private final Map<TopicPartition, Place> unfinished = new HashMap<>();
+    private final Map<TopicPartition, Place> places = new HashMap<>();
     private volatile int topics;
     private volatile long from = Long.MAX_VALUE;
     private volatile long until;
 
+    private boolean isNearEnd;
     private long servedAt;
     private int records;
     private long longestGap;
@@ -100,22 +101,19 @@ final class BacklogReader implements ConsumerRebalanceListener, AutoCloseable {
         longestTopicGap = 0;
         for (long end = LabClock.now() + NOTE_EVERY; LabClock.now() < end; ) {
             take(consumer.poll(Duration.ofMillis(50)));
-            if (unfinished.isEmpty()) {
+            if (isNearEnd) {
                 beginAgain();
             }
         }
         long now = LabClock.now();
-        unfinished.values().forEach(place -> longestTopicGap = Math.max(longestTopicGap, now - place.servedAt));
+        places.values().forEach(place -> longestTopicGap = Math.max(longestTopicGap, now - place.servedAt));
         backlog.note(new Entry.CaughtUp(records, Math.max(longestGap, now - servedAt), longestTopicGap, now));
     }
 
     private void take(ConsumerRecords<byte[], byte[]> polled) {
         long now = LabClock.now();
         for (TopicPartition partition : polled.partitions()) {
-            Place place = unfinished.get(partition);
-            if (place == null) {
-                throw new IllegalStateException(partition + " has records beyond its end");
-            }
+            Place place = Objects.requireNonNull(places.get(partition));
             for (var read : polled.records(partition)) {
                 if (read.offset() != place.offset
                         || !Arrays.equals(read.value(), backlog.valueAt(place.topic, place.offset))) {
@@ -129,24 +127,22 @@ final class BacklogReader implements ConsumerRebalanceListener, AutoCloseable {
             longestTopicGap = Math.max(longestTopicGap, now - place.servedAt);
             servedAt = now;
             place.servedAt = now;
-            if (place.offset == backlog.recordsEach()) {
-                unfinished.remove(partition);
-                // Or a fetch of finished topics would wait for more, and hold up the next round.
-                consumer.pause(List.of(partition));
-            }
+            // A fetch at the very end would wait for more records, and hold up the next round.
+            isNearEnd |= place.offset >= backlog.recordsEach() * 0.9;
         }
     }
 
     private void beginAgain() {
-        unfinished.clear();
+        isNearEnd = false;
+        places.clear();
         for (TopicPartition partition : consumer.assignment()) {
             consumer.seek(partition, 0);
-            unfinished.put(partition, new Place(backlog.topics().indexOf(partition.topic())));
+            places.put(partition, new Place(backlog.topics().indexOf(partition.topic())));
         }
         if (LabClock.now() < from) {
-            consumer.pause(unfinished.keySet());
+            consumer.pause(places.keySet());
         } else {
-            consumer.resume(unfinished.keySet());
+            consumer.resume(places.keySet());
         }
     }
 
