@@ -322,6 +322,8 @@ public final class FetchRouter implements Activity {
         FetchRequestData request = session.nextRequest(waitMillis, minBytes, maxBytes);
         if (subscription.readsCommitted()) {
             request.setIsolationLevel(IsolationLevel.READ_COMMITTED.id());
+        } else {
+            request.unknownTaggedFields().add(CheckTags.readsUncommitted());
         }
         boolean isCheck = session.checksNext;
         if (isCheck) {

@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import io.cleave.client.CleaveClient;
 import io.cleave.client.Tail;
 import io.cleave.client.TopicRecord;
-import io.cleave.lab.command.CleaveCommand;
+import io.cleave.lab.command.Invocation;
 import io.cleave.server.kafka.wire.Api;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -25,6 +25,8 @@ import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -117,14 +119,36 @@ class CommittedReadsIT {
             client.readAll(List.of(topic), record -> read.add(valueOf(record))).get();
             assertThat(read).containsExactly("one");
             assertThat(client.read(topic, 3).get()).isEmpty();
-            assertThat(CleaveCommand.run(0, List.of("topic", "consume", topic, "-o", "json", "--bootstrap", servers)))
-                    .hasLineCount(1)
-                    .contains("\"value\":\"one\"");
+            assertThat(Invocation.of("topic", "consume", topic, "--bootstrap", servers)
+                            .succeeded()
+                            .output())
+                    .endsWith("one\n")
+                    .doesNotContain("aborted");
 
             producer.commitTransaction();
 
             await().atMost(Stock.TIMEOUT).until(() -> tailed.contains("two"));
             assertThat(tailed).containsExactly("one", "two");
+        }
+    }
+
+    @Test
+    void aGatewayOrClientFromBeforeTransactionsIsRefusedTheirBatches() throws Exception {
+        String topic = "old-reader";
+        try (var producer = producer(stock.cluster().bootstrapServers(), topic)) {
+            begin(producer, topic, "a", "aborted");
+            producer.abortTransaction();
+        }
+        try (RawClient old = new RawClient(stock.cluster().kafkaAddresses().get(stock.ownerOf(topic)))) {
+            var answer = old.call(
+                            RawClient.onRing(0, RawClient.fetchRequest(List.of(topic), 0)), new FetchResponseData())
+                    .responses()
+                    .get(0)
+                    .partitions()
+                    .get(0);
+
+            assertThat(Errors.forCode(answer.errorCode())).isEqualTo(Errors.UNSUPPORTED_VERSION);
+            assertThat(answer.records().sizeInBytes()).isZero();
         }
     }
 
